@@ -1,0 +1,74 @@
+version: "2"
+run:
+  allow-parallel-runners: true
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+formatters:
+  enable: [gofmt]
+linters:
+  default: standard
+  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
+  exclusions:
+    generated: strict
+    presets: [std-error-handling]
+  settings:
+    # Imports point down the layers of docs/architecture.md.
+    depguard:
+      rules:
+        foundation:
+          list-mode: lax
+          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/topology/**", "**/internal/sigv4/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+        storage:
+          list-mode: lax
+          files: ["**/internal/journal/**", "**/internal/extent/**", "**/internal/coherence/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/disk
+            - github.com/tyto-store/tyto/internal/rpc
+            - github.com/tyto-store/tyto/internal/topology
+        metadata:
+          list-mode: lax
+          files: ["**/internal/metadata/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/disk
+            - github.com/tyto-store/tyto/internal/rpc
+            - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/journal
+            - github.com/tyto-store/tyto/internal/extent
+            - github.com/tyto-store/tyto/internal/coherence
+        services:
+          list-mode: lax
+          files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/disk
+            - github.com/tyto-store/tyto/internal/rpc
+            - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/journal
+            - github.com/tyto-store/tyto/internal/extent
+            - github.com/tyto-store/tyto/internal/coherence
+            - github.com/tyto-store/tyto/internal/metadata
+        s3:
+          list-mode: lax
+          files: ["**/internal/s3/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/object
+            - github.com/tyto-store/tyto/internal/sigv4
+        clients:
+          list-mode: lax
+          files: ["**/internal/workload/**", "**/internal/history/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/history
+            - github.com/tyto-store/tyto/internal/sigv4

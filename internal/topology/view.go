@@ -1,0 +1,139 @@
+package topology
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Contains reports whether key is in the shard's range.
+func (s *Shard) Contains(key []byte) bool {
+	return bytes.Compare(key, s.StartKey) >= 0 && (len(s.EndKey) == 0 || bytes.Compare(key, s.EndKey) < 0)
+}
+
+// Snapshot is an indexed Map. Neither it nor anything that it returns may be modified.
+type Snapshot struct {
+	*Map
+	// Zones are the sorted names of the zones that have data disks.
+	Zones []string
+
+	nodes      map[NodeID]*Node
+	disks      map[DiskID]diskLocation
+	accessKeys map[string]*AccessKey
+	replaced   chan struct{}
+}
+
+type diskLocation struct {
+	disk *Disk
+	node *Node
+}
+
+// NewSnapshot indexes clusterMap, which must not be modified afterwards.
+func NewSnapshot(clusterMap *Map) *Snapshot {
+	snapshot := &Snapshot{
+		Map:        clusterMap,
+		nodes:      make(map[NodeID]*Node, len(clusterMap.Nodes)),
+		disks:      make(map[DiskID]diskLocation),
+		accessKeys: make(map[string]*AccessKey, len(clusterMap.AccessKeys)),
+		replaced:   make(chan struct{}),
+	}
+	for _, node := range clusterMap.Nodes {
+		snapshot.nodes[node.Id] = node
+		for _, disk := range node.Disks {
+			snapshot.disks[disk.Id] = diskLocation{disk, node}
+		}
+		if len(node.Disks) > 0 && !slices.Contains(snapshot.Zones, node.Zone) {
+			snapshot.Zones = append(snapshot.Zones, node.Zone)
+		}
+	}
+	slices.Sort(snapshot.Zones)
+	for _, key := range clusterMap.AccessKeys {
+		snapshot.accessKeys[key.Id] = key
+	}
+	return snapshot
+}
+
+// FindNode returns the node with the given ID, or nil. The getters of a nil Node return zero values.
+func (s *Snapshot) FindNode(id NodeID) *Node { return s.nodes[id] }
+
+// FindDisk returns the disk with the given ID and its node, or two nils.
+func (s *Snapshot) FindDisk(id DiskID) (*Disk, *Node) {
+	location := s.disks[id]
+	return location.disk, location.node
+}
+
+// FindAccessKey returns the access key with the given ID.
+func (s *Snapshot) FindAccessKey(id string) (*AccessKey, bool) {
+	key, found := s.accessKeys[id]
+	return key, found
+}
+
+// FindShard returns the last shard of the directory that starts at or before key, or nil.
+func (s *Snapshot) FindShard(key []byte) *Shard {
+	index := sort.Search(len(s.Shards), func(index int) bool {
+		return bytes.Compare(s.Shards[index].StartKey, key) > 0
+	})
+	if index == 0 {
+		return nil
+	}
+	return s.Shards[index-1]
+}
+
+// Replaced returns a channel that is closed when the View has a newer snapshot.
+func (s *Snapshot) Replaced() <-chan struct{} { return s.replaced }
+
+// View is one node's latest knowledge of the cluster. It is safe for concurrent use, and reading
+// it takes no lock.
+type View struct {
+	self        NodeID
+	updateMutex sync.Mutex
+	snapshot    atomic.Pointer[Snapshot]
+	liveness    atomic.Pointer[Liveness]
+}
+
+// NewView returns the view of node self, which clusterMap must list.
+func NewView(self NodeID, clusterMap *Map) *View {
+	view := &View{self: self}
+	view.snapshot.Store(NewSnapshot(clusterMap))
+	return view
+}
+
+// SelfID returns the ID of the local node.
+func (v *View) SelfID() NodeID { return v.self }
+
+// Self returns the local node.
+func (v *View) Self() *Node { return v.Snapshot().FindNode(v.self) }
+
+// Snapshot returns the latest map.
+func (v *View) Snapshot() *Snapshot { return v.snapshot.Load() }
+
+// GetAddress returns the RPC address of node, or "" if the map does not list it.
+func (v *View) GetAddress(node NodeID) string { return v.Snapshot().FindNode(node).GetAddress() }
+
+// Update installs clusterMap if it is newer than the current map, and reports whether it was.
+func (v *View) Update(clusterMap *Map) bool {
+	v.updateMutex.Lock()
+	defer v.updateMutex.Unlock()
+	previous := v.Snapshot()
+	if clusterMap.GetVersion() <= previous.Version {
+		return false
+	}
+	v.snapshot.Store(NewSnapshot(clusterMap))
+	close(previous.replaced)
+	return true
+}
+
+// SetLiveness installs the controller's latest observation, which must not be modified afterwards.
+func (v *View) SetLiveness(liveness *Liveness) { v.liveness.Store(liveness) }
+
+// GetDowntime returns how long the controller has not heard from node, or 0 if it considers the
+// node up. Detection takes seconds and needs the root shard, so request paths must not rely on it.
+func (v *View) GetDowntime(node NodeID) time.Duration {
+	return time.Duration(v.liveness.Load().GetDownMilliseconds()[node]) * time.Millisecond
+}
+
+// GetLeaderHint returns the node that last reported leading shard, or 0.
+func (v *View) GetLeaderHint(shard ShardID) NodeID { return v.liveness.Load().GetLeaders()[shard] }

@@ -89,9 +89,11 @@ type Map struct {
 	Shards     []*Shard     `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	AccessKeys []*AccessKey `protobuf:"bytes,8,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
 	// IDs are never reused.
-	LastNodeId    uint32 `protobuf:"varint,9,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
-	LastDiskId    uint32 `protobuf:"varint,10,opt,name=last_disk_id,json=lastDiskId,proto3" json:"last_disk_id,omitempty"`
-	LastShardId   uint64 `protobuf:"varint,11,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
+	LastNodeId  uint32 `protobuf:"varint,9,opt,name=last_node_id,json=lastNodeId,proto3" json:"last_node_id,omitempty"`
+	LastDiskId  uint32 `protobuf:"varint,10,opt,name=last_disk_id,json=lastDiskId,proto3" json:"last_disk_id,omitempty"`
+	LastShardId uint64 `protobuf:"varint,11,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
+	// The shards as the cluster was formed. Their voters create the first replicas from this list.
+	InitialShards []*Shard `protobuf:"bytes,12,rep,name=initial_shards,json=initialShards,proto3" json:"initial_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *Map) GetLastShardId() uint64 {
 		return x.LastShardId
 	}
 	return 0
+}
+
+func (x *Map) GetInitialShards() []*Shard {
+	if x != nil {
+		return x.InitialShards
+	}
+	return nil
 }
 
 type Node struct {
@@ -593,7 +602,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\xa7\x03\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\xe4\x03\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -610,7 +619,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\flast_disk_id\x18\n" +
 	" \x01(\rR\n" +
 	"lastDiskId\x12\"\n" +
-	"\rlast_shard_id\x18\v \x01(\x04R\vlastShardId\"\xdc\x01\n" +
+	"\rlast_shard_id\x18\v \x01(\x04R\vlastShardId\x12;\n" +
+	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\"\xdc\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -682,15 +692,16 @@ var file_internal_topology_topology_proto_depIdxs = []int32{
 	2, // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
 	4, // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
 	5, // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
-	3, // 3: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
-	0, // 4: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	7, // 5: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	8, // 6: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
+	3, // 4: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
+	0, // 5: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
+	7, // 6: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	8, // 7: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }

@@ -54,6 +54,13 @@ func (m *Map) CloneVT() *Map {
 		}
 		r.AccessKeys = tmpContainer
 	}
+	if rhs := m.InitialShards; rhs != nil {
+		tmpContainer := make([]*Shard, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.InitialShards = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -283,6 +290,23 @@ func (this *Map) EqualVT(that *Map) bool {
 	}
 	if this.LastShardId != that.LastShardId {
 		return false
+	}
+	if len(this.InitialShards) != len(that.InitialShards) {
+		return false
+	}
+	for i, vx := range this.InitialShards {
+		vy := that.InitialShards[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Shard{}
+			}
+			if q == nil {
+				q = &Shard{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -519,6 +543,18 @@ func (m *Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InitialShards) > 0 {
+		for iNdEx := len(m.InitialShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InitialShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
 	}
 	if m.LastShardId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastShardId))
@@ -1017,6 +1053,12 @@ func (m *Map) SizeVT() (n int) {
 	if m.LastShardId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastShardId))
 	}
+	if len(m.InitialShards) > 0 {
+		for _, e := range m.InitialShards {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1470,6 +1512,40 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InitialShards = append(m.InitialShards, &Shard{})
+			if err := m.InitialShards[len(m.InitialShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2927,6 +3003,40 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InitialShards = append(m.InitialShards, &Shard{})
+			if err := m.InitialShards[len(m.InitialShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

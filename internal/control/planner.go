@@ -1,0 +1,162 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// nodeCondition is what the planner knows of a node beyond the map.
+type nodeCondition struct {
+	// downtime is 0 for a node that is up.
+	downtime time.Duration
+	// isStable is true for a node that has been up long enough to be given optional work.
+	isStable bool
+}
+
+// ledShard is a shard and the node that leads it.
+type ledShard struct {
+	report *ShardReport
+	leader topology.NodeID
+}
+
+// planner decides which voters and leaders move. It does no I/O.
+type planner struct {
+	snapshot   *topology.Snapshot
+	conditions map[topology.NodeID]nodeCondition
+	shards     []ledShard
+	// voterGracePeriod is how long a node may be down before its voters move to other nodes.
+	voterGracePeriod time.Duration
+
+	voterCounts  map[topology.NodeID]int
+	leaderCounts map[topology.NodeID]int
+}
+
+// planActions returns the next action of each shard that needs one, by the node that leads it.
+// Lost voters are replaced in all shards at once. Balancing moves one voter or leader at a time,
+// and only while nothing else is in progress, so it never acts on counts that are about to change.
+func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
+	p.voterCounts, p.leaderCounts = map[topology.NodeID]int{}, map[topology.NodeID]int{}
+	for _, shard := range p.shards {
+		p.leaderCounts[shard.leader]++
+		for _, voter := range shard.report.Shard.Voters {
+			p.voterCounts[topology.GetStoreNode(voter)]++
+		}
+	}
+	actions := map[topology.NodeID][]*ShardAction{}
+	addAction := func(shard ledShard, action *ShardAction) {
+		action.ShardId, action.Generation = shard.report.Shard.Id, shard.report.Shard.Generation
+		actions[shard.leader] = append(actions[shard.leader], action)
+	}
+	isIdle := true
+	for _, shard := range p.shards {
+		if shard.report.IsBusy {
+			isIdle = false
+		} else if action := p.planReplacement(shard); action != nil {
+			addAction(shard, action)
+			isIdle = false
+		}
+	}
+	if !isIdle {
+		return actions
+	}
+	for _, planMove := range []func(ledShard) *ShardAction{p.planLeaderMove, p.planVoterMove} {
+		for _, shard := range p.shards {
+			if action := planMove(shard); action != nil {
+				addAction(shard, action)
+				return actions
+			}
+		}
+	}
+	return actions
+}
+
+// planReplacement replaces a voter whose store is gone or whose node is leaving.
+func (p *planner) planReplacement(shard ledShard) *ShardAction {
+	for _, voter := range shard.report.Shard.Voters {
+		node := p.snapshot.FindNode(topology.GetStoreNode(voter))
+		isLost := node.GetStoreId() != voter || p.conditions[node.GetId()].downtime > p.voterGracePeriod
+		if !isLost && !node.GetDraining() {
+			continue
+		}
+		if target := p.chooseTarget(shard, voter); target != nil {
+			return p.buildReplacement(shard, voter, target)
+		}
+	}
+	return nil
+}
+
+// buildReplacement moves leadership first if the voter to replace is the leader.
+func (p *planner) buildReplacement(shard ledShard, voter topology.StoreID, target *topology.Node) *ShardAction {
+	if topology.GetStoreNode(voter) != shard.leader {
+		p.voterCounts[target.Id]++
+		return &ShardAction{ReplacedStore: voter, TargetStore: target.StoreId}
+	}
+	if successor := p.chooseLeader(shard); successor != nil {
+		return &ShardAction{TargetStore: successor.StoreId}
+	}
+	return nil
+}
+
+// chooseTarget returns the node that should take over from voter, or nil. It is in the voter's
+// zone and holds no other voter of the shard (I1).
+func (p *planner) chooseTarget(shard ledShard, voter topology.StoreID) *topology.Node {
+	descriptor := shard.report.Shard
+	zone := p.snapshot.FindNode(topology.GetStoreNode(voter)).GetZone()
+	var best *topology.Node
+	for _, node := range p.snapshot.Nodes {
+		holdsVoter := slices.ContainsFunc(descriptor.Voters, func(other topology.StoreID) bool {
+			return other == node.StoreId || other != voter && topology.GetStoreNode(other) == node.Id
+		})
+		if node.Zone != zone || node.StoreId == 0 || node.Draining || holdsVoter || p.conditions[node.Id].downtime > 0 {
+			continue
+		}
+		// A learner is left by an interrupted replacement, and has already received a snapshot.
+		if slices.Contains(descriptor.Learners, node.StoreId) {
+			return node
+		}
+		if best == nil || p.voterCounts[node.Id] < p.voterCounts[best.Id] {
+			best = node
+		}
+	}
+	return best
+}
+
+// chooseLeader returns the node of the live voter that leads the fewest shards, or nil.
+func (p *planner) chooseLeader(shard ledShard) *topology.Node {
+	var best *topology.Node
+	for _, voter := range shard.report.LiveVoters {
+		node := p.snapshot.FindNode(topology.GetStoreNode(voter))
+		if node.GetStoreId() != voter || node.Id == shard.leader || node.Draining || !p.conditions[node.Id].isStable {
+			continue
+		}
+		if best == nil || p.leaderCounts[node.Id] < p.leaderCounts[best.Id] {
+			best = node
+		}
+	}
+	return best
+}
+
+func (p *planner) planLeaderMove(shard ledShard) *ShardAction {
+	target := p.chooseLeader(shard)
+	if target == nil || p.leaderCounts[shard.leader]-p.leaderCounts[target.Id] < 2 {
+		return nil
+	}
+	return &ShardAction{TargetStore: target.StoreId}
+}
+
+func (p *planner) planVoterMove(shard ledShard) *ShardAction {
+	if len(shard.report.LiveVoters) < len(shard.report.Shard.Voters) {
+		return nil
+	}
+	for _, voter := range shard.report.Shard.Voters {
+		source := topology.GetStoreNode(voter)
+		target := p.chooseTarget(shard, voter)
+		if source != shard.leader && target != nil && p.conditions[target.Id].isStable &&
+			p.voterCounts[source]-p.voterCounts[target.Id] >= 2 {
+			return p.buildReplacement(shard, voter, target)
+		}
+	}
+	return nil
+}

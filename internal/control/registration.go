@@ -1,0 +1,121 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// RefusalError is a request that is invalid for this cluster. Repeating it does not help.
+type RefusalError struct{ Reason string }
+
+func (e *RefusalError) Error() string { return e.Reason }
+
+func newRefusal(format string, arguments ...any) error {
+	return &RefusalError{Reason: fmt.Sprintf(format, arguments...)}
+}
+
+func findNodeByName(clusterMap *topology.Map, name string) *topology.Node {
+	for _, node := range clusterMap.Nodes {
+		if node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
+func findDiskByLabel(node *topology.Node, label string) *topology.Disk {
+	for _, disk := range node.Disks {
+		if disk.Label == label {
+			return disk
+		}
+	}
+	return nil
+}
+
+func getStoreID(node topology.NodeID, nonce uint64) topology.StoreID {
+	if nonce == 0 {
+		return 0
+	}
+	return topology.MakeStoreID(node, nonce)
+}
+
+// getReportedState returns the state that registration gives the disk. A disk that the node no
+// longer reports has failed.
+func getReportedState(registration *Registration, label string) topology.DiskState {
+	for _, report := range registration.Disks {
+		if report.Label == label {
+			return report.State
+		}
+	}
+	return topology.DiskState_DISK_STATE_FAILED
+}
+
+// isRegistered reports whether node, which may be nil, already reflects registration.
+func isRegistered(node *topology.Node, registration *Registration) bool {
+	if node == nil || node.Zone != registration.Zone || node.Address != registration.Address ||
+		node.Incarnation != registration.Incarnation || node.StoreId != getStoreID(node.Id, registration.StoreNonce) {
+		return false
+	}
+	for _, disk := range node.Disks {
+		if disk.State != getReportedState(registration, disk.Label) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(registration.Disks, func(report *DiskReport) bool {
+		return findDiskByLabel(node, report.Label) == nil
+	})
+}
+
+// checkRegistration refuses a node that would break the zone layout or take over a running node.
+func checkRegistration(clusterMap *topology.Map, registration *Registration, isUp func(topology.NodeID) bool) error {
+	if registration.ClusterId != "" && registration.ClusterId != clusterMap.ClusterId {
+		return newRefusal("the disks of node %q belong to cluster %s, not to cluster %s",
+			registration.Name, registration.ClusterId, clusterMap.ClusterId)
+	}
+	if zones := topology.NewSnapshot(clusterMap).Zones; len(registration.Disks) > 0 &&
+		len(zones) >= topology.ZoneCount && !slices.Contains(zones, registration.Zone) {
+		return newRefusal("node %q has zone %q, but the zones of the cluster are %q", registration.Name, registration.Zone, zones)
+	}
+	node := findNodeByName(clusterMap, registration.Name)
+	if node == nil {
+		return nil
+	}
+	if node.Zone != registration.Zone {
+		return newRefusal("node %q has zone %q, but joined the cluster in zone %q", node.Name, registration.Zone, node.Zone)
+	}
+	sharesDisk := slices.ContainsFunc(registration.Disks, func(report *DiskReport) bool {
+		return findDiskByLabel(node, report.Label) != nil
+	})
+	if node.Address != registration.Address && !sharesDisk && isUp(node.Id) {
+		return newRefusal("node name %q is in use by the running node at %s", node.Name, node.Address)
+	}
+	return nil
+}
+
+// applyRegistration modifies clusterMap so that it reflects registration.
+func applyRegistration(clusterMap *topology.Map, registration *Registration) {
+	node := findNodeByName(clusterMap, registration.Name)
+	if node == nil {
+		clusterMap.LastNodeId++
+		node = &topology.Node{Id: clusterMap.LastNodeId, Name: registration.Name, Zone: registration.Zone}
+		clusterMap.Nodes = append(clusterMap.Nodes, node)
+	}
+	node.Address = registration.Address
+	node.Incarnation = registration.Incarnation
+	node.StoreId = getStoreID(node.Id, registration.StoreNonce)
+	for _, report := range registration.Disks {
+		disk := findDiskByLabel(node, report.Label)
+		if disk == nil {
+			clusterMap.LastDiskId++
+			disk = &topology.Disk{Id: clusterMap.LastDiskId, Label: report.Label}
+			node.Disks = append(node.Disks, disk)
+		}
+		disk.Path = report.Path
+	}
+	// A failed disk that returns keeps its ID, so a transient fault of many disks loses nothing.
+	for _, disk := range node.Disks {
+		disk.State = getReportedState(registration, disk.Label)
+	}
+}

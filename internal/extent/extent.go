@@ -1,0 +1,94 @@
+// Package extent stores object bytes in append-only, replicated files.
+//
+// An extent is a sequence of frames, written by one Writer and identical on every disk that holds
+// it. A Store serves the replicas on one node's disks, a Writer appends to them, a Reader fetches
+// and verifies blocks, and a Client gives background work access to whole replicas. Bytes are
+// immutable, so the Cache needs no coherence. docs/extents.md describes the formats.
+//
+// Invariants:
+//   - I9: a write returns only after its bytes are synced on two nodes in each of two zones.
+//   - I10: an offset is written once, so replicas are prefixes of one another.
+//   - I11: every block is verified against its write ID and offset before it is returned.
+package extent
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+)
+
+const (
+	// BlockSize is the unit of checksums and of caching.
+	BlockSize = 64 << 10
+	// MaxSegmentSize is the largest payload of one frame.
+	MaxSegmentSize = 4 << 20
+	// RowFormatVersion is the version of Row that this build reads and writes.
+	RowFormatVersion = 1
+
+	idRandomBits = 40
+)
+
+var (
+	// ErrNotFound means that the extent table has no row for an ID.
+	ErrNotFound = errors.New("extent not found")
+	// ErrExists means that the extent table already has a different row for an ID.
+	ErrExists = errors.New("extent already exists")
+	// ErrLocationGone means that a segment's extent was deleted: resolve the key again.
+	ErrLocationGone = errors.New("extent was deleted")
+	// ErrUnavailable means that too few disks are reachable.
+	ErrUnavailable = errors.New("too few disks are reachable")
+	// ErrCorrupt means that stored bytes do not match their checksum.
+	ErrCorrupt = errors.New("checksum mismatch")
+	// ErrClusterFull means that too few disks have free space for a write.
+	ErrClusterFull = errors.New("too few disks have free space")
+	// ErrOverloaded means that the node's memory budget or a disk queue is exhausted.
+	ErrOverloaded = errors.New("extent queues are full")
+)
+
+// ID identifies an extent: a 24-bit allocation epoch above 40 random bits.
+type ID uint64
+
+// NewID returns a random ID in epoch.
+func NewID(epoch uint32) ID {
+	return ID(uint64(epoch)<<idRandomBits | (1 + rand.Uint64N(1<<idRandomBits-1)))
+}
+
+// Epoch returns the allocation epoch of the extent.
+func (id ID) Epoch() uint32 { return uint32(id >> idRandomBits) }
+
+func (id ID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// WriteID names one immutable byte sequence: the body of a PUT, or one uploaded part.
+type WriteID [16]byte
+
+// NewWriteID returns a random WriteID.
+func NewWriteID() WriteID {
+	var id WriteID
+	binary.LittleEndian.PutUint64(id[:8], rand.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], rand.Uint64())
+	return id
+}
+
+func (id WriteID) String() string { return hex.EncodeToString(id[:]) }
+
+// Owner names the only record that may reference a frame.
+type Owner struct {
+	BucketID uint64
+	Key      string
+	WriteID  WriteID
+}
+
+// Table is the extent table. Its operations are linearizable.
+type Table interface {
+	// CreateExtent inserts row, or returns ErrExists.
+	CreateExtent(ctx context.Context, row *Row) error
+	// GetExtent returns the row of id, or ErrNotFound.
+	GetExtent(ctx context.Context, id ID) (*Row, error)
+	// UpdateExtent replaces the row of id by the result of update, or deletes it if that is nil.
+	// update may modify its argument, and runs again after a conflict; its error is returned
+	// unchanged. An absent row gives ErrNotFound.
+	UpdateExtent(ctx context.Context, id ID, update func(*Row) (*Row, error)) error
+}

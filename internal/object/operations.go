@@ -1,0 +1,33 @@
+package object
+
+import "context"
+
+// Operations lists the S3 operations. *Service implements it; a protocol front end depends on it.
+type Operations interface {
+	CreateBucket(ctx context.Context, name string) error
+	GetBucket(ctx context.Context, name string) (Bucket, error)
+	// ListBuckets returns every bucket, ordered by name.
+	ListBuckets(ctx context.Context) ([]Bucket, error)
+	DeleteBucket(ctx context.Context, name string) error
+
+	PutObject(ctx context.Context, input PutInput) (WriteOutput, error)
+	CopyObject(ctx context.Context, input CopyInput) (WriteOutput, error)
+	GetObject(ctx context.Context, input GetInput) (GetOutput, error)
+	// HeadObject is GetObject without the body. Its output includes the tags.
+	HeadObject(ctx context.Context, input GetInput) (GetOutput, error)
+	GetObjectAttributes(ctx context.Context, bucket, key string, conditions Conditions, page PartPage) (AttributesOutput, error)
+	// SetObjectTags replaces the tags; an empty list deletes them.
+	SetObjectTags(ctx context.Context, bucket, key string, tags Pairs) error
+	DeleteObject(ctx context.Context, bucket string, deletion Deletion) error
+	// DeleteObjects returns one result per deletion, nil for success, unless the whole request fails.
+	DeleteObjects(ctx context.Context, bucket string, deletions []Deletion) ([]error, error)
+	ListObjects(ctx context.Context, input ListInput) (ListOutput, error)
+
+	CreateUpload(ctx context.Context, input CreateUploadInput) (Upload, error)
+	UploadPart(ctx context.Context, input UploadPartInput) (WriteOutput, error)
+	UploadPartCopy(ctx context.Context, input CopyPartInput) (WriteOutput, error)
+	CompleteUpload(ctx context.Context, input CompleteUploadInput) (WriteOutput, error)
+	AbortUpload(ctx context.Context, name UploadName) error
+	ListParts(ctx context.Context, name UploadName, page PartPage) (ListPartsOutput, error)
+	ListUploads(ctx context.Context, input ListUploadsInput) (ListUploadsOutput, error)
+}

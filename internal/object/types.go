@@ -1,0 +1,285 @@
+package object
+
+import (
+	"io"
+	"time"
+)
+
+// The limits of S3.
+const (
+	MaxKeyLength = 1024
+	// MaxPayloadSize bounds one PutObject, UploadPart, CopyObject or UploadPartCopy.
+	MaxPayloadSize = 5 << 30
+	// MinPartSize applies to every part of a completed upload except the last.
+	MinPartSize  = 5 << 20
+	MaxPartCount = 10000
+	// MaxPageSize bounds the entries of one listing page and the keys of one DeleteObjects.
+	MaxPageSize = 1000
+	MaxTagCount = 10
+)
+
+// UnknownSize is the Payload.Size of a body whose length is not declared.
+const UnknownSize = -1
+
+// Bucket describes a bucket.
+type Bucket struct {
+	Name         string
+	CreationTime time.Time
+}
+
+// Info describes one version of an object.
+type Info struct {
+	Size             int64
+	ETag             ETag
+	ModificationTime time.Time
+	Checksum         Checksum
+	// Headers holds the content headers and the user metadata, under the names that the writer chose.
+	Headers Pairs
+	Tags    Pairs
+}
+
+// Conditions holds the preconditions of a request; a zero field is absent. IfMatch and IfNoneMatch are
+// the header values as sent: "*", or ETags, quoted or not, separated by commas. A write uses only
+// those two, and takes one ETag in each.
+type Conditions struct {
+	IfMatch           string
+	IfNoneMatch       string
+	IfModifiedSince   time.Time
+	IfUnmodifiedSince time.Time
+}
+
+// RangeKind selects the form of a Range.
+type RangeKind uint8
+
+// The forms of a Range header.
+const (
+	RangeNone    RangeKind = iota // the whole object
+	RangeBounded                  // bytes=First-Last, with First <= Last
+	RangeFrom                     // bytes=First-
+	RangeSuffix                   // bytes=-SuffixLength
+)
+
+// Range is a byte range as the client requested it. The zero value is the whole object.
+type Range struct {
+	Kind         RangeKind
+	First, Last  int64
+	SuffixLength int64
+}
+
+// GetInput is the input of GetObject and HeadObject.
+type GetInput struct {
+	Bucket, Key string
+	Conditions  Conditions
+	Range       Range
+	// PartNumber selects one part, counted from 1. It is 0 when absent, and excludes Range.
+	PartNumber int
+}
+
+// GetOutput is the output of GetObject and HeadObject. Info is also set with ErrNotModified and
+// ErrInvalidRange. Info.Checksum covers exactly the selected bytes: it is the part's checksum with
+// PartNumber, and absent with a Range.
+type GetOutput struct {
+	Info
+	// ChecksumType is that of the whole object, also when a part is selected.
+	ChecksumType ChecksumType
+	// Offset and Length delimit the selected bytes.
+	Offset, Length int64
+	// IsPartial calls for status 206 and a Content-Range header.
+	IsPartial bool
+	// Data holds the whole body if Body is nil.
+	Data []byte
+	// Body, if not nil, yields the whole body and must be closed. Its first bytes are already verified.
+	Body Body
+}
+
+// Body streams the verified bytes of one version. After an error, the caller must abort the response.
+type Body interface {
+	io.ReadCloser
+	// WriteTo passes each chunk to the writer without copying it.
+	io.WriterTo
+}
+
+// Payload is the body of PutObject or UploadPart, with what the client declared about it.
+type Payload struct {
+	// Data holds the whole body if Reader is nil. It is the cheaper form for a body that is in memory.
+	Data []byte
+	// Reader yields Size bytes. It is read until io.EOF; any other error prevents the commit.
+	Reader io.Reader
+	// Size is the length of Reader's bytes, or UnknownSize.
+	Size int64
+	// ContentMD5 is the expected raw MD5, or nil.
+	ContentMD5 []byte
+	// Checksum names the algorithm to compute and store, and the expected digest unless that is nil.
+	Checksum Checksum
+	// GetTrailingChecksum, if set, is called after io.EOF, and its result replaces Checksum.
+	GetTrailingChecksum func() (Checksum, error)
+}
+
+// PutInput is the input of PutObject.
+type PutInput struct {
+	Bucket, Key   string
+	Headers, Tags Pairs
+	Conditions    Conditions
+	Payload       Payload
+}
+
+// WriteOutput describes the object or the part that a request wrote.
+type WriteOutput struct {
+	Size             int64
+	ETag             ETag
+	ModificationTime time.Time
+	Checksum         Checksum
+}
+
+// CopySource names the object that a copy reads. A failed condition is always ErrPreconditionFailed.
+type CopySource struct {
+	Bucket, Key string
+	Conditions  Conditions
+}
+
+// CopyInput is the input of CopyObject.
+type CopyInput struct {
+	Source      CopySource
+	Bucket, Key string
+	Conditions  Conditions
+	// ReplaceHeaders and ReplaceTags select Headers and Tags instead of those of the source.
+	ReplaceHeaders, ReplaceTags bool
+	Headers, Tags               Pairs
+	// ChecksumAlgorithm defaults to that of the source.
+	ChecksumAlgorithm ChecksumAlgorithm
+}
+
+// Deletion names one key to delete. IfMatch is "", "*" or one ETag; an absent key always succeeds.
+type Deletion struct {
+	Key     string
+	IfMatch string
+}
+
+// ListInput is the input of ListObjects, which serves every version of the listing API.
+type ListInput struct {
+	Bucket, Prefix, Delimiter string
+	// StartAfter is exclusive. If it lies within a common prefix, the listing skips that whole prefix.
+	StartAfter string
+	// MaxKeys bounds objects plus common prefixes. It is clamped to MaxPageSize; 0 lists nothing.
+	MaxKeys int
+}
+
+// ListEntry is one object of a listing.
+type ListEntry struct {
+	Key              string
+	Size             int64
+	ETag             ETag
+	ModificationTime time.Time
+}
+
+// ListOutput is one page, in byte order.
+type ListOutput struct {
+	Objects        []ListEntry
+	CommonPrefixes []string
+	IsTruncated    bool
+	// NextStartAfter is the last key or common prefix of a truncated page.
+	NextStartAfter string
+}
+
+// CreateUploadInput is the input of CreateUpload.
+type CreateUploadInput struct {
+	Bucket, Key       string
+	Headers, Tags     Pairs
+	ChecksumAlgorithm ChecksumAlgorithm
+	ChecksumType      ChecksumType
+}
+
+// Upload describes a multipart upload in progress.
+type Upload struct {
+	Key, UploadID     string
+	CreationTime      time.Time
+	ChecksumAlgorithm ChecksumAlgorithm
+	ChecksumType      ChecksumType
+}
+
+// UploadName names a multipart upload in a request.
+type UploadName struct {
+	Bucket, Key, UploadID string
+}
+
+// UploadPartInput is the input of UploadPart.
+type UploadPartInput struct {
+	UploadName
+	PartNumber int
+	Payload    Payload
+}
+
+// CopyPartInput is the input of UploadPartCopy.
+type CopyPartInput struct {
+	UploadName
+	PartNumber int
+	Source     CopySource
+	// Range is RangeNone, or RangeBounded within the source.
+	Range Range
+}
+
+// CompletedPart is one element of the part list that completes an upload.
+type CompletedPart struct {
+	PartNumber int
+	// ETag is the text as sent, quoted or not.
+	ETag     string
+	Checksum Checksum
+}
+
+// CompleteUploadInput is the input of CompleteUpload.
+type CompleteUploadInput struct {
+	UploadName
+	Parts      []CompletedPart
+	Conditions Conditions
+	// Checksum, ChecksumType and ObjectSize are verified unless they are zero.
+	Checksum     Checksum
+	ChecksumType ChecksumType
+	ObjectSize   *int64
+}
+
+// Part describes a part of an upload or of a multipart object. A part of an object has no ETag and no
+// ModificationTime.
+type Part struct {
+	PartNumber int
+	WriteOutput
+}
+
+// PartPage selects the parts after PartNumberMarker. MaxParts is clamped to MaxPageSize.
+type PartPage struct {
+	PartNumberMarker, MaxParts int
+}
+
+// PartList is one page of parts, in ascending order.
+type PartList struct {
+	Parts                []Part
+	IsTruncated          bool
+	NextPartNumberMarker int
+}
+
+// ListPartsOutput is the output of ListParts.
+type ListPartsOutput struct {
+	Upload Upload
+	PartList
+}
+
+// AttributesOutput is the output of GetObjectAttributes. The total number of parts is ETag.PartCount;
+// PartList is empty for a single-part object.
+type AttributesOutput struct {
+	Info
+	PartList
+}
+
+// ListUploadsInput is the input of ListUploads. UploadIDMarker is ignored without KeyMarker.
+type ListUploadsInput struct {
+	Bucket, Prefix, Delimiter string
+	KeyMarker, UploadIDMarker string
+	MaxUploads                int
+}
+
+// ListUploadsOutput is one page of uploads, ordered by key and then by creation time.
+type ListUploadsOutput struct {
+	Uploads                           []Upload
+	CommonPrefixes                    []string
+	IsTruncated                       bool
+	NextKeyMarker, NextUploadIDMarker string
+}

@@ -1,0 +1,63 @@
+package metadata
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Definite outcomes. A write that returns one of these has changed nothing.
+var (
+	ErrNoSuchBucket   = errors.New("bucket does not exist")
+	ErrBucketExists   = errors.New("bucket already exists")
+	ErrBucketNotEmpty = errors.New("bucket is not empty")
+	// ErrBucketReplaced means that the bucket's name now has another ID. Frames name their owner by
+	// bucket ID, so the caller must resolve the name and write the bytes again.
+	ErrBucketReplaced     = errors.New("bucket was deleted and created again")
+	ErrNoSuchKey          = errors.New("key does not exist")
+	ErrPreconditionFailed = errors.New("condition does not hold")
+	ErrNoSuchUpload       = errors.New("upload does not exist")
+	// ErrPartChanged means that a part of a completion was uploaded again after it was listed.
+	ErrPartChanged = errors.New("part is absent or has another write ID")
+	// ErrObjectReplaced means that the version whose parts were requested is no longer current.
+	ErrObjectReplaced = errors.New("object was overwritten or deleted")
+	ErrConflict       = errors.New("row does not have the expected version")
+	// ErrExtentFenced means that the bytes are in an extent that compaction may delete (I12). The
+	// caller must write them again.
+	ErrExtentFenced = errors.New("extent is fenced")
+	// ErrUnavailable means that no leader answered before the context ended.
+	ErrUnavailable = errors.New("shard is unavailable")
+	ErrOverloaded  = errors.New("shard is overloaded")
+)
+
+// ErrOutcomeUnknown means that a write may have been applied, or may still be.
+var ErrOutcomeUnknown = errors.New("outcome of the write is unknown")
+
+// errBucketClosed makes the client resolve the bucket's name at the root shard again.
+var errBucketClosed = errors.New("shard is closed for this bucket generation")
+
+var errExtentNotFenced = errors.New("extent is not fenced")
+
+var statusErrors = map[Status]error{
+	Status_STATUS_BUCKET_CLOSED:       errBucketClosed,
+	Status_STATUS_BUCKET_NOT_EMPTY:    ErrBucketNotEmpty,
+	Status_STATUS_NO_SUCH_KEY:         ErrNoSuchKey,
+	Status_STATUS_PRECONDITION_FAILED: ErrPreconditionFailed,
+	Status_STATUS_NO_SUCH_UPLOAD:      ErrNoSuchUpload,
+	Status_STATUS_PART_CHANGED:        ErrPartChanged,
+	Status_STATUS_CONFLICT:            ErrConflict,
+	Status_STATUS_EXTENT_FENCED:       ErrExtentFenced,
+	Status_STATUS_EXTENT_NOT_FENCED:   errExtentNotFenced,
+	Status_STATUS_OBJECT_REPLACED:     ErrObjectReplaced,
+	Status_STATUS_OVERLOADED:          ErrOverloaded,
+}
+
+// toError returns the error of a final status, or nil for STATUS_OK.
+func (s Status) toError() error {
+	if s == Status_STATUS_OK {
+		return nil
+	}
+	if err, found := statusErrors[s]; found {
+		return err
+	}
+	return fmt.Errorf("%w: status %v", ErrOutcomeUnknown, s)
+}

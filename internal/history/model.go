@@ -1,0 +1,114 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+)
+
+const (
+	// absentValue is the value of a key without an object.
+	absentValue = ""
+	// unobservedValue stands for every value that no response and no condition names.
+	unobservedValue = "\x00unobserved"
+)
+
+// registerState is the sequential state of one key.
+//
+// A write with an unknown outcome is concurrent with everything after it, so k of them multiply the
+// search by 2^k. Those whose value nobody observed are interchangeable. The state counts them and
+// applies one only when a response cannot be explained without it.
+type registerState struct {
+	value          string
+	pendingPuts    int
+	pendingCreates int
+	pendingDeletes int
+	// ended is set by the marker that follows the last response.
+	ended bool
+}
+
+// endMarker is the input of the operation that follows every response.
+type endMarker struct{}
+
+var registerModel = (&porcupine.NondeterministicModel{
+	Init: func() []any { return []any{registerState{}} },
+	Step: func(state, input, _ any) []any { return state.(registerState).computeSuccessors(input) },
+}).ToModel()
+
+func (s registerState) computeSuccessors(input any) []any {
+	operation, isOperation := input.(*Operation)
+	switch {
+	case !isOperation:
+		return []any{registerState{ended: true}}
+	case s.ended:
+		return []any{s}
+	case operation.Response.Outcome == Unknown:
+		return s.applyUnknown(&operation.Request)
+	}
+	if next, isLegal := s.applyCompleted(operation); isLegal {
+		return []any{next}
+	}
+	var successors []any
+	for _, state := range s.applyPending() {
+		if next, isLegal := state.applyCompleted(operation); isLegal {
+			successors = append(successors, next)
+		}
+	}
+	return successors
+}
+
+// applyUnknown handles a write with an unknown outcome and an unobserved value. One with IfMatch is
+// legal only where it has an effect, or after the end marker; this excludes equivalent orders.
+func (s registerState) applyUnknown(request *Request) []any {
+	switch {
+	case request.IfMatch != "" && request.IfMatch != s.value:
+		return nil
+	case request.IfMatch != "" && request.Kind == Delete:
+		s.value = absentValue
+	case request.IfMatch != "":
+		s.value = unobservedValue
+	case request.Kind == Delete:
+		s.pendingDeletes++
+	case request.IfAbsent:
+		s.pendingCreates++
+	default:
+		s.pendingPuts++
+	}
+	return []any{s}
+}
+
+// applyPending returns the states that one pending write reaches. A longer sequence explains no
+// further response, because a failed IfMatch accepts an absent key.
+func (s registerState) applyPending() []registerState {
+	states := slices.Repeat([]registerState{s}, 3)
+	states[0].value, states[0].pendingPuts = unobservedValue, s.pendingPuts-1
+	states[1].value, states[1].pendingDeletes = absentValue, s.pendingDeletes-1
+	states[2].value, states[2].pendingCreates = unobservedValue, s.pendingCreates-1
+	if s.value != absentValue {
+		states = states[:2]
+	}
+	return slices.DeleteFunc(states, func(state registerState) bool {
+		return min(state.pendingPuts, state.pendingDeletes, state.pendingCreates) < 0
+	})
+}
+
+func (s registerState) applyCompleted(operation *Operation) (next registerState, isLegal bool) {
+	request, response := &operation.Request, &operation.Response
+	conditionHolds := (request.IfMatch == "" || request.IfMatch == s.value) && (!request.IfAbsent || s.value == absentValue)
+	switch {
+	case response.Outcome == NotFound:
+		return s, s.value == absentValue
+	case response.Outcome == PreconditionFailed:
+		return s, !conditionHolds
+	case !operation.isWrite():
+		return s, s.value == response.Value && s.value != absentValue
+	case request.Kind == Put:
+		s.value = request.Value
+		return s, conditionHolds
+	default:
+		// S3 acknowledges a conditional DELETE of an absent key.
+		isLegal = conditionHolds || s.value == absentValue
+		s.value = absentValue
+		return s, isLegal
+	}
+}

@@ -1,0 +1,128 @@
+package coherence
+
+import (
+	"bytes"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/tyto-store/tyto/internal/clock"
+)
+
+const (
+	// A lease saves one validation per read and costs a round trip in the next write. A key that has
+	// never been seen to change is leased at its second read. Any other must show that one of its
+	// versions is read often enough to repay that cost.
+	unchangedKeyReadCount = 2
+	changedKeyReadCount   = 8
+
+	// A key is hot after hotChangeCount consecutive versions that were each cached for less than
+	// hotVersionLifetime.
+	hotChangeCount     = 8
+	hotVersionLifetime = 50 * time.Millisecond
+
+	// entryOverheadBytes estimates the memory of an entry and its decoded record beyond the encoding.
+	entryOverheadBytes = 700
+)
+
+// Entry is one version of a cached record. Its exported fields are immutable.
+type Entry[Record any] struct {
+	Lease  Lease
+	Key    Key
+	Record Record
+	Stamp  Stamp
+
+	encoded   []byte
+	firstSeen clock.Instant
+	// readCount stops at changedKeyReadCount, so the hits of a popular entry write no shared memory.
+	readCount         atomic.Uint32
+	requiredReadCount uint32
+	rapidChangeCount  uint32
+}
+
+// CountRead records one read of the entry.
+func (e *Entry[Record]) CountRead() {
+	if e.readCount.Load() < changedKeyReadCount {
+		e.readCount.Add(1)
+	}
+}
+
+// NeedsLease reports whether the key is read often enough, relative to its writes, to ask for a lease.
+func (e *Entry[Record]) NeedsLease() bool {
+	return e != nil && e.readCount.Load() >= e.requiredReadCount
+}
+
+// IsHot reports whether the key changes so often that nearly every validation returns a new version.
+func (e *Entry[Record]) IsHot(now clock.Instant) bool {
+	return e != nil && e.rapidChangeCount >= hotChangeCount && now.Sub(e.firstSeen) < hotVersionLifetime
+}
+
+// Cache holds a gateway's records. An entry proves nothing by being here, so entries may be stored in
+// any order and evicted at any time. It is safe for concurrent use.
+type Cache[Record any] struct {
+	entries *otter.Cache[uint64, *Entry[Record]]
+	decode  func(encoded []byte) (Record, error)
+}
+
+// NewCache returns a cache of about capacityBytes. The records that decode returns may alias encoded.
+func NewCache[Record any](capacityBytes uint64, decode func(encoded []byte) (Record, error)) *Cache[Record] {
+	return &Cache[Record]{decode: decode, entries: otter.Must(&otter.Options[uint64, *Entry[Record]]{
+		MaximumWeight: capacityBytes,
+		Weigher: func(_ uint64, entry *Entry[Record]) uint32 {
+			return uint32(entryOverheadBytes + len(entry.Key.Name) + 2*len(entry.encoded))
+		},
+		OnAtomicDeletion: func(event otter.DeletionEvent[uint64, *Entry[Record]]) { event.Value.Lease.release() },
+		// Maintenance runs on the caller, which saves a goroutine wake-up.
+		Executor: func(task func()) { task() },
+	})}
+}
+
+// Find returns the entry of key, whose HashKey is hash, or nil.
+func (c *Cache[Record]) Find(hash uint64, key Key) *Entry[Record] {
+	if entry, isFound := c.entries.GetIfPresent(hash); isFound && entry.Key == key {
+		return entry
+	}
+	return nil
+}
+
+// Store caches the record that the leader returned for a validation. It retains neither encoded nor
+// the memory of the key's name.
+func (c *Cache[Record]) Store(validation *Validation[Record], encoded []byte, stamp Stamp, now clock.Instant) (*Entry[Record], error) {
+	entry := &Entry[Record]{Stamp: stamp, firstSeen: now, requiredReadCount: unchangedKeyReadCount}
+	entry.Lease.hash = validation.Hash
+	previous := validation.Cached
+	if previous != nil && bytes.Equal(previous.encoded, encoded) {
+		entry.Key, entry.Record, entry.encoded, entry.firstSeen = previous.Key, previous.Record, previous.encoded, previous.firstSeen
+		entry.requiredReadCount, entry.rapidChangeCount = previous.requiredReadCount, previous.rapidChangeCount
+		entry.readCount.Store(previous.readCount.Load())
+	} else {
+		entry.Key = Key{BucketID: validation.Key.BucketID, Name: strings.Clone(validation.Key.Name)}
+		entry.encoded = bytes.Clone(encoded)
+		var err error
+		if entry.Record, err = c.decode(entry.encoded); err != nil {
+			return nil, err
+		}
+		entry.readCount.Store(1)
+		entry.inheritRates(previous)
+	}
+	c.entries.Set(validation.Hash, entry)
+	return entry, nil
+}
+
+// inheritRates derives the read and write rates of the key from the version that e replaces.
+func (e *Entry[Record]) inheritRates(previous *Entry[Record]) {
+	if previous == nil {
+		return
+	}
+	if previous.readCount.Load() < changedKeyReadCount {
+		e.requiredReadCount = changedKeyReadCount
+	}
+	if e.firstSeen.Sub(previous.firstSeen) < hotVersionLifetime {
+		e.rapidChangeCount = min(previous.rapidChangeCount+1, hotChangeCount)
+	}
+}
+
+// Remove drops the entry with the given hash, if any.
+func (c *Cache[Record]) Remove(hash uint64) { c.entries.Invalidate(hash) }

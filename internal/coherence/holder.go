@@ -1,0 +1,171 @@
+package coherence
+
+import (
+	"cmp"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+)
+
+// Holder is a gateway's side of the lease protocol for one shard. It is safe for concurrent use.
+type Holder struct {
+	gatewayID uint64
+	shardID   uint64
+
+	mutex sync.Mutex
+	// session is the newest session that any message has named. Older ones never become valid again.
+	session *session
+}
+
+// session is one gateway's session with one leader. Holder.mutex guards the fields that are not atomic.
+type session struct {
+	holder   *Holder
+	term, id uint64
+	// expiry ends the session lease, and renewalTime is when a hit should renew it. Both are clock.Instants.
+	expiry, renewalTime atomic.Int64
+	// processed is the sequence number up to which there is no gap; newest is the highest one seen.
+	processed, newest uint64
+	leases            map[uint64]*Lease
+}
+
+// Lease is the key lease of one cached record. The zero value is not held.
+type Lease struct {
+	hash    uint64
+	session atomic.Pointer[session]
+	// isReleased prevents a grant to a record that has left the cache.
+	isReleased atomic.Bool
+}
+
+// NewHolder returns the state of a gateway that has no session with the shard yet. A Holder must not
+// be replaced while its gatewayID is in use.
+func NewHolder(gatewayID, shardID uint64) *Holder {
+	holder := &Holder{gatewayID: gatewayID, shardID: shardID}
+	holder.session = &session{holder: holder}
+	return holder
+}
+
+// GetState returns the state to send with a request or as an acknowledgment.
+func (h *Holder) GetState() *SessionState {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return &SessionState{GatewayId: h.gatewayID, Term: h.session.term, SessionId: h.session.id, Sequence: h.session.processed}
+}
+
+// Invalidate processes an update that the leader sent on its own.
+func (h *Holder) Invalidate(update *SessionUpdate) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.invalidateLocked(update)
+}
+
+// Renew processes the update in the reply to a request that was sent at sendTime or later, and the
+// key leases that the reply granted.
+func (h *Holder) Renew(update *SessionUpdate, sendTime clock.Instant, granted []*Lease) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current := h.invalidateLocked(update)
+	// I8: after a gap, the renewal would revive a lease whose invalidation was lost.
+	if current == nil || current.processed < update.Sequence {
+		return
+	}
+	// I6: the leader's clock may run fast and this one slow, so the drift margin applies twice.
+	duration := clock.Shorten(clock.Shorten(time.Duration(update.LeaseNanoseconds)))
+	if expiry := sendTime.Add(duration); duration > 0 && int64(expiry) > current.expiry.Load() {
+		current.expiry.Store(int64(expiry))
+		current.renewalTime.Store(int64(sendTime.Add(duration / 2)))
+	}
+	// I8: a later invalidation, which may be for one of these keys, has overtaken the grants.
+	if current.newest > update.Sequence {
+		return
+	}
+	for _, lease := range granted {
+		current.grant(lease)
+	}
+}
+
+// invalidateLocked applies the update's invalidations and returns their session, or nil if it has ended.
+func (h *Holder) invalidateLocked(update *SessionUpdate) *session {
+	order := cmp.Or(cmp.Compare(update.GetTerm(), h.session.term), cmp.Compare(update.GetSessionId(), h.session.id))
+	count := uint64(len(update.GetInvalidatedHashes()))
+	if update.GetGatewayId() != h.gatewayID || order < 0 || count > update.Sequence {
+		return nil
+	}
+	if order > 0 {
+		h.session.revokeAll()
+		h.session = &session{holder: h, term: update.Term, id: update.SessionId, leases: make(map[uint64]*Lease)}
+	}
+	current := h.session
+	firstSequence := update.Sequence - count + 1
+	for index, hash := range update.InvalidatedHashes {
+		switch {
+		case firstSequence+uint64(index) <= current.processed:
+		case hash == allKeys:
+			current.revokeAll()
+		default:
+			current.revoke(hash)
+		}
+	}
+	current.newest = max(current.newest, update.Sequence)
+	if firstSequence <= current.processed+1 {
+		current.processed = max(current.processed, update.Sequence)
+	}
+	return current
+}
+
+func (s *session) grant(lease *Lease) {
+	s.revoke(lease.hash)
+	s.leases[lease.hash] = lease
+	lease.session.Store(s)
+	if lease.isReleased.Load() {
+		s.revoke(lease.hash)
+	}
+}
+
+func (s *session) revoke(hash uint64) {
+	if lease := s.leases[hash]; lease != nil {
+		// After a split, another shard's session may hold the same record.
+		lease.session.CompareAndSwap(s, nil)
+		delete(s.leases, hash)
+	}
+}
+
+func (s *session) revokeAll() {
+	for hash := range s.leases {
+		s.revoke(hash)
+	}
+}
+
+// Check reports whether the lease proves the record current at now, which must be read after the
+// request arrived. It returns a nonzero shardID to the one caller that should renew that shard's session.
+func (l *Lease) Check(now clock.Instant) (isValid bool, shardID uint64) {
+	current := l.session.Load()
+	if current == nil {
+		return false, 0
+	}
+	// The expiry may come from a renewal that also revoked this lease, so the lease is read again (I8).
+	expiry := current.expiry.Load()
+	if int64(now) >= expiry || l.session.Load() != current {
+		return false, 0
+	}
+	renewalTime := current.renewalTime.Load()
+	if int64(now) >= renewalTime && current.renewalTime.CompareAndSwap(renewalTime, expiry) {
+		return true, current.holder.shardID
+	}
+	return true, 0
+}
+
+// release gives the lease up for good. The leader is not told, and finds out at its next invalidation.
+func (l *Lease) release() {
+	l.isReleased.Store(true)
+	current := l.session.Load()
+	if current == nil {
+		return
+	}
+	current.holder.mutex.Lock()
+	defer current.holder.mutex.Unlock()
+	if current.leases[l.hash] == l {
+		current.revoke(l.hash)
+	}
+}

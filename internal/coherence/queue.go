@@ -1,0 +1,139 @@
+package coherence
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+)
+
+const (
+	// MaximumBatchSize is the largest number of keys in one request.
+	MaximumBatchSize = 128
+	// maximumInFlightCount bounds the unanswered requests to one shard, apart from full ones.
+	maximumInFlightCount = 8
+	// pipelineInterval is the least time between two requests while the first is unanswered. Over a
+	// short round trip it lets batches form, and over a long one it spares reads a second round trip.
+	pipelineInterval = 500 * time.Microsecond
+	// HotKeyInterval is the least time between requests that only hot keys need. It makes the leader's
+	// load from such a key depend on the number of gateways, and not on the number of readers.
+	HotKeyInterval = 2 * time.Millisecond
+)
+
+// Validation is one key of a Batch. All reads of the key that join the batch share it.
+type Validation[Record any] struct {
+	Key  Key
+	Hash uint64
+	// Cached is the entry to confirm, or nil.
+	Cached *Entry[Record]
+
+	// The sender sets the result before it closes Batch.Done: the current entry, or an error.
+	Result *Entry[Record]
+	Err    error
+}
+
+// Batch is the content of one request to a shard leader. An empty batch only renews the session.
+type Batch[Record any] struct {
+	Validations []Validation[Record]
+	Done        chan struct{}
+	// SendTime precedes every transmission of the batch.
+	SendTime clock.Instant
+
+	// isUrgent is false while the batch holds only hot keys.
+	isUrgent bool
+}
+
+// Action tells the caller of a Queue what to do next.
+type Action[Record any] struct {
+	// Send, unless nil, must be sent, and reported to Queue.Finish when it ends.
+	Send *Batch[Record]
+	// FlushDelay, unless 0, is the time after which Queue.Flush must be called.
+	FlushDelay time.Duration
+}
+
+// Queue batches a gateway's validations for one shard. Reads join only the open batch, which is
+// detached before it is sent (I5). The zero value is empty. It is safe for concurrent use.
+type Queue[Record any] struct {
+	mutex            sync.Mutex
+	open             *Batch[Record]
+	inFlightCount    int
+	lastSendTime     clock.Instant
+	isFlushScheduled bool
+}
+
+// Add requests a validation. Its result is batch.Validations[index] once batch.Done is closed.
+func (q *Queue[Record]) Add(validation Validation[Record], now clock.Instant) (batch *Batch[Record], index int, action Action[Record]) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	batch = q.openLocked()
+	batch.isUrgent = batch.isUrgent || !validation.Cached.IsHot(now)
+	for ; index < len(batch.Validations); index++ {
+		if shared := &batch.Validations[index]; shared.Hash == validation.Hash && shared.Key == validation.Key {
+			break
+		}
+	}
+	if index == len(batch.Validations) {
+		batch.Validations = append(batch.Validations, validation)
+	}
+	return batch, index, q.decideLocked(now)
+}
+
+// AddRenewal requests a batch even if no key needs one.
+func (q *Queue[Record]) AddRenewal(now clock.Instant) Action[Record] {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.openLocked().isUrgent = true
+	return q.decideLocked(now)
+}
+
+// Finish records that a sent batch has ended.
+func (q *Queue[Record]) Finish(now clock.Instant) Action[Record] {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.inFlightCount--
+	return q.decideLocked(now)
+}
+
+// Flush records that an Action's FlushDelay has passed.
+func (q *Queue[Record]) Flush(now clock.Instant) Action[Record] {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isFlushScheduled = false
+	return q.decideLocked(now)
+}
+
+func (q *Queue[Record]) openLocked() *Batch[Record] {
+	if q.open == nil {
+		q.open = &Batch[Record]{Done: make(chan struct{})}
+	}
+	return q.open
+}
+
+// decideLocked sends the open batch if it is due. While a request is in flight, its end or the next
+// read calls this again, so only an idle queue needs a timer.
+func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
+	batch := q.open
+	if batch == nil {
+		return Action[Record]{}
+	}
+	var interval time.Duration
+	switch {
+	case len(batch.Validations) >= MaximumBatchSize:
+	case q.inFlightCount >= maximumInFlightCount:
+		return Action[Record]{}
+	case !batch.isUrgent:
+		interval = HotKeyInterval
+	case q.inFlightCount > 0:
+		interval = pipelineInterval
+	}
+	if delay := q.lastSendTime.Add(interval).Sub(now); interval > 0 && delay > 0 {
+		if q.inFlightCount > 0 || q.isFlushScheduled {
+			return Action[Record]{}
+		}
+		q.isFlushScheduled = true
+		return Action[Record]{FlushDelay: delay}
+	}
+	q.open, q.lastSendTime, batch.SendTime = nil, now, now
+	q.inFlightCount++
+	return Action[Record]{Send: batch}
+}

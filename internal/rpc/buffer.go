@@ -1,0 +1,33 @@
+package rpc
+
+import (
+	"math/bits"
+	"sync"
+)
+
+// chunkBytes is the size of the buffers in which small frames are coalesced.
+const chunkBytes = 32 << 10
+
+// buffer is a pooled byte slice. Its capacity is chunkBytes times a power of two, plus slack so
+// that a payload of a power of two and its envelope do not double it.
+type buffer struct {
+	data      []byte
+	sizeClass int
+}
+
+var bufferPools [13]sync.Pool
+
+func acquireBuffer(size int) *buffer {
+	sizeClass := bits.Len(uint(max(size-1, 0) / (chunkBytes + chunkBytes/16)))
+	if pooled, ok := bufferPools[sizeClass].Get().(*buffer); ok {
+		return pooled
+	}
+	return &buffer{data: make([]byte, 0, (chunkBytes+chunkBytes/16)<<sizeClass), sizeClass: sizeClass}
+}
+
+func (b *buffer) release() {
+	b.data = b.data[:0]
+	bufferPools[b.sizeClass].Put(b)
+}
+
+func (b *buffer) hasRoom(size int) bool { return cap(b.data)-len(b.data) >= size }

@@ -1,0 +1,255 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxPendingCalls bounds the unanswered calls of one connection, on both ends.
+	maxPendingCalls = 1 << 16
+	// connectTimeout equals TCP's first retransmission timeout, so that a healed partition is not
+	// followed by the kernel's exponential backoff.
+	connectTimeout = time.Second
+	// timeoutResolution is the least time between two scans for expired calls.
+	timeoutResolution = 2 * time.Millisecond
+)
+
+// completion receives the outcome of a call exactly once. It must not block.
+type completion interface {
+	complete(payload []byte, err error)
+}
+
+type pendingCall struct {
+	completion completion
+	// deadline is measured from Transport.startTime. Zero means none.
+	deadline time.Duration
+}
+
+// client is the dialing end of a connection. It accepts calls while it is still dialing.
+type client struct {
+	connection
+	peer       *peer
+	lastCallID atomic.Uint64
+
+	// Guarded by connection.mutex.
+	isEstablished bool
+	pending       map[uint64]pendingCall
+	// One timer serves all calls. It is set for timerDeadline, or stopped if that is zero.
+	timer         *time.Timer
+	timerDeadline time.Duration
+
+	// Only checkLiveness uses these fields.
+	silentTicks, idleTicks int
+}
+
+func newClient(transport *Transport, remote *peer, class Class) *client {
+	c := &client{peer: remote, pending: map[uint64]pendingCall{}}
+	c.initialize(transport, c, class)
+	return c
+}
+
+func (c *client) run() {
+	if c.loopback == nil {
+		if err := c.dial(); err != nil {
+			c.close(fmt.Errorf("connect to %s: %w", c.peer.address, err))
+			return
+		}
+	}
+	c.mutex.Lock()
+	isOpen := c.err == nil
+	c.isEstablished = isOpen
+	c.mutex.Unlock()
+	if !isOpen {
+		return
+	}
+	c.peer.setReachable(true)
+	if c.loopback == nil {
+		c.transport.goroutines.Go(c.runReader)
+	}
+	c.runWriter()
+}
+
+func (c *client) dial() error {
+	if err := c.waitWhileIsolated(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
+	defer cancel()
+	raw, err := c.transport.network.Dial(ctx, c.peer.address)
+	if err != nil {
+		// The text alone is kept: a caller must not mistake this timeout for its own deadline.
+		return errors.New(err.Error())
+	}
+	if err := c.startTLS(raw, tls.Client); err != nil {
+		return err
+	}
+	address := text(c.transport.address)
+	hello, err := appendFrame(nil, frameHeader{kind: kindHello, status: uint8(c.class)}, address, len(address))
+	if err != nil {
+		return err
+	}
+	return c.writeBatch([]*buffer{{data: hello}})
+}
+
+// send queues a request and, unless call.completion is nil, registers it under the returned ID.
+func (c *client) send(method MethodID, request encodable, call pendingCall) (uint64, error) {
+	header := frameHeader{kind: kindOneWay, method: method}
+	if call.completion != nil {
+		header.kind, header.callID = kindRequest, c.lastCallID.Add(1)
+	}
+	frame, err := prepareFrame(header, request)
+	if err != nil {
+		return 0, wrapNotSent(err)
+	}
+	c.mutex.Lock()
+	if c.err != nil {
+		err = wrapNotSent(c.err)
+	} else if c.queuedBytes >= c.settings.queueBytes || len(c.pending) >= maxPendingCalls {
+		err = errQueueFull
+		c.transport.metrics.refusals[c.class].Inc()
+	} else if err = c.enqueueLocked(&frame); err != nil {
+		err = wrapNotSent(err)
+	}
+	if err != nil {
+		c.mutex.Unlock()
+		frame.discard()
+		return 0, err
+	}
+	if call.completion != nil {
+		c.pending[header.callID] = call
+		if call.deadline != 0 {
+			c.setTimerLocked(call.deadline)
+		}
+	}
+	c.unlockAndWake()
+	return header.callID, nil
+}
+
+// setTimerLocked makes the timer fire no later than deadline.
+func (c *client) setTimerLocked(deadline time.Duration) {
+	if c.timerDeadline != 0 && c.timerDeadline <= deadline {
+		return
+	}
+	c.timerDeadline = deadline
+	delay := deadline - time.Since(c.transport.startTime)
+	if c.timer == nil {
+		c.timer = time.AfterFunc(delay, c.expireCalls)
+	} else {
+		c.timer.Reset(delay)
+	}
+}
+
+func (c *client) expireCalls() {
+	now := time.Since(c.transport.startTime)
+	expired := map[uint64]completion{}
+	var nextDeadline time.Duration
+	c.mutex.Lock()
+	for callID, call := range c.pending {
+		if call.deadline == 0 {
+			continue
+		}
+		if call.deadline <= now {
+			expired[callID] = call.completion
+			delete(c.pending, callID)
+		} else if nextDeadline == 0 || call.deadline < nextDeadline {
+			nextDeadline = call.deadline
+		}
+	}
+	c.timerDeadline = 0
+	if nextDeadline != 0 {
+		c.setTimerLocked(max(nextDeadline, now+timeoutResolution))
+	}
+	c.mutex.Unlock()
+	for callID, call := range expired {
+		c.sendSignal(frameHeader{kind: kindCancel, callID: callID})
+		call.complete(nil, ErrTimeout)
+	}
+}
+
+// takeCall removes a pending call. Whoever receives the completion owns the outcome.
+func (c *client) takeCall(callID uint64) completion {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	call := c.pending[callID]
+	delete(c.pending, callID)
+	return call.completion
+}
+
+func (c *client) handleFrame(header frameHeader, payload []byte) error {
+	c.peer.setReachable(true)
+	switch header.kind {
+	case kindKeepalive:
+	case kindResponse:
+		if call := c.takeCall(header.callID); call != nil {
+			call.complete(payload, decodeStatus(header.status, payload))
+		}
+	default:
+		return fmt.Errorf("unexpected frame kind %d from a listener", header.kind)
+	}
+	return nil
+}
+
+func (c *client) handleLostFrame(header frameHeader) error {
+	header.status = statusLost
+	return c.handleFrame(header, nil)
+}
+
+func decodeStatus(status uint8, payload []byte) error {
+	switch status {
+	case statusOK:
+		return nil
+	case statusOverloaded:
+		return fmt.Errorf("the handler refused the request: %w", ErrOverloaded)
+	case statusShed:
+		return errQueueFull
+	case statusNoHandler:
+		return ErrNoHandler
+	case statusLost:
+		return ErrConnectionLost
+	default:
+		return &RemoteError{Message: string(payload)}
+	}
+}
+
+// checkLiveness needs no pings, because the listener answers any bytes within livenessInterval and
+// keeps sending while it holds a call.
+func (c *client) checkLiveness() {
+	c.mutex.Lock()
+	isWaiting := !c.isEstablished || len(c.pending) > 0 || c.queuedBytes > 0 || c.sentLast.Load()
+	c.mutex.Unlock()
+	hasReceived := c.hasReceived.Swap(false)
+	c.silentTicks = countTick(c.silentTicks, isWaiting && !hasReceived)
+	c.idleTicks = countTick(c.idleTicks, !isWaiting && !hasReceived)
+	switch {
+	case c.silentTicks >= deadTicks:
+		c.close(errSilent)
+	case c.silentTicks >= unreachableTicks:
+		c.peer.setReachable(false)
+	case c.idleTicks >= idleTicks:
+		c.close(errIdle)
+	}
+}
+
+func (c *client) handleClose(cause error) {
+	c.mutex.Lock()
+	pending, wasEstablished := c.pending, c.isEstablished
+	c.pending = nil
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.mutex.Unlock()
+
+	err := wrapNotSent(cause)
+	if wasEstablished {
+		err = fmt.Errorf("%w: %s: %w", ErrConnectionLost, c.peer.address, cause)
+	}
+	c.peer.removeClient(c, cause, wasEstablished)
+	for _, call := range pending {
+		call.completion.complete(nil, err)
+	}
+}

@@ -1,0 +1,14 @@
+// Package rpc carries protobuf messages between nodes.
+//
+// A Transport dials one connection per peer and Class on demand, multiplexes calls over it and
+// coalesces their writes. Both ends prove knowledge of the cluster's join token with mutual TLS.
+// No operation waits for the network while it queues a message: a peer that stops reading fills a
+// bounded queue, further calls fail with ErrOverloaded, and the connection is closed as dead.
+//
+// Messages are serialized before Call, Go, Send or a reply function returns, so the caller may then
+// reuse them. The bytes and string fields of a received message alias a buffer that belongs to that
+// message alone and is never reused.
+//
+// A call that fails with ErrNotSent did not reach a handler. After any other error the handler may
+// have run, or may still run.
+package rpc

@@ -1,0 +1,121 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// MaxMessageBytes is the largest serialized request or response.
+const MaxMessageBytes = 64 << 20
+
+// A frame is a header and a payload. The header is little-endian:
+//
+//	payload length (4) | kind (1) | status (1) | method (2) | call ID (8)
+const headerBytes = 16
+
+type frameKind uint8
+
+const (
+	kindHello     frameKind = iota + 1 // First frame of the dialer: status is the Class, payload its address.
+	kindRequest                        // Expects one kindResponse with the same call ID.
+	kindOneWay                         // A request without a response.
+	kindResponse                       // The status says what the payload is.
+	kindCancel                         // The caller no longer waits for the call ID.
+	kindPing                           // Asks for an immediate kindKeepalive.
+	kindKeepalive                      // Shows the dialer that the listener is running.
+)
+
+const (
+	statusOK         uint8 = iota // The payload is the response.
+	statusError                   // The payload is the text of the handler's error.
+	statusOverloaded              // The handler returned ErrOverloaded.
+	statusShed                    // Too many requests were running; the handler was not called.
+	statusNoHandler
+	statusLost // Injected message loss.
+)
+
+type frameHeader struct {
+	kind   frameKind
+	status uint8
+	method MethodID
+	callID uint64
+}
+
+// Message is the part of a vtprotobuf message that the transport uses.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVTUnsafe(buffer []byte) error
+}
+
+// Empty is a message without fields.
+type Empty struct{}
+
+// SizeVT implements Message.
+func (*Empty) SizeVT() int { return 0 }
+
+// MarshalToSizedBufferVT implements Message.
+func (*Empty) MarshalToSizedBufferVT([]byte) (int, error) { return 0, nil }
+
+// UnmarshalVTUnsafe implements Message. It ignores fields that a later version may add.
+func (*Empty) UnmarshalVTUnsafe([]byte) error { return nil }
+
+// encodable is what a frame's payload is written from.
+type encodable interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// text is a payload that is not protobuf.
+type text string
+
+func (t text) SizeVT() int { return len(t) }
+
+func (t text) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, t), nil }
+
+const noPayload = text("")
+
+// appendFrame appends a frame whose payload has size bytes. On error it returns buffer unchanged.
+func appendFrame(buffer []byte, header frameHeader, payload encodable, size int) ([]byte, error) {
+	start := len(buffer)
+	extended := slices.Grow(buffer, headerBytes+size)[:start+headerBytes+size]
+	frame := extended[start:]
+	binary.LittleEndian.PutUint32(frame, uint32(size))
+	frame[4], frame[5] = byte(header.kind), header.status
+	binary.LittleEndian.PutUint16(frame[6:], uint16(header.method))
+	binary.LittleEndian.PutUint64(frame[8:], header.callID)
+	if _, err := payload.MarshalToSizedBufferVT(frame[headerBytes:]); err != nil {
+		return buffer, fmt.Errorf("encode a message of method %#04x: %w", header.method, err)
+	}
+	return extended, nil
+}
+
+// frameReader decodes a stream of frames.
+type frameReader struct {
+	source io.Reader
+	header [headerBytes]byte
+}
+
+// readFrame returns the next frame. The caller owns the payload.
+func (r *frameReader) readFrame() (frameHeader, []byte, error) {
+	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+		return frameHeader{}, nil, err
+	}
+	size := binary.LittleEndian.Uint32(r.header[:])
+	if size > MaxMessageBytes {
+		return frameHeader{}, nil, fmt.Errorf("payload length %d exceeds %d", size, MaxMessageBytes)
+	}
+	header := frameHeader{
+		kind:   frameKind(r.header[4]),
+		status: r.header[5],
+		method: MethodID(binary.LittleEndian.Uint16(r.header[6:])),
+		callID: binary.LittleEndian.Uint64(r.header[8:]),
+	}
+	payload := make([]byte, size)
+	if _, err := io.ReadFull(r.source, payload); err != nil {
+		return frameHeader{}, nil, err
+	}
+	return header, payload, nil
+}

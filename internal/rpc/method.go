@@ -1,0 +1,154 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// MethodID names a method on the wire. The high byte names the package that owns it.
+type MethodID uint16
+
+// Method is a typed remote procedure. It holds no state, so it can be a package variable.
+type Method[Request, Response any] struct {
+	id    MethodID
+	class Class
+}
+
+type messagePointer[T any] interface {
+	*T
+	Message
+}
+
+// NewMethod declares a method. The last two type arguments are inferred.
+func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointer[Response]](
+	id MethodID, class Class,
+) Method[Request, Response] {
+	return Method[Request, Response]{id: id, class: class}
+}
+
+// WithClass returns the same method on another connection. One handler serves all classes.
+func (m Method[Request, Response]) WithClass(class Class) Method[Request, Response] {
+	m.class = class
+	return m
+}
+
+type callResult struct {
+	payload []byte
+	err     error
+}
+
+// waiter is the completion of a synchronous call. Its capacity is one.
+type waiter chan callResult
+
+func (w waiter) complete(payload []byte, err error) { w <- callResult{payload, err} }
+
+// callback is the completion of an asynchronous call.
+type callback[Response any] func(*Response, error)
+
+func (c callback[Response]) complete(payload []byte, err error) { c(decode[Response](payload, err)) }
+
+// decode passes err through if it is not nil.
+func decode[T any](payload []byte, err error) (*T, error) {
+	if err != nil {
+		return nil, err
+	}
+	message := new(T)
+	if err := any(message).(Message).UnmarshalVTUnsafe(payload); err != nil {
+		return nil, fmt.Errorf("rpc: decode %T: %w", message, err)
+	}
+	return message, nil
+}
+
+// Call sends request and waits for the response. When ctx ends, it returns ctx.Err() and the
+// handler's context is cancelled.
+func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, address string, request *Request) (*Response, error) {
+	return decode[Response](t.call(ctx, address, m.class, m.id, any(request).(encodable)))
+}
+
+func (t *Transport) call(ctx context.Context, address string, class Class, id MethodID, request encodable) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, wrapNotSent(err)
+	}
+	connection, err := t.getPeer(address).getClient(class)
+	if err != nil {
+		return nil, err
+	}
+	results := t.waiters.Get().(waiter)
+	defer t.waiters.Put(results)
+	callID, err := connection.send(id, request, pendingCall{completion: results})
+	if err != nil {
+		return nil, err
+	}
+	var result callResult
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		if connection.takeCall(callID) != nil {
+			connection.sendSignal(frameHeader{kind: kindCancel, callID: callID})
+			return nil, ctx.Err()
+		}
+		result = <-results
+	}
+	return result.payload, result.err
+}
+
+// Go sends request, in the order of the calls, and returns at once. done runs exactly once, never
+// on the calling goroutine, and must not block. A timeout of zero means none.
+func (m Method[Request, Response]) Go(t *Transport, address string, request *Request, timeout time.Duration, done func(*Response, error)) {
+	call := pendingCall{completion: callback[Response](done)}
+	if timeout != 0 {
+		call.deadline = time.Since(t.startTime) + max(timeout, 1)
+	}
+	if err := t.send(address, m.class, m.id, any(request).(encodable), call); err != nil {
+		go done(nil, err)
+	}
+}
+
+// Send queues request for a handler whose response is discarded. It never blocks. A nil result does
+// not imply delivery.
+func (m Method[Request, Response]) Send(t *Transport, address string, request *Request) error {
+	return t.send(address, m.class, m.id, any(request).(encodable), pendingCall{})
+}
+
+func (t *Transport) send(address string, class Class, id MethodID, request encodable, call pendingCall) error {
+	connection, err := t.getPeer(address).getClient(class)
+	if err == nil {
+		_, err = connection.send(id, request, call)
+	}
+	return err
+}
+
+// Handle serves the method with a function that may block, replacing any earlier handler. Requests
+// run concurrently, in no order. ctx ends when the caller gives up or the connection closes.
+func (m Method[Request, Response]) Handle(t *Transport, serve func(ctx context.Context, peer Peer, request *Request) (*Response, error)) {
+	t.setHandler(m.id, &handler{serveBlocking: func(ctx context.Context, peer Peer, payload []byte) (encodable, error) {
+		request, err := decode[Request](payload, nil)
+		if err != nil {
+			return nil, err
+		}
+		response, err := serve(ctx, peer, request)
+		return any(response).(encodable), err
+	}})
+}
+
+// HandleInline serves the method on the connection's reader, in arrival order, replacing any earlier
+// handler. serve must not block. It must call reply exactly once, at any time and from any goroutine,
+// except that it may omit the call for a method that is only used with Send. reply never blocks.
+func (m Method[Request, Response]) HandleInline(t *Transport, serve func(peer Peer, request *Request, reply func(*Response, error))) {
+	discardReply := func(*Response, error) {}
+	t.setHandler(m.id, &handler{serveInline: func(s *server, header frameHeader, payload []byte) {
+		request, err := decode[Request](payload, nil)
+		switch {
+		case err != nil:
+			s.reply(header, nil, err)
+		case header.kind == kindOneWay:
+			serve(s.peer, request, discardReply)
+		default:
+			serve(s.peer, request, func(response *Response, err error) { s.reply(header, any(response).(encodable), err) })
+		}
+	}})
+}
+
+// RemoveHandler makes later calls fail with ErrNoHandler. It does not wait for running handlers.
+func (m Method[Request, Response]) RemoveHandler(t *Transport) { t.setHandler(m.id, nil) }

@@ -81,6 +81,9 @@ type Owner struct {
 	WriteID  WriteID
 }
 
+// HasFinalLength reports whether no byte can be added to the extent any more.
+func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.Stopped }
+
 // Table is the extent table. Its operations are linearizable.
 type Table interface {
 	// CreateExtent inserts row, or returns ErrExists.

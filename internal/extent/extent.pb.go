@@ -24,11 +24,11 @@ const (
 type State int32
 
 const (
-	// The writer may still append, and the length is unknown.
+	// The writer may still append, unless the row is stopped, and may still commit what it appended.
 	State_STATE_OPEN State = 0
 	// The writer has stopped, and every write into the extent has been committed or abandoned.
 	State_STATE_CLOSED State = 1
-	// Repair fenced the writer out. A commit of bytes below the length may still arrive.
+	// The writer is presumed dead and is fenced out. A commit of bytes below the length may still arrive.
 	State_STATE_SEALED State = 2
 )
 
@@ -165,9 +165,9 @@ type Row struct {
 	// The disks that hold, or are receiving, a replica. It starts as write_disks and the fifth copy.
 	Disks []uint32 `protobuf:"varint,5,rep,packed,name=disks,proto3" json:"disks,omitempty"`
 	// The subset of disks whose replica is not known to have every byte below length intact.
-	// Meaningless while the extent is open.
+	// Meaningless until the length is final.
 	IncompleteDisks []uint32 `protobuf:"varint,6,rep,packed,name=incomplete_disks,json=incompleteDisks,proto3" json:"incomplete_disks,omitempty"`
-	// Final, and 0 while the extent is open.
+	// 0 until it is final (I10); see HasFinalLength.
 	Length            uint64 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
 	WriterNode        uint32 `protobuf:"varint,8,opt,name=writer_node,json=writerNode,proto3" json:"writer_node,omitempty"`
 	WriterIncarnation uint64 `protobuf:"varint,9,opt,name=writer_incarnation,json=writerIncarnation,proto3" json:"writer_incarnation,omitempty"`
@@ -177,7 +177,9 @@ type Row struct {
 	CreatedTime int64 `protobuf:"varint,11,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
 	ClosedTime  int64 `protobuf:"varint,12,opt,name=closed_time,json=closedTime,proto3" json:"closed_time,omitempty"`
 	// Belongs to the Table, for compare-and-set.
-	Version       uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
+	// The length of this open extent is final, but an upload still holds uncommitted bytes in it.
+	Stopped       bool `protobuf:"varint,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *Row) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Row) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
+}
+
 var File_internal_extent_extent_proto protoreflect.FileDescriptor
 
 const file_internal_extent_extent_proto_rawDesc = "" +
@@ -313,7 +322,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xb3\x03\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xcd\x03\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -331,7 +340,8 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\fcreated_time\x18\v \x01(\x03R\vcreatedTime\x12\x1f\n" +
 	"\vclosed_time\x18\f \x01(\x03R\n" +
 	"closedTime\x12\x18\n" +
-	"\aversion\x18\r \x01(\x04R\aversion*;\n" +
+	"\aversion\x18\r \x01(\x04R\aversion\x12\x18\n" +
+	"\astopped\x18\x0e \x01(\bR\astopped*;\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x00\x12\x10\n" +

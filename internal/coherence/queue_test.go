@@ -1,0 +1,85 @@
+package coherence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/clock"
+)
+
+const queueStartTime = clock.Instant(time.Hour)
+
+func TestI5ReadSharesOnlyAnUnsentValidation(t *testing.T) {
+	var queue Queue[string]
+	validation := Validation[string]{Key: manifestKey, Hash: manifestHash}
+	first, _, action := queue.Add(validation, queueStartTime)
+	require.Same(t, first, action.Send)
+
+	second, _, action := queue.Add(validation, queueStartTime)
+	require.NotSame(t, first, second)
+	require.Zero(t, action)
+	third, index, _ := queue.Add(validation, queueStartTime)
+	require.Same(t, second, third)
+	require.Zero(t, index)
+
+	require.Same(t, second, queue.Finish(queueStartTime).Send)
+	require.Len(t, second.Validations, 1)
+}
+
+func TestRequestsArePipelinedUpToALimit(t *testing.T) {
+	var queue Queue[string]
+	now := queueStartTime
+	for range maximumInFlightCount {
+		require.NotNil(t, queue.AddRenewal(now).Send)
+		now = now.Add(pipelineInterval)
+	}
+	for hash := range uint64(MaximumBatchSize) {
+		_, _, action := queue.Add(Validation[string]{Hash: hash}, now)
+		require.Equal(t, hash == MaximumBatchSize-1, action.Send != nil)
+	}
+}
+
+func TestHotKeyRequestsDoNotGrowWithReaders(t *testing.T) {
+	countRequests := func(readCount int) (requestCount int) {
+		var queue Queue[string]
+		var flushTime clock.Instant
+		cache := newStringCache()
+		entry := storeHotEntry(t, cache, queueStartTime)
+		perform := func(action Action[string], now clock.Instant) {
+			if action.FlushDelay > 0 {
+				flushTime = now.Add(action.FlushDelay)
+			}
+			if action.Send != nil {
+				requestCount++
+				entry = storeVersion(t, cache, time.Duration(now).String(), now)
+				require.Zero(t, queue.Finish(now))
+			}
+		}
+		for read := range readCount {
+			now := queueStartTime.Add(time.Second * time.Duration(read) / time.Duration(readCount))
+			if dueTime := flushTime; dueTime != 0 && dueTime <= now {
+				flushTime = 0
+				perform(queue.Flush(dueTime), dueTime)
+			}
+			_, _, action := queue.Add(Validation[string]{Key: manifestKey, Hash: manifestHash, Cached: entry}, now)
+			perform(action, now)
+		}
+		return requestCount
+	}
+	expected := int(time.Second / HotKeyInterval)
+	require.Equal(t, expected, countRequests(1_000))
+	require.Equal(t, expected, countRequests(100_000))
+}
+
+func TestColdKeyIsNotDelayedByPacing(t *testing.T) {
+	var queue Queue[string]
+	hot := Validation[string]{Key: manifestKey, Hash: manifestHash, Cached: storeHotEntry(t, newStringCache(), queueStartTime)}
+	queue.Add(hot, queueStartTime)
+	queue.Finish(queueStartTime)
+	_, _, action := queue.Add(hot, queueStartTime)
+	require.Equal(t, Action[string]{FlushDelay: HotKeyInterval}, action)
+	_, _, action = queue.Add(Validation[string]{Hash: otherHash}, queueStartTime)
+	require.Len(t, action.Send.Validations, 2)
+}

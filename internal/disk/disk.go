@@ -1,0 +1,194 @@
+// Package disk gives access to one directory that stands for one physical disk, real or in memory.
+//
+// Every operation passes through one gate, which tracks the disk's health and injects faults. The
+// first I/O error marks the disk failed, and every later operation returns ErrFailed: after a failed
+// fsync the kernel may have dropped the dirty pages, so a retry that succeeds would prove nothing.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrFailed matches every error of a failed disk.
+	ErrFailed = errors.New("disk failed")
+	// ErrFull matches an error that is due to a lack of space. The disk stays usable.
+	ErrFull = errors.New("disk full")
+)
+
+// Usage is the size and the free space of the file system that holds a disk.
+type Usage struct {
+	TotalBytes, AvailableBytes uint64
+}
+
+// Disk is safe for concurrent use. It owns no goroutine or descriptor, so it needs no Close.
+type Disk struct {
+	path    string
+	backend vfs.FS
+	failed  chan struct{}
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	err   error
+	// startTimes has one slot per pending operation. A free slot is zero.
+	startTimes []time.Time
+	delay      time.Duration
+	isFull     bool
+	// resumed is not nil during an injected stall, and is closed when that ends.
+	resumed chan struct{}
+}
+
+// Open returns the disk at path, and creates the directory if it is missing.
+func Open(path string) (*Disk, error) {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return nil, fmt.Errorf("open disk %s: %w", path, err)
+	}
+	opened := newDisk(absolutePath, vfs.Default)
+	if err := opened.MakeDirectory(absolutePath); err != nil {
+		return nil, fmt.Errorf("open disk %s: %w", path, err)
+	}
+	return opened, nil
+}
+
+func newDisk(path string, backend vfs.FS) *Disk {
+	return &Disk{path: path, backend: backend, failed: make(chan struct{})}
+}
+
+// FS returns the disk's file system. Its files implement File.
+func (d *Disk) FS() vfs.FS { return fileSystem{FS: d.backend, disk: d} }
+
+// Path returns the disk's directory within FS.
+func (d *Disk) Path() string { return d.path }
+
+// Join returns the path of a file below the disk's directory. Every method takes such full paths.
+func (d *Disk) Join(elements ...string) string {
+	return filepath.Join(d.path, filepath.Join(elements...))
+}
+
+// Failed returns a channel that is closed when the disk fails. A Disk never recovers.
+func (d *Disk) Failed() <-chan struct{} { return d.failed }
+
+// Err returns why the disk failed, or nil.
+func (d *Disk) Err() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.err
+}
+
+// StalledFor returns the age of the oldest pending operation, or zero.
+func (d *Disk) StalledFor() time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	var oldest time.Duration
+	for _, startTime := range d.startTimes {
+		if !startTime.IsZero() {
+			oldest = max(oldest, time.Since(startTime))
+		}
+	}
+	return oldest
+}
+
+// Usage costs one statfs call. Injected delays and stalls do not affect it.
+func (d *Disk) Usage() (Usage, error) {
+	d.mutex.Lock()
+	err, isFull := d.err, d.isFull
+	d.mutex.Unlock()
+	if err != nil {
+		return Usage{}, err
+	}
+	usage, err := d.backend.GetDiskUsage(d.path)
+	if isFull {
+		usage.AvailBytes = 0
+	}
+	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes}, d.classifyError(err)
+}
+
+// operationKind says which injected faults apply to an operation.
+type operationKind uint8
+
+const (
+	lookup     operationKind = 0
+	transfers  operationKind = 1 // Is slowed by SetDelay.
+	needsSpace operationKind = 2 // Is refused after SetFull.
+)
+
+// run passes operation through the gate.
+func (d *Disk) run(kind operationKind, operation func() error) error {
+	now := time.Now()
+	d.mutex.Lock()
+	if d.err != nil {
+		defer d.mutex.Unlock()
+		return d.err
+	}
+	slot := slices.IndexFunc(d.startTimes, time.Time.IsZero)
+	if slot < 0 {
+		slot, d.startTimes = len(d.startTimes), append(d.startTimes, now)
+	}
+	d.startTimes[slot] = now
+	delay, isFull, resumed := d.delay, d.isFull, d.resumed
+	d.mutex.Unlock()
+
+	err := d.waitForFaults(kind, delay, resumed)
+	if err == nil && isFull && kind&needsSpace != 0 {
+		err = syscall.ENOSPC
+	} else if err == nil {
+		err = operation()
+	}
+
+	d.mutex.Lock()
+	d.startTimes[slot] = time.Time{}
+	failure := d.err
+	d.mutex.Unlock()
+	// The kernel reports a write-back error to only one of several concurrent fsync calls.
+	if failure != nil {
+		return failure
+	}
+	return d.classifyError(err)
+}
+
+func runWithResult[T any](d *Disk, kind operationKind, operation func() (T, error)) (result T, err error) {
+	err = d.run(kind, func() (err error) {
+		result, err = operation()
+		return err
+	})
+	return result, err
+}
+
+// harmlessErrors are caused by the caller or by the process's limits, not by the disk.
+var harmlessErrors = []error{
+	io.EOF, fs.ErrNotExist, fs.ErrExist, fs.ErrClosed, fs.ErrInvalid, errors.ErrUnsupported,
+	syscall.EAGAIN, syscall.EBADF, syscall.EINTR, syscall.EINVAL, syscall.EISDIR, syscall.EMFILE,
+	syscall.ENAMETOOLONG, syscall.ENFILE, syscall.ENOMEM, syscall.ENOTDIR,
+}
+
+func (d *Disk) classifyError(err error) error {
+	switch {
+	case err == nil || slices.ContainsFunc(harmlessErrors, func(harmless error) bool { return errors.Is(err, harmless) }):
+		return err
+	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w: %s: %w", ErrFull, d.path, err)
+	default:
+		return d.markFailed(err)
+	}
+}
+
+func (d *Disk) markFailed(cause error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.err == nil {
+		d.err = fmt.Errorf("%w: %s: %w", ErrFailed, d.path, cause)
+		close(d.failed)
+	}
+	return d.err
+}

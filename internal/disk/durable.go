@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"path/filepath"
+)
+
+// ReadFile returns the contents of the file at path.
+func (d *Disk) ReadFile(path string) ([]byte, error) {
+	source, err := d.OpenFile(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	return io.ReadAll(source)
+}
+
+// WriteFileAtomic durably replaces the file at path: a crash leaves the old or the new contents.
+// Calls for one path must not overlap.
+func (d *Disk) WriteFileAtomic(path string, data []byte) error {
+	temporaryPath := path + ".tmp"
+	temporary, err := d.OpenFile(temporaryPath, Create)
+	if err != nil {
+		return err
+	}
+	if _, err = temporary.Write(data); err == nil {
+		err = temporary.Sync()
+	}
+	if err := errors.Join(err, temporary.Close()); err != nil {
+		return err
+	}
+	if err := d.FS().Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return d.SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the creations, renames and removals in the directory at path durable.
+func (d *Disk) SyncDirectory(path string) error {
+	directory, err := d.FS().OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// MakeDirectory durably creates the directory at path and any missing parents.
+func (d *Disk) MakeDirectory(path string) error {
+	parent := filepath.Dir(path)
+	if _, err := d.FS().Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := d.MakeDirectory(parent); err != nil {
+			return err
+		}
+	}
+	if err := d.FS().MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	// An existing directory is synced too: the process that created it may have died before it did.
+	return d.SyncDirectory(parent)
+}

@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Fail makes the disk fail as after an I/O error. ClearFaults does not undo it.
+func (d *Disk) Fail() { _ = d.markFailed(fmt.Errorf("injected: %w", syscall.EIO)) }
+
+// SetDelay adds delay to every read, write and sync.
+func (d *Disk) SetDelay(delay time.Duration) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.delay = delay
+}
+
+// SetFull makes the creation of files and every write fail with ErrFull, or ends that.
+func (d *Disk) SetFull(isFull bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isFull = isFull
+}
+
+// Stall blocks every new operation until Resume or Fail.
+func (d *Disk) Stall() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.resumed == nil {
+		d.resumed = make(chan struct{})
+	}
+}
+
+// Resume ends a stall.
+func (d *Disk) Resume() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.resumed != nil {
+		close(d.resumed)
+		d.resumed = nil
+	}
+}
+
+// ClearFaults undoes SetDelay, SetFull and Stall.
+func (d *Disk) ClearFaults() {
+	d.SetDelay(0)
+	d.SetFull(false)
+	d.Resume()
+}
+
+func (d *Disk) waitForFaults(kind operationKind, delay time.Duration, resumed <-chan struct{}) error {
+	if resumed != nil {
+		select {
+		case <-resumed:
+		case <-d.failed:
+			return d.Err()
+		}
+	}
+	if delay > 0 && kind&transfers != 0 {
+		time.Sleep(delay)
+	}
+	return nil
+}
+
+// Corrupt silently flips one bit in every stride bytes of each file at or below path, and returns
+// the number of flipped bits. The same seed chooses the same positions, so a repeat can undo them.
+func (d *Disk) Corrupt(path string, stride int64, seed uint64) (int, error) {
+	if stride <= 0 {
+		return 0, fmt.Errorf("corrupt %s: stride is %d, expected a positive number", path, stride)
+	}
+	return d.corruptTree(path, stride, rand.New(rand.NewPCG(seed, 0)))
+}
+
+func (d *Disk) corruptTree(path string, stride int64, random *rand.Rand) (int, error) {
+	info, err := d.backend.Stat(path)
+	if err != nil {
+		return 0, err
+	}
+	if !info.IsDir() {
+		var offsets []int64
+		for start := int64(0); start < info.Size(); start += stride {
+			offsets = append(offsets, start+random.Int64N(min(stride, info.Size()-start)))
+		}
+		return len(offsets), d.FlipBits(path, offsets...)
+	}
+	names, err := d.backend.List(path)
+	if err != nil {
+		return 0, err
+	}
+	slices.Sort(names)
+	total := 0
+	for _, name := range names {
+		count, err := d.corruptTree(filepath.Join(path, name), stride, random)
+		// The disk is in use, so a file can be deleted or truncated after it was listed.
+		if err != nil && !errors.Is(err, syscall.ENOENT) && !errors.Is(err, io.EOF) {
+			return total, err
+		}
+		total += count
+	}
+	return total, nil
+}
+
+// FlipBits silently flips the lowest bit of the bytes at offsets in an existing file.
+func (d *Disk) FlipBits(path string, offsets ...int64) error {
+	if memory, ok := d.backend.(*memoryFS); ok {
+		return memory.flipBits(path, offsets)
+	}
+	// Closing any descriptor of a file releases the process's lock on it, and lock files are empty.
+	if _, err := d.backend.Stat(path); err != nil || len(offsets) == 0 {
+		return err
+	}
+	target, err := d.backend.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	value := make([]byte, 1)
+	for _, offset := range offsets {
+		if _, err := target.ReadAt(value, offset); err != nil {
+			return err
+		}
+		value[0] ^= 1
+		if _, err := target.WriteAt(value, offset); err != nil {
+			return err
+		}
+	}
+	return target.Sync()
+}

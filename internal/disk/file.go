@@ -1,0 +1,145 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Alignment is the unit of direct I/O: offsets, lengths and buffer addresses are multiples of it.
+const Alignment = 4096
+
+// NewAlignedBuffer returns size zero bytes at an address that suits direct I/O.
+func NewAlignedBuffer(size int) []byte {
+	if buffer := make([]byte, size); getMisalignment(buffer) == 0 {
+		return buffer // The allocator aligns most multiples of the page size by itself.
+	}
+	buffer := make([]byte, size+Alignment)
+	start := (Alignment - getMisalignment(buffer)) % Alignment
+	return buffer[start : start+size : start+size]
+}
+
+func getMisalignment(buffer []byte) int {
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % Alignment)
+}
+
+// File is an open file of a Disk.
+type File interface {
+	vfs.File
+	// Truncate sets the length. It is durable after the next sync.
+	Truncate(length int64) error
+	// DropCache advises the kernel to evict a synced range from the page cache. A length of zero
+	// reaches to the end of the file.
+	DropCache(offset, length int64)
+}
+
+// OpenMode is a set of flags for OpenFile. With none, an existing file is opened for reading.
+type OpenMode uint8
+
+const (
+	// ReadWrite opens a file for reading and writing, and creates it if it is missing.
+	ReadWrite OpenMode = 1 << iota
+	// Create opens a new, empty file for reading and writing, in place of any existing one.
+	Create
+	// Direct bypasses the page cache where the file system supports that. Transfers must respect
+	// Alignment. A write is still durable only after a sync.
+	Direct
+)
+
+// OpenFile opens the file at path. A new file's name is durable only after SyncDirectory.
+func (d *Disk) OpenFile(path string, mode OpenMode) (File, error) {
+	var opened vfs.File
+	var err error
+	switch {
+	case mode&Create != 0:
+		opened, err = d.FS().Create(path, vfs.WriteCategoryUnspecified)
+	case mode&ReadWrite != 0:
+		opened, err = d.FS().OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	default:
+		opened, err = d.FS().Open(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result := opened.(*file)
+	result.isDirect = mode&Direct != 0
+	if result.isDirect && result.Fd() != vfs.InvalidFd {
+		enableDirectIO(result.Fd())
+	}
+	return result, nil
+}
+
+// file passes every operation of the embedded File that touches the disk through the gate. Close
+// does not, so that a failed or stalled disk still releases its descriptors.
+type file struct {
+	vfs.File
+	disk     *Disk
+	isDirect bool
+}
+
+var errMisaligned = errors.Join(errors.New("direct I/O with an unaligned offset, length or buffer"), fs.ErrInvalid)
+
+// transfer checks the alignment itself, so that a mistake shows on every kind of file system.
+func (f *file) transfer(kind operationKind, buffer []byte, offset int64, operation func() (int, error)) (int, error) {
+	if f.isDirect && len(buffer) > 0 && (offset%Alignment != 0 || len(buffer)%Alignment != 0 || getMisalignment(buffer) != 0) {
+		return 0, errMisaligned
+	}
+	if offset < 0 {
+		return 0, syscall.EINVAL
+	}
+	return runWithResult(f.disk, kind, operation)
+}
+
+func (f *file) Read(buffer []byte) (int, error) {
+	return f.transfer(transfers, buffer, 0, func() (int, error) { return f.File.Read(buffer) })
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	return f.transfer(transfers, buffer, offset, func() (int, error) { return f.File.ReadAt(buffer, offset) })
+}
+
+func (f *file) Write(data []byte) (int, error) {
+	return f.transfer(transfers|needsSpace, data, 0, func() (int, error) { return f.File.Write(data) })
+}
+
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	return f.transfer(transfers|needsSpace, data, offset, func() (int, error) { return f.File.WriteAt(data, offset) })
+}
+
+func (f *file) Preallocate(offset, length int64) error {
+	return f.disk.run(needsSpace, func() error { return f.File.Preallocate(offset, length) })
+}
+
+func (f *file) Stat() (vfs.FileInfo, error) { return runWithResult(f.disk, lookup, f.File.Stat) }
+
+func (f *file) Sync() error { return f.disk.run(transfers, f.File.Sync) }
+
+func (f *file) SyncData() error { return f.disk.run(transfers, f.File.SyncData) }
+
+func (f *file) SyncTo(length int64) (bool, error) {
+	return runWithResult(f.disk, transfers, func() (bool, error) { return f.File.SyncTo(length) })
+}
+
+// Prefetch is only a hint, so its result is ignored.
+func (f *file) Prefetch(offset, length int64) error {
+	_ = f.File.Prefetch(offset, length)
+	return nil
+}
+
+func (f *file) Truncate(length int64) error {
+	return f.disk.run(transfers, func() error {
+		if memory, ok := f.File.(*memoryFile); ok {
+			return memory.truncate(length)
+		}
+		return syscall.Ftruncate(int(f.Fd()), length)
+	})
+}
+
+func (f *file) DropCache(offset, length int64) {
+	if f.Fd() != vfs.InvalidFd {
+		dropCache(f.Fd(), offset, length)
+	}
+}

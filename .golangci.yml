@@ -18,7 +18,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/topology/**", "**/internal/sigv4/**", "!$test"]
+          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
@@ -65,6 +65,7 @@ linters:
             - github.com/tyto-store/tyto/internal/topology
             - github.com/tyto-store/tyto/internal/object
             - github.com/tyto-store/tyto/internal/sigv4
+            - github.com/tyto-store/tyto/internal/httpserver
         clients:
           list-mode: lax
           files: ["**/internal/workload/**", "**/internal/history/**", "!$test"]

@@ -38,12 +38,12 @@ const (
 
 // Authorization is what a request claims about its signature. It proves nothing until Verify accepts it.
 type Authorization struct {
-	AccessKey string
+	AccessKey, Region string
 	// PayloadHash is the signed payload mode or hex SHA-256. The caller checks the body against it.
 	PayloadHash string
 	IsPresigned bool
 
-	date, region, timestamp  string
+	date, timestamp          string
 	signedHeaders, signature string
 	signedAt                 time.Time
 	lifetime                 time.Duration
@@ -167,7 +167,7 @@ func (a *Authorization) parseCredential(credential string) error {
 	rest, hasSuffix := strings.CutSuffix(credential, scopeSuffix)
 	a.AccessKey, rest, _ = strings.Cut(rest, "/")
 	var hasRegion bool
-	if a.date, a.region, hasRegion = strings.Cut(rest, "/"); !hasSuffix || !hasRegion {
+	if a.date, a.Region, hasRegion = strings.Cut(rest, "/"); !hasSuffix || !hasRegion {
 		return errors.New("expected the credential ACCESS_KEY/YYYYMMDD/REGION" + scopeSuffix)
 	}
 	if a.date != a.timestamp[:dateLength] {

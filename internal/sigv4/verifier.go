@@ -30,7 +30,7 @@ func (v *Verifier) Verify(request *Request, authorization *Authorization, secret
 	if pointer := v.keys.Load(); pointer != nil {
 		cached = *pointer
 	}
-	scope := keyScope{secret, authorization.date, authorization.region}
+	scope := keyScope{secret, authorization.date, authorization.Region}
 	key, isCached := cached[scope]
 	if !isCached {
 		key = deriveSigningKey(secret, scope.date, scope.region)

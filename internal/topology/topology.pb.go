@@ -481,6 +481,10 @@ type AccessKey struct {
 	Secret             string                 `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
 	Name               string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	CreatedUnixSeconds int64                  `protobuf:"varint,4,opt,name=created_unix_seconds,json=createdUnixSeconds,proto3" json:"created_unix_seconds,omitempty"`
+	// A key without grants is unrestricted.
+	Grants []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	// 0 means never.
+	ExpiresUnixSeconds int64 `protobuf:"varint,6,opt,name=expires_unix_seconds,json=expiresUnixSeconds,proto3" json:"expires_unix_seconds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -543,6 +547,82 @@ func (x *AccessKey) GetCreatedUnixSeconds() int64 {
 	return 0
 }
 
+func (x *AccessKey) GetGrants() []*Grant {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
+}
+
+func (x *AccessKey) GetExpiresUnixSeconds() int64 {
+	if x != nil {
+		return x.ExpiresUnixSeconds
+	}
+	return 0
+}
+
+// Grant permits access to the keys of one bucket that start with a prefix.
+type Grant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A bucket name, or "*" for every bucket.
+	Bucket        string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Writable      bool   `protobuf:"varint,3,opt,name=writable,proto3" json:"writable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grant) Reset() {
+	*x = Grant{}
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grant) ProtoMessage() {}
+
+func (x *Grant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Grant) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Grant) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Grant) GetWritable() bool {
+	if x != nil {
+		return x.Writable
+	}
+	return false
+}
+
 // Liveness is the controller's recent observation of the cluster. It is a hint and is never stored.
 type Liveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -556,7 +636,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +648,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +661,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Liveness) GetDownMilliseconds() map[uint32]int64 {
@@ -643,12 +723,18 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x04R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x06 \x03(\x04R\blearners\"y\n" +
+	"\blearners\x18\x06 \x03(\x04R\blearners\"\xd9\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x120\n" +
-	"\x14created_unix_seconds\x18\x04 \x01(\x03R\x12createdUnixSeconds\"\xa7\x02\n" +
+	"\x14created_unix_seconds\x18\x04 \x01(\x03R\x12createdUnixSeconds\x12,\n" +
+	"\x06grants\x18\x05 \x03(\v2\x14.tyto.topology.GrantR\x06grants\x120\n" +
+	"\x14expires_unix_seconds\x18\x06 \x01(\x03R\x12expiresUnixSeconds\"S\n" +
+	"\x05Grant\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
+	"\bwritable\x18\x03 \x01(\bR\bwritable\"\xa7\x02\n" +
 	"\bLiveness\x12Z\n" +
 	"\x11down_milliseconds\x18\x01 \x03(\v2-.tyto.topology.Liveness.DownMillisecondsEntryR\x10downMilliseconds\x12>\n" +
 	"\aleaders\x18\x02 \x03(\v2$.tyto.topology.Liveness.LeadersEntryR\aleaders\x1aC\n" +
@@ -676,7 +762,7 @@ func file_internal_topology_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_topology_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_topology_topology_proto_goTypes = []any{
 	(DiskState)(0),    // 0: tyto.topology.DiskState
 	(*Map)(nil),       // 1: tyto.topology.Map
@@ -684,9 +770,10 @@ var file_internal_topology_topology_proto_goTypes = []any{
 	(*Disk)(nil),      // 3: tyto.topology.Disk
 	(*Shard)(nil),     // 4: tyto.topology.Shard
 	(*AccessKey)(nil), // 5: tyto.topology.AccessKey
-	(*Liveness)(nil),  // 6: tyto.topology.Liveness
-	nil,               // 7: tyto.topology.Liveness.DownMillisecondsEntry
-	nil,               // 8: tyto.topology.Liveness.LeadersEntry
+	(*Grant)(nil),     // 6: tyto.topology.Grant
+	(*Liveness)(nil),  // 7: tyto.topology.Liveness
+	nil,               // 8: tyto.topology.Liveness.DownMillisecondsEntry
+	nil,               // 9: tyto.topology.Liveness.LeadersEntry
 }
 var file_internal_topology_topology_proto_depIdxs = []int32{
 	2, // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
@@ -695,13 +782,14 @@ var file_internal_topology_topology_proto_depIdxs = []int32{
 	4, // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
 	3, // 4: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
 	0, // 5: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	7, // 6: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	8, // 7: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 6: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
+	8, // 7: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	9, // 8: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }
@@ -715,7 +803,7 @@ func file_internal_topology_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topology_proto_rawDesc), len(file_internal_topology_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,138 @@
+package s3
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"math/bits"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/tyto-store/tyto/internal/httpserver"
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+)
+
+// body yields the decoded bytes of a request. It returns io.EOF only if their length, their SHA-256
+// and every chunk signature are as the request declared, so nothing else can be committed.
+type body struct {
+	source io.Reader
+	// size is the declared length of the decoded bytes, or object.UnknownSize.
+	size, readCount int64
+	// chunks is the source of an aws-chunked body.
+	chunks *sigv4.ChunkReader
+	// digest is set if the signature covers the SHA-256 of the body.
+	digest         hash.Hash
+	expectedDigest []byte
+}
+
+// openBody checks what the headers declare about the body, and reads none of it.
+func (c *call) openBody() (*body, error) {
+	opened := &body{source: c.exchange, size: max(c.exchange.ContentLength, 0)}
+	if c.exchange.ContentLength == httpserver.LengthChunked {
+		opened.size = object.UnknownSize
+	}
+	switch mode := c.authorization.PayloadHash; {
+	case mode == sigv4.UnsignedPayload:
+	case sigv4.IsStreaming(mode):
+		text := c.getHeader("x-amz-decoded-content-length")
+		size, err := strconv.ParseUint(text, 10, 63)
+		if opened.size = int64(size); text == "" {
+			opened.size = object.UnknownSize
+		} else if err != nil {
+			return nil, newError("InvalidArgument", "x-amz-decoded-content-length is %q; expected a number of bytes.", text)
+		}
+		opened.chunks = sigv4.NewChunkReader(c.exchange, &c.authorization)
+		opened.source = opened.chunks
+	case strings.HasPrefix(mode, "STREAMING-"):
+		return nil, newNotImplementedError("The payload mode %s", mode)
+	default:
+		digest, err := hex.DecodeString(mode)
+		if err != nil || len(digest) != sha256.Size {
+			return nil, newError("InvalidArgument", "x-amz-content-sha256 is %q; expected a payload mode or a SHA-256 in hex.", mode)
+		}
+		opened.digest, opened.expectedDigest = sha256.New(), digest
+	}
+	return opened, nil
+}
+
+func (b *body) Read(buffer []byte) (int, error) {
+	count, err := b.source.Read(buffer)
+	b.readCount += int64(count)
+	if b.digest != nil {
+		b.digest.Write(buffer[:count])
+	}
+	switch {
+	case b.size != object.UnknownSize && (b.readCount > b.size || (err == io.EOF && b.readCount < b.size)):
+		return 0, object.ErrIncompleteBody
+	case err == io.EOF && b.digest != nil && !bytes.Equal(b.digest.Sum(nil), b.expectedDigest):
+		return 0, newError("XAmzContentSHA256Mismatch", "The SHA-256 of the body does not match x-amz-content-sha256.")
+	case err == nil || err == io.EOF:
+		return count, err
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return 0, newError("RequestTimeout", "The client sent no part of the body within the timeout.")
+	case errors.Is(err, sigv4.ErrSignatureMismatch) || errors.Is(err, sigv4.ErrMalformedChunk):
+		return 0, classifyError(err)
+	}
+	return 0, object.ErrIncompleteBody
+}
+
+// Buffers for whole bodies come in sizes that are powers of two.
+const (
+	minBufferSizeBits = 12
+	maxBufferSizeBits = 22
+)
+
+var bufferPools [maxBufferSizeBits - minBufferSizeBits + 1]sync.Pool
+
+func getSizeClass(size int) int {
+	return max(bits.Len(uint(max(size, 1)-1)), minBufferSizeBits) - minBufferSizeBits
+}
+
+// readWholeBody returns all of source, or tooLarge if that is more than maxSize bytes. The result is
+// valid until the call finishes.
+func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte, error) {
+	if source.size > int64(maxSize) {
+		return nil, tooLarge
+	}
+	if source.size != object.UnknownSize {
+		maxSize = int(source.size)
+	}
+	class := getSizeClass(maxSize)
+	if !c.server.admission.bufferedBytes.tryAcquire(1<<(class+minBufferSizeBits), maxBufferedBytes) {
+		return nil, errSlowDown
+	}
+	if c.bodyBuffer, _ = bufferPools[class].Get().(*[]byte); c.bodyBuffer == nil {
+		c.bodyBuffer = new(make([]byte, 1<<(class+minBufferSizeBits)))
+	}
+	c.scratch = append(c.scratch[:0], 0)
+	for length := 0; ; {
+		// The read after the last byte yields the result of verification.
+		destination := (*c.bodyBuffer)[length:maxSize]
+		if length == maxSize {
+			destination = c.scratch
+		}
+		count, err := source.Read(destination)
+		switch length += count; {
+		case length > maxSize:
+			return nil, tooLarge
+		case err == io.EOF:
+			return (*c.bodyBuffer)[:length], nil
+		case err != nil:
+			return nil, err
+		}
+	}
+}
+
+func (c *call) releaseBodyBuffer() {
+	if c.bodyBuffer != nil {
+		c.server.admission.bufferedBytes.release(int64(len(*c.bodyBuffer)))
+		bufferPools[getSizeClass(len(*c.bodyBuffer))].Put(c.bodyBuffer)
+		c.bodyBuffer = nil
+	}
+}

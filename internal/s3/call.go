@@ -1,0 +1,197 @@
+package s3
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/httpserver"
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// maxRetainedScratchSize bounds the buffer that a pooled call keeps. It holds a listing of 1,000 keys.
+const maxRetainedScratchSize = 512 << 10
+
+// call is the state of one request. Calls are pooled, so nothing may refer to one after finish.
+type call struct {
+	server   *Server
+	objects  object.Operations
+	exchange *httpserver.Exchange
+	// ctx is never canceled: package object bounds each wait for the cluster without a timer per request.
+	ctx       context.Context
+	started   clock.Instant
+	requestID [16]byte
+
+	request       sigv4.Request
+	authorization sigv4.Authorization
+	accessKey     *topology.AccessKey
+	operation     *operation
+	bucket, key   string
+
+	// admitted is the limit that the call counts against, or nil.
+	admitted *limit
+	// bodyBuffer holds a small request body until finish.
+	bodyBuffer *[]byte
+	// scratch is for formatting one header value or the response body.
+	scratch []byte
+
+	status                   int
+	receivedBytes, sentBytes int64
+}
+
+func (c *call) start(server *Server, exchange *httpserver.Exchange) {
+	*c = call{
+		server: server, objects: server.config.Objects, exchange: exchange, ctx: context.Background(),
+		started: server.config.Clock.Now(), operation: unknownOperation, scratch: c.scratch,
+		request: sigv4.Request{Method: exchange.Method, Path: exchange.Path, Headers: exchange.Headers, Query: c.request.Query[:0]},
+	}
+	c.scratch = binary.BigEndian.AppendUint64(c.scratch[:0], server.lastRequestID.Add(1))
+	hex.Encode(c.requestID[:], c.scratch)
+	exchange.AddHeaderBytes("x-amz-request-id", c.requestID[:])
+}
+
+// dispatch runs every check that needs no body, and then the operation. A handler either responds or
+// returns an error before it has added a header.
+func (c *call) dispatch() (err error) {
+	if c.request.Query, err = sigv4.AppendQuery(c.request.Query, c.exchange.Query); err != nil {
+		return newError("InvalidURI", "The query string is not valid: %v.", err)
+	}
+	if c.request.Method == http.MethodOptions {
+		return newError("BadRequest", "CORS is not enabled.")
+	}
+	if err := c.parseTarget(); err != nil {
+		return err
+	}
+	if err := c.authenticate(); err != nil {
+		return err
+	}
+	if err := c.route(); err != nil {
+		return err
+	}
+	if err := c.authorize(); err != nil {
+		return err
+	}
+	if err := c.admit(); err != nil {
+		return err
+	}
+	return c.operation.handle(c)
+}
+
+func (c *call) finish() {
+	c.leaveAdmission()
+	c.releaseBodyBuffer()
+	c.server.metrics.observe(c, c.server.config.Clock.Now().Sub(c.started))
+	if cap(c.scratch) > maxRetainedScratchSize {
+		c.scratch = nil
+	}
+}
+
+// parseTarget sets the bucket and the key. The path is decoded once and never normalized.
+func (c *call) parseTarget() error {
+	path, isAbsolute := strings.CutPrefix(c.exchange.Path, "/")
+	// The copy keeps a cached key from retaining the request's headers.
+	path, err := url.PathUnescape(strings.Clone(path))
+	if err != nil || !isAbsolute || !utf8.ValidString(path) {
+		return newError("InvalidURI", "The path is not percent-encoded UTF-8.")
+	}
+	if c.bucket = c.findHostBucket(); c.bucket != "" {
+		c.key = path
+	} else if c.bucket, c.key, _ = strings.Cut(path, "/"); c.bucket == "" && c.key != "" {
+		return object.ErrInvalidBucketName
+	}
+	return nil
+}
+
+// findHostBucket returns the bucket of a virtual-hosted request. The longest matching domain counts.
+func (c *call) findHostBucket() string {
+	if len(c.server.config.Domains) == 0 {
+		return ""
+	}
+	host := strings.ToLower(c.getHeader("host"))
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		host = name
+	}
+	bucket := ""
+	for _, domain := range c.server.config.Domains {
+		if host == domain {
+			return ""
+		}
+		prefix, _ := strings.CutSuffix(host, domain)
+		if name, found := strings.CutSuffix(prefix, "."); found && prefix != host && (bucket == "" || len(name) < len(bucket)) {
+			bucket = name
+		}
+	}
+	return strings.Clone(bucket)
+}
+
+func (c *call) findHeader(name string) (string, bool) {
+	return sigv4.FindField(c.request.Headers, name)
+}
+
+func (c *call) getHeader(name string) string {
+	value, _ := c.findHeader(name)
+	return value
+}
+
+// joinHeader returns every value of a list-valued header, separated by commas.
+func (c *call) joinHeader(name string) (joined string) {
+	for _, header := range c.request.Headers {
+		if header.Name != name {
+			continue
+		}
+		if joined != "" {
+			joined += ","
+		}
+		joined += header.Value
+	}
+	return joined
+}
+
+func (c *call) findParameter(name string) (string, bool) {
+	return sigv4.FindField(c.request.Query, name)
+}
+
+func (c *call) getParameter(name string) string {
+	value, _ := c.findParameter(name)
+	return value
+}
+
+// parseCount parses the non-negative integer in a header or parameter. Empty text yields fallback.
+func parseCount(name, text string, fallback int) (int, error) {
+	if text == "" {
+		return fallback, nil
+	}
+	count, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return 0, newError("InvalidArgument", "%s is %q; expected an integer from 0 to %d.", name, text, math.MaxInt32)
+	}
+	return int(count), nil
+}
+
+func (c *call) parseCountParameter(name string, fallback int) (int, error) {
+	return parseCount(name, c.getParameter(name), fallback)
+}
+
+// beginResponse records the outcome. It leaves admission first, so a client that is slow to read its
+// response holds nothing that another request needs.
+func (c *call) beginResponse(status int, length int64) {
+	c.leaveAdmission()
+	c.status, c.sentBytes = status, length
+}
+
+// respond returns nil, so that a handler can end with it.
+func (c *call) respond(status int, body []byte) error {
+	c.beginResponse(status, int64(len(body)))
+	c.exchange.Respond(status, body)
+	return nil
+}

@@ -1,0 +1,98 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+)
+
+var (
+	errAccessDenied = newError("AccessDenied", "The access key has no grant for this request.")
+	errSlowDown     = newError("SlowDown", "The node is overloaded; reduce the request rate.")
+)
+
+// statusByCode lists every error code whose status is not 400.
+var statusByCode = map[string]int{
+	"AccessDenied":            http.StatusForbidden,
+	"InvalidAccessKeyId":      http.StatusForbidden,
+	"RequestTimeTooSkewed":    http.StatusForbidden,
+	"SignatureDoesNotMatch":   http.StatusForbidden,
+	"NoSuchBucket":            http.StatusNotFound,
+	"NoSuchKey":               http.StatusNotFound,
+	"NoSuchUpload":            http.StatusNotFound,
+	"MethodNotAllowed":        http.StatusMethodNotAllowed,
+	"BucketAlreadyOwnedByYou": http.StatusConflict,
+	"BucketNotEmpty":          http.StatusConflict,
+	"OperationAborted":        http.StatusConflict,
+	"MissingContentLength":    http.StatusLengthRequired,
+	"PreconditionFailed":      http.StatusPreconditionFailed,
+	"InvalidRange":            http.StatusRequestedRangeNotSatisfiable,
+	"InternalError":           http.StatusInternalServerError,
+	"NotImplemented":          http.StatusNotImplemented,
+	"ServiceUnavailable":      http.StatusServiceUnavailable,
+	"SlowDown":                http.StatusServiceUnavailable,
+	"InsufficientStorage":     http.StatusInsufficientStorage,
+}
+
+var codeBySignatureError = map[error]string{
+	sigv4.ErrAnonymous:            "AccessDenied",
+	sigv4.ErrUnsupportedAlgorithm: "InvalidRequest",
+	sigv4.ErrMalformedHeader:      "AuthorizationHeaderMalformed",
+	sigv4.ErrMalformedQuery:       "AuthorizationQueryParametersError",
+	sigv4.ErrMissingTimestamp:     "AccessDenied",
+	sigv4.ErrMissingPayloadHash:   "InvalidRequest",
+	sigv4.ErrTimeSkewed:           "RequestTimeTooSkewed",
+	sigv4.ErrExpired:              "AccessDenied",
+	sigv4.ErrUnsignedHeader:       "AccessDenied",
+	sigv4.ErrSignatureMismatch:    "SignatureDoesNotMatch",
+	sigv4.ErrMalformedChunk:       "IncompleteBody",
+}
+
+func newError(code, format string, arguments ...any) *object.Error {
+	return &object.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newNotImplementedError(format string, arguments ...any) *object.Error {
+	return newError("NotImplemented", format+" is not implemented.", arguments...)
+}
+
+// classifyError returns the S3 form of err. An unclassified error is an InternalError, never a 4xx,
+// because its request may have taken effect.
+func classifyError(err error) *object.Error {
+	if classified, isClassified := errors.AsType[*object.Error](err); isClassified {
+		return classified
+	}
+	for sentinel, code := range codeBySignatureError {
+		if errors.Is(err, sentinel) {
+			return newError(code, "Refused: %v.", err)
+		}
+	}
+	return object.ErrInternal
+}
+
+func (c *call) respondError(err error) {
+	classified := classifyError(err)
+	status, isListed := statusByCode[classified.Code]
+	if !isListed {
+		status = http.StatusBadRequest
+	}
+	if status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
+		c.logFailure(err)
+	}
+	document := c.startDocument().open("Error")
+	document = document.text("Code", classified.Code).text("Message", strings.ToValidUTF8(classified.Message, "?"))
+	document = document.optionalText("BucketName", c.bucket).optionalText("Key", c.key)
+	document = append(document.open("RequestId"), c.requestID[:]...)
+	_ = c.respondDocument(status, document.close("RequestId").close("Error"))
+}
+
+func (c *call) logFailure(err error) {
+	if c.server.errorLogLimiter.Allow() {
+		c.server.config.Logger.Warn("S3 request failed", "request_id", string(c.requestID[:]),
+			"operation", c.operation.name, "bucket", c.bucket, "key", c.key, "error", err)
+	}
+}

@@ -1,0 +1,204 @@
+package s3
+
+import (
+	"cmp"
+	"encoding/xml"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+)
+
+func (c *call) getUploadName() object.UploadName {
+	return object.UploadName{Bucket: c.bucket, Key: c.key, UploadID: c.getParameter("uploadId")}
+}
+
+func (c *call) parsePartNumber() (int, error) {
+	partNumber, err := c.parseCountParameter("partNumber", 0)
+	if err != nil || partNumber < 1 || partNumber > object.MaxPartCount {
+		return 0, newError("InvalidArgument", "partNumber is %q; expected 1 to %d.", c.getParameter("partNumber"), object.MaxPartCount)
+	}
+	return partNumber, nil
+}
+
+func (c *call) createUpload() (err error) {
+	input := object.CreateUploadInput{Bucket: c.bucket, Key: c.key}
+	if input.Headers, input.Tags, err = c.parseObjectMetadata(); err != nil {
+		return err
+	}
+	if input.ChecksumAlgorithm, err = c.parseAlgorithmHeader("x-amz-checksum-algorithm"); err != nil {
+		return err
+	}
+	if input.ChecksumType, err = c.parseChecksumType(); err != nil {
+		return err
+	}
+	upload, err := c.objects.CreateUpload(c.ctx, input)
+	if err != nil {
+		return err
+	}
+	c.addOptionalHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
+	c.addOptionalHeader("x-amz-checksum-type", upload.ChecksumType.String())
+	const root = "InitiateMultipartUploadResult"
+	return c.respondResult(root, c.startResult(root).text("Bucket", c.bucket).text("Key", c.key).text("UploadId", upload.UploadID))
+}
+
+func (c *call) uploadPart() (err error) {
+	input := object.UploadPartInput{UploadName: c.getUploadName()}
+	if input.PartNumber, err = c.parsePartNumber(); err != nil {
+		return err
+	}
+	if input.Payload, err = c.openPayload(); err != nil {
+		return err
+	}
+	output, err := c.objects.UploadPart(c.ctx, input)
+	if err != nil {
+		return err
+	}
+	return c.respondStored(&output, object.ChecksumTypeDefault)
+}
+
+func (c *call) uploadPartCopy() (err error) {
+	input := object.CopyPartInput{UploadName: c.getUploadName()}
+	if input.PartNumber, err = c.parsePartNumber(); err != nil {
+		return err
+	}
+	if input.Source, err = c.parseCopySource(); err != nil {
+		return err
+	}
+	if text, hasRange := c.findHeader("x-amz-copy-source-range"); hasRange {
+		if input.Range = parseRange(text); input.Range.Kind != object.RangeBounded {
+			return newError("InvalidArgument", "x-amz-copy-source-range is %q; expected bytes=FIRST-LAST.", text)
+		}
+	}
+	output, err := c.objects.UploadPartCopy(c.ctx, input)
+	if err != nil {
+		return err
+	}
+	const root = "CopyPartResult"
+	result := c.startResult(root).timestamp("LastModified", output.ModificationTime).etag(output.ETag)
+	return c.respondResult(root, result.checksum(output.Checksum))
+}
+
+func (c *call) readCompletedParts() ([]object.CompletedPart, error) {
+	var request struct {
+		XMLName xml.Name `xml:"CompleteMultipartUpload"`
+		Parts   []struct {
+			PartNumber int
+			ETag       string
+			Checksums  []otherElement `xml:",any"`
+		} `xml:"Part"`
+	}
+	if err := c.decodeDocument(maxLargeDocumentSize, &request); err != nil {
+		return nil, err
+	}
+	if count := len(request.Parts); count == 0 || count > object.MaxPartCount {
+		return nil, newError("MalformedXML", "The request lists %d parts; expected 1 to %d.", count, object.MaxPartCount)
+	}
+	parts := make([]object.CompletedPart, len(request.Parts))
+	for index, part := range request.Parts {
+		parts[index] = object.CompletedPart{PartNumber: part.PartNumber, ETag: part.ETag}
+		for _, element := range part.Checksums {
+			algorithm := slices.Index(checksumElements[:], element.XMLName.Local)
+			value := strings.TrimSpace(element.Value)
+			// Some clients repeat the other fields of a ListParts entry, which assert nothing.
+			if value == "" || !strings.HasPrefix(element.XMLName.Local, "Checksum") {
+				continue
+			}
+			if algorithm < 0 {
+				return nil, rejectOtherElements([]otherElement{element})
+			}
+			if parts[index].Checksum.Algorithm != object.ChecksumNone {
+				return nil, newError("InvalidRequest", "Part %d has more than one checksum.", part.PartNumber)
+			}
+			var err error
+			if parts[index].Checksum, err = object.ParseChecksum(object.ChecksumAlgorithm(algorithm), value); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return parts, nil
+}
+
+func (c *call) completeUpload() (err error) {
+	input := object.CompleteUploadInput{UploadName: c.getUploadName(), Conditions: c.parseConditions(&targetConditionHeaders)}
+	if input.Checksum, err = c.parseChecksumHeader(); err != nil {
+		return err
+	}
+	if input.ChecksumType, err = c.parseChecksumType(); err != nil {
+		return err
+	}
+	if text, hasSize := c.findHeader("x-amz-mp-object-size"); hasSize {
+		size, isValid := parseOffset(text)
+		if !isValid {
+			return newError("InvalidArgument", "x-amz-mp-object-size is %q; expected a number of bytes.", text)
+		}
+		input.ObjectSize = &size
+	}
+	if input.Parts, err = c.readCompletedParts(); err != nil {
+		return err
+	}
+	output, err := c.objects.CompleteUpload(c.ctx, input)
+	if err != nil {
+		return err
+	}
+	const root = "CompleteMultipartUploadResult"
+	result := c.startResult(root).raw("<Location>http")
+	if c.server.config.TLS != nil {
+		result = result.raw("s")
+	}
+	result = result.raw("://").escaped(c.getHeader("host"))
+	if c.findHostBucket() == "" {
+		result = result.raw("/").escaped(c.bucket)
+	}
+	result = document(sigv4.AppendEscapedPath(result.raw("/"), c.key)).close("Location")
+	result = result.text("Bucket", c.bucket).text("Key", c.key).etag(output.ETag)
+	return c.respondResult(root, result.checksumWithType(output.Checksum))
+}
+
+func (c *call) abortUpload() error {
+	if err := c.objects.AbortUpload(c.ctx, c.getUploadName()); err != nil {
+		return err
+	}
+	return c.respond(http.StatusNoContent, nil)
+}
+
+func parsePartPage(markerText, maxPartsText string) (object.PartPage, error) {
+	marker, markerErr := parseCount("The part number marker", markerText, 0)
+	maxParts, maxPartsErr := parseCount("The maximum number of parts", maxPartsText, object.MaxPageSize)
+	return object.PartPage{PartNumberMarker: marker, MaxParts: min(maxParts, object.MaxPageSize)}, cmp.Or(markerErr, maxPartsErr)
+}
+
+func (c *call) listParts() error {
+	page, err := parsePartPage(c.getParameter("part-number-marker"), c.getParameter("max-parts"))
+	if err != nil {
+		return err
+	}
+	output, err := c.objects.ListParts(c.ctx, c.getUploadName(), page)
+	if err != nil {
+		return err
+	}
+	const root = "ListPartsResult"
+	result := c.startResult(root).text("Bucket", c.bucket).text("Key", c.key).uploadDetails(&output.Upload)
+	return c.respondResult(root, result.partList(page, output.PartList, true))
+}
+
+func (d document) uploadDetails(upload *object.Upload) document {
+	d = d.text("UploadId", upload.UploadID).raw(initiatorElement + ownerElement + storageClassElement)
+	return d.optionalText("ChecksumAlgorithm", upload.ChecksumAlgorithm.String()).optionalText("ChecksumType", upload.ChecksumType.String())
+}
+
+// partList appends a page of parts. Only the parts of an upload have an ETag and a time.
+func (d document) partList(page object.PartPage, list object.PartList, isUpload bool) document {
+	d = d.integer("PartNumberMarker", int64(page.PartNumberMarker)).integer("NextPartNumberMarker", int64(list.NextPartNumberMarker))
+	d = d.integer("MaxParts", int64(page.MaxParts)).boolean("IsTruncated", list.IsTruncated)
+	for _, part := range list.Parts {
+		d = d.open("Part").integer("PartNumber", int64(part.PartNumber)).integer("Size", part.Size).checksum(part.Checksum)
+		if isUpload {
+			d = d.timestamp("LastModified", part.ModificationTime).etag(part.ETag)
+		}
+		d = d.close("Part")
+	}
+	return d
+}

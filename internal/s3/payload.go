@@ -1,0 +1,152 @@
+package s3
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"encoding/xml"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/httpserver"
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+)
+
+const (
+	// maxBufferedPayloadSize is the largest payload that is read whole before storage is involved.
+	maxBufferedPayloadSize = 256 << 10
+	// maxLargeDocumentSize holds 10,000 parts with checksums, or 1,000 keys of the maximum length.
+	maxLargeDocumentSize = 1 << maxBufferSizeBits
+	maxSmallDocumentSize = 64 << 10
+)
+
+var errDocumentTooLarge = newError("MaxMessageLengthExceeded", "The XML body is too large.")
+
+// describePayload returns what the headers declare about source, without its bytes.
+func (c *call) describePayload(source *body) (payload object.Payload, err error) {
+	if payload.ContentMD5, err = c.parseContentMD5(); err != nil {
+		return payload, err
+	}
+	if payload.Checksum, err = c.parseChecksumHeader(); err != nil {
+		return payload, err
+	}
+	if trailer := strings.ToLower(c.getHeader("x-amz-trailer")); trailer != "" {
+		algorithm, isChecksum := findChecksumAlgorithm(trailer)
+		switch {
+		case !isChecksum:
+			return payload, newNotImplementedError("The trailer %q", trailer)
+		case source.chunks == nil:
+			return payload, newError("InvalidRequest", "x-amz-trailer needs a STREAMING-*-TRAILER payload mode.")
+		case payload.Checksum.Algorithm != object.ChecksumNone:
+			return payload, errMultipleChecksums
+		}
+		payload.Checksum.Algorithm = algorithm
+		payload.GetTrailingChecksum = func() (object.Checksum, error) {
+			value, found := sigv4.FindField(source.chunks.Trailers(), trailer)
+			if !found {
+				return object.Checksum{}, newError("MalformedTrailerError", "The declared trailer %s is missing.", trailer)
+			}
+			return object.ParseChecksum(algorithm, value)
+		}
+	}
+	selected, err := c.parseAlgorithmHeader("x-amz-sdk-checksum-algorithm")
+	// As in S3, a checksum value takes precedence over the selected algorithm.
+	payload.Checksum.Algorithm = cmp.Or(payload.Checksum.Algorithm, selected)
+	return payload, err
+}
+
+// openPayload returns the body of PutObject or UploadPart. Call it last: it may read the body.
+func (c *call) openPayload() (object.Payload, error) {
+	source, err := c.openBody()
+	switch {
+	case err != nil:
+		return object.Payload{}, err
+	case c.exchange.ContentLength == httpserver.LengthAbsent:
+		return object.Payload{}, newError("MissingContentLength", "The request needs Content-Length or Transfer-Encoding: chunked.")
+	case source.size > object.MaxPayloadSize:
+		return object.Payload{}, object.ErrEntityTooLarge
+	}
+	payload, err := c.describePayload(source)
+	if err != nil {
+		return payload, err
+	}
+	if payload.Size = source.size; source.size == object.UnknownSize || source.size > maxBufferedPayloadSize {
+		payload.Reader = source
+		return payload, nil
+	}
+	if payload.Data, err = c.readWholeBody(source, maxBufferedPayloadSize, object.ErrEntityTooLarge); err != nil {
+		return payload, err
+	}
+	return payload, resolveTrailingChecksum(&payload)
+}
+
+// resolveTrailingChecksum moves the trailer of a body that has been read into payload.Checksum.
+func resolveTrailingChecksum(payload *object.Payload) (err error) {
+	if payload.GetTrailingChecksum != nil {
+		payload.Checksum, err = payload.GetTrailingChecksum()
+		payload.GetTrailingChecksum = nil
+	}
+	return err
+}
+
+// readDocument returns a request body of XML after checking every digest that the request declares.
+func (c *call) readDocument(maxSize int) ([]byte, error) {
+	source, err := c.openBody()
+	if err != nil {
+		return nil, err
+	}
+	payload, err := c.describePayload(source)
+	if err != nil {
+		return nil, err
+	}
+	data, err := c.readWholeBody(source, maxSize, errDocumentTooLarge)
+	if err != nil {
+		return nil, err
+	}
+	if c.operation.createsObject() {
+		// The checksum header of CompleteMultipartUpload describes the object.
+		payload.Checksum = object.Checksum{}
+	}
+	if err := resolveTrailingChecksum(&payload); err != nil {
+		return nil, err
+	}
+	if payload.ContentMD5 != nil && md5.Sum(data) != [md5.Size]byte(payload.ContentMD5) {
+		return nil, object.ErrBadDigest
+	}
+	if payload.Checksum.Digest != nil {
+		actual := payload.Checksum.Algorithm.NewHash()
+		if actual.Write(data); !bytes.Equal(actual.Sum(nil), payload.Checksum.Digest) {
+			return nil, object.ErrBadDigest
+		}
+	}
+	return data, nil
+}
+
+// decodeDocument reads the request body into target, a struct for encoding/xml.
+func (c *call) decodeDocument(maxSize int, target any) error {
+	data, err := c.readDocument(maxSize)
+	if err != nil {
+		return err
+	}
+	return unmarshalDocument(data, target)
+}
+
+func unmarshalDocument(data []byte, target any) error {
+	if err := xml.Unmarshal(data, target); err != nil {
+		return newError("MalformedXML", "The body is not the XML document of this operation: %v.", err)
+	}
+	return nil
+}
+
+// otherElement collects a child element that a request struct has no field for.
+type otherElement struct {
+	XMLName xml.Name
+	Value   string `xml:",chardata"`
+}
+
+func rejectOtherElements(elements []otherElement) error {
+	if len(elements) > 0 {
+		return newNotImplementedError("The XML element %s", elements[0].XMLName.Local)
+	}
+	return nil
+}

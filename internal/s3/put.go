@@ -1,0 +1,93 @@
+package s3
+
+import (
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+const copySourceHeader = "x-amz-copy-source"
+
+// parseObjectMetadata returns what a request stores beside an object's bytes.
+func (c *call) parseObjectMetadata() (headers, tags object.Pairs, err error) {
+	if headers, err = c.parseStoredHeaders(); err != nil {
+		return nil, nil, err
+	}
+	tags, err = parseTaggingHeader(c.getHeader("x-amz-tagging"))
+	return headers, tags, err
+}
+
+func (c *call) putObject() (err error) {
+	input := object.PutInput{Bucket: c.bucket, Key: c.key, Conditions: c.parseConditions(&targetConditionHeaders)}
+	if input.Headers, input.Tags, err = c.parseObjectMetadata(); err != nil {
+		return err
+	}
+	if input.Payload, err = c.openPayload(); err != nil {
+		return err
+	}
+	output, err := c.objects.PutObject(c.ctx, input)
+	if err != nil {
+		return err
+	}
+	return c.respondStored(&output, object.ChecksumTypeFullObject)
+}
+
+// respondStored answers PutObject or UploadPart.
+func (c *call) respondStored(output *object.WriteOutput, checksumType object.ChecksumType) error {
+	c.receivedBytes = output.Size
+	c.addETagHeader(output.ETag)
+	c.addChecksumHeaders(output.Checksum, checksumType)
+	return c.respond(http.StatusOK, nil)
+}
+
+func (c *call) copyObject() (err error) {
+	input := object.CopyInput{Bucket: c.bucket, Key: c.key, Conditions: c.parseConditions(&targetConditionHeaders)}
+	if input.Source, err = c.parseCopySource(); err != nil {
+		return err
+	}
+	if input.ReplaceHeaders, err = c.parseDirective("x-amz-metadata-directive"); err != nil {
+		return err
+	}
+	if input.ReplaceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
+		return err
+	}
+	if input.Headers, input.Tags, err = c.parseObjectMetadata(); err != nil {
+		return err
+	}
+	if input.ChecksumAlgorithm, err = c.parseAlgorithmHeader("x-amz-checksum-algorithm"); err != nil {
+		return err
+	}
+	output, err := c.objects.CopyObject(c.ctx, input)
+	if err != nil {
+		return err
+	}
+	const root = "CopyObjectResult"
+	result := c.startResult(root).timestamp("LastModified", output.ModificationTime).etag(output.ETag)
+	return c.respondResult(root, result.checksumWithType(output.Checksum))
+}
+
+func (c *call) parseDirective(header string) (isReplace bool, err error) {
+	value := c.getHeader(header)
+	if value != "" && value != "COPY" && value != "REPLACE" {
+		return false, newError("InvalidArgument", "%s is %q; expected COPY or REPLACE.", header, value)
+	}
+	return value == "REPLACE", nil
+}
+
+// parseCopySource returns the source of a copy, if the access key may read it.
+func (c *call) parseCopySource() (source object.CopySource, err error) {
+	// The version is split off before decoding, since an encoded key can contain "?versionId=".
+	encoded, versionID, _ := strings.Cut(c.getHeader(copySourceHeader), "?versionId=")
+	path, err := url.QueryUnescape(encoded)
+	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.Bucket == "" || source.Key == "" {
+		return source, newError("InvalidArgument", "%s is %q; expected BUCKET/KEY, percent-encoded.", copySourceHeader, encoded)
+	}
+	if !c.accessKey.AllowsKey(source.Bucket, source.Key, false) {
+		return source, errAccessDenied
+	}
+	source.Conditions = c.parseConditions(&sourceConditionHeaders)
+	return source, checkVersionID(versionID)
+}

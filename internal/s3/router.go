@@ -1,0 +1,190 @@
+package s3
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+)
+
+// resource is what the path and the host of a request name.
+type resource uint8
+
+const (
+	resourceService resource = iota
+	resourceBucket
+	resourceObject
+)
+
+// operation describes one S3 operation.
+type operation struct {
+	name     string
+	resource resource
+	method   string
+	// selector is the query parameter that distinguishes the operation, or "" for the method's default.
+	selector string
+	// isCopy is whether the operation has an x-amz-copy-source header.
+	isCopy bool
+	// parameters lists the query parameters that are accepted besides selector.
+	parameters []string
+	scope      scope
+	handle     func(*call) error
+	// index is the position in operations.
+	index int
+}
+
+// isWrite reports whether the operation can change anything.
+func (o *operation) isWrite() bool { return o.method != http.MethodGet && o.method != http.MethodHead }
+
+var (
+	readParameters = []string{
+		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
+		"response-content-language", "response-content-type", "response-expires",
+	}
+	versionParameter = []string{"versionId"}
+	partParameter    = []string{"partNumber"}
+)
+
+func listParameters(names ...string) []string {
+	return append(names, "prefix", "delimiter", "encoding-type")
+}
+
+// unknownOperation labels the requests that fail before they are routed.
+var unknownOperation = &operation{name: "Unknown"}
+
+// operations is searched in order, so each default follows the other operations of its method.
+var operations = indexOperations([]*operation{
+	unknownOperation,
+
+	{name: "GetObjectTagging", resource: resourceObject, method: "GET", selector: "tagging", parameters: versionParameter, handle: (*call).getObjectTagging},
+	{name: "GetObjectAttributes", resource: resourceObject, method: "GET", selector: "attributes", parameters: versionParameter, handle: (*call).getObjectAttributes},
+	{name: "ListParts", resource: resourceObject, method: "GET", selector: "uploadId", parameters: []string{"max-parts", "part-number-marker"}, handle: (*call).listParts},
+	{name: "GetObject", resource: resourceObject, method: "GET", parameters: readParameters, handle: (*call).getObject},
+	{name: "HeadObject", resource: resourceObject, method: "HEAD", parameters: readParameters, handle: (*call).getObject},
+	{name: "PutObjectTagging", resource: resourceObject, method: "PUT", selector: "tagging", parameters: versionParameter, handle: (*call).putObjectTagging},
+	{name: "UploadPartCopy", resource: resourceObject, method: "PUT", selector: "uploadId", isCopy: true, parameters: partParameter, handle: (*call).uploadPartCopy},
+	{name: "UploadPart", resource: resourceObject, method: "PUT", selector: "uploadId", parameters: partParameter, handle: (*call).uploadPart},
+	{name: "CopyObject", resource: resourceObject, method: "PUT", isCopy: true, handle: (*call).copyObject},
+	{name: "PutObject", resource: resourceObject, method: "PUT", handle: (*call).putObject},
+	{name: "CreateMultipartUpload", resource: resourceObject, method: "POST", selector: "uploads", handle: (*call).createUpload},
+	{name: "CompleteMultipartUpload", resource: resourceObject, method: "POST", selector: "uploadId", handle: (*call).completeUpload},
+	{name: "DeleteObjectTagging", resource: resourceObject, method: "DELETE", selector: "tagging", parameters: versionParameter, handle: (*call).deleteObjectTagging},
+	{name: "AbortMultipartUpload", resource: resourceObject, method: "DELETE", selector: "uploadId", handle: (*call).abortUpload},
+	{name: "DeleteObject", resource: resourceObject, method: "DELETE", parameters: versionParameter, handle: (*call).deleteObject},
+
+	{name: "ListObjectsV2", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner"), handle: (*call).listObjectsV2},
+	{name: "ListObjectVersions", resource: resourceBucket, method: "GET", selector: "versions", scope: scopePrefix, parameters: listParameters("max-keys", "key-marker", "version-id-marker"), handle: (*call).listObjectVersions},
+	{name: "ListMultipartUploads", resource: resourceBucket, method: "GET", selector: "uploads", scope: scopePrefix, parameters: listParameters("max-uploads", "key-marker", "upload-id-marker"), handle: (*call).listUploads},
+	{name: "GetBucketLocation", resource: resourceBucket, method: "GET", selector: "location", scope: scopeAnyPrefix, handle: (*call).getBucketLocation},
+	{name: "GetBucketVersioning", resource: resourceBucket, method: "GET", selector: "versioning", scope: scopeAnyPrefix, handle: (*call).getBucketVersioning},
+	{name: "ListObjects", resource: resourceBucket, method: "GET", scope: scopePrefix, parameters: listParameters("max-keys", "marker"), handle: (*call).listObjectsV1},
+	{name: "HeadBucket", resource: resourceBucket, method: "HEAD", scope: scopeAnyPrefix, handle: (*call).headBucket},
+	{name: "CreateBucket", resource: resourceBucket, method: "PUT", handle: (*call).createBucket},
+	{name: "DeleteObjects", resource: resourceBucket, method: "POST", selector: "delete", scope: scopeAnyPrefix, handle: (*call).deleteObjects},
+	{name: "DeleteBucket", resource: resourceBucket, method: "DELETE", handle: (*call).deleteBucket},
+
+	{name: "ListBuckets", resource: resourceService, method: "GET", scope: scopeFiltered, parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, handle: (*call).listBuckets},
+})
+
+func indexOperations(list []*operation) []*operation {
+	for index, operation := range list {
+		operation.index = index
+	}
+	return list
+}
+
+// route selects the operation, and refuses whatever the request asks for beyond it.
+func (c *call) route() error {
+	if c.authorization.IsPresigned {
+		if err := c.moveParametersToHeaders(); err != nil {
+			return err
+		}
+	}
+	target := resourceObject
+	if c.bucket == "" {
+		target = resourceService
+	} else if c.key == "" {
+		target = resourceBucket
+	}
+	_, isCopy := c.findHeader(copySourceHeader)
+	for _, candidate := range operations[1:] {
+		if candidate.resource != target || candidate.method != c.request.Method || (candidate.isCopy && !isCopy) {
+			continue
+		}
+		if _, isSelected := c.findParameter(candidate.selector); isSelected || candidate.selector == "" {
+			if err := c.checkParameters(candidate); err != nil {
+				return err
+			}
+			c.operation = candidate
+			if len(c.key) > object.MaxKeyLength {
+				return object.ErrKeyTooLong
+			}
+			return c.checkHeaders()
+		}
+	}
+	if c.request.Method == http.MethodPost && target != resourceService {
+		return newNotImplementedError("This POST operation")
+	}
+	return newError("MethodNotAllowed", "The method %s is not allowed on this resource.", c.request.Method)
+}
+
+func (c *call) checkParameters(selected *operation) error {
+	for index, parameter := range c.request.Query {
+		switch name := parameter.Name; {
+		case name == selected.selector || slices.Contains(selected.parameters, name):
+			if !utf8.ValidString(parameter.Value) {
+				return newError("InvalidArgument", "The query parameter %s is not valid UTF-8.", name)
+			}
+			if index > 0 && c.request.Query[index-1].Name == name {
+				return newError("InvalidArgument", "The query parameter %s is repeated.", name)
+			}
+			if name == "versionId" {
+				if err := checkVersionID(parameter.Value); err != nil {
+					return err
+				}
+			}
+		case hasAmazonPrefix(name) && c.authorization.IsPresigned:
+		case strings.HasPrefix(name, "x-") && !hasAmazonPrefix(name):
+			// S3 reserves these names for annotations, such as the x-id that SDKs add.
+		default:
+			return newNotImplementedError("The query parameter %q in a %s request for this resource", name, selected.method)
+		}
+	}
+	return nil
+}
+
+// nullVersionID is the version of every object, as in an S3 bucket that never had versioning.
+const nullVersionID = "null"
+
+func checkVersionID(versionID string) error {
+	if versionID != "" && versionID != nullVersionID {
+		return newNotImplementedError("Versioning (version ID %q)", versionID)
+	}
+	return nil
+}
+
+func hasAmazonPrefix(name string) bool {
+	return len(name) >= len(amazonPrefix) && strings.EqualFold(name[:len(amazonPrefix)], amazonPrefix)
+}
+
+// moveParametersToHeaders restores the x-amz-* headers that a presigner moved into the query string.
+func (c *call) moveParametersToHeaders() error {
+	for _, parameter := range c.request.Query {
+		if !hasAmazonPrefix(parameter.Name) || sigv4.IsSignatureParameter(parameter.Name) {
+			continue
+		}
+		name := strings.ToLower(parameter.Name)
+		if !isToken(name) {
+			return newError("InvalidArgument", "The query parameter %q is not a valid header name.", parameter.Name)
+		}
+		c.request.Headers = append(slices.Clip(c.request.Headers), sigv4.Field{Name: name, Value: parameter.Value})
+	}
+	return nil
+}
+
+func isToken(lowerCaseName string) bool {
+	return strings.Trim(lowerCaseName, "abcdefghijklmnopqrstuvwxyz0123456789!#$%&'*+-.^_`|~") == ""
+}

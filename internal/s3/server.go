@@ -1,0 +1,93 @@
+// Package s3 is the S3 protocol: routing, authentication, authorization, payload decoding and XML. It
+// holds no storage logic; package object decides every outcome.
+//
+// A request for a feature that is not built gets NotImplemented. Each operation lists its query
+// parameters, and the package lists the x-amz-* headers that it knows, so an unknown one is never
+// ignored and never selects another operation.
+package s3
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/httpserver"
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// DefaultRegion is the region that clients assume when they are given none.
+const DefaultRegion = "us-east-1"
+
+// Config configures a Server.
+type Config struct {
+	Objects object.Operations
+	// Credentials returns the access key with the given ID. It is called for every request, and must
+	// not block.
+	Credentials func(accessKey string) (*topology.AccessKey, bool)
+	// Region is the location of every bucket. Signatures for other regions are accepted too.
+	Region string
+	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket.
+	Domains []string
+	// TLS, if not nil, makes the server speak HTTPS.
+	TLS *tls.Config
+	// ProgressTimeout is how long a client may stall within a request. The default is 30 seconds.
+	ProgressTimeout time.Duration
+	Clock           clock.Clock
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
+}
+
+// Server serves the S3 API. It is safe for concurrent use.
+type Server struct {
+	config    Config
+	http      *httpserver.Server
+	verifier  sigv4.Verifier
+	admission admission
+	metrics   *metrics
+	calls     sync.Pool
+	// lastRequestID starts at a random value, so that IDs differ between nodes and restarts.
+	lastRequestID atomic.Uint64
+	// errorLogLimiter keeps an outage from writing one log line per request.
+	errorLogLimiter *rate.Limiter
+}
+
+// NewServer returns a server that is not yet listening.
+func NewServer(config Config) *Server {
+	config.Region = cmp.Or(config.Region, DefaultRegion)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
+	s.calls.New = func() any { return new(call) }
+	s.lastRequestID.Store(rand.Uint64())
+	s.http = httpserver.NewServer(httpserver.Config{
+		Handler: s.handleExchange, TLS: config.TLS, ProgressTimeout: config.ProgressTimeout, Logger: config.Logger,
+	})
+	return s
+}
+
+// Serve accepts connections until Shutdown, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
+
+// Shutdown closes the listeners and waits until ctx ends for the requests in progress.
+func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+
+func (s *Server) handleExchange(exchange *httpserver.Exchange) {
+	c := s.calls.Get().(*call)
+	c.start(s, exchange)
+	if err := c.dispatch(); err != nil {
+		c.respondError(err)
+	}
+	c.finish()
+	s.calls.Put(c)
+}

@@ -1,0 +1,59 @@
+package s3
+
+import (
+	"encoding/xml"
+	"net/http"
+
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/sigv4"
+)
+
+// parseTaggingHeader parses x-amz-tagging, which has the syntax of a query string.
+func parseTaggingHeader(text string) (tags object.Pairs, err error) {
+	fields, err := sigv4.AppendQuery(nil, text)
+	if err != nil {
+		return nil, newError("InvalidArgument", "x-amz-tagging is not encoded as a query string: %v.", err)
+	}
+	for _, field := range fields {
+		tags = object.AppendPair(tags, field.Name, field.Value)
+	}
+	return tags, nil
+}
+
+func (c *call) getObjectTagging() error {
+	output, err := c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key})
+	if err != nil {
+		return err
+	}
+	const root = "Tagging"
+	result := c.startResult(root).open("TagSet")
+	for name, value := range output.Tags.All() {
+		result = result.open("Tag").text("Key", string(name)).text("Value", string(value)).close("Tag")
+	}
+	return c.respondResult(root, result.close("TagSet"))
+}
+
+func (c *call) putObjectTagging() error {
+	var request struct {
+		XMLName xml.Name                      `xml:"Tagging"`
+		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
+	}
+	if err := c.decodeDocument(maxSmallDocumentSize, &request); err != nil {
+		return err
+	}
+	var tags object.Pairs
+	for _, tag := range request.Tags {
+		tags = object.AppendPair(tags, tag.Key, tag.Value)
+	}
+	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, tags); err != nil {
+		return err
+	}
+	return c.respond(http.StatusOK, nil)
+}
+
+func (c *call) deleteObjectTagging() error {
+	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, nil); err != nil {
+		return err
+	}
+	return c.respond(http.StatusNoContent, nil)
+}

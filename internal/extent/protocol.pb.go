@@ -35,8 +35,10 @@ const (
 	Status_STATUS_FENCED  Status = 5
 	// No source holds a verified copy of some block.
 	Status_STATUS_CORRUPT Status = 6
-	// A source that may hold the block did not answer.
+	// The extent table, or a source that may hold the block, did not answer.
 	Status_STATUS_UNAVAILABLE Status = 7
+	// The extent table lists the replica, so it is not deleted.
+	Status_STATUS_REFERENCED Status = 8
 )
 
 // Enum value maps for Status.
@@ -50,6 +52,7 @@ var (
 		5: "STATUS_FENCED",
 		6: "STATUS_CORRUPT",
 		7: "STATUS_UNAVAILABLE",
+		8: "STATUS_REFERENCED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":          0,
@@ -60,6 +63,7 @@ var (
 		"STATUS_FENCED":      5,
 		"STATUS_CORRUPT":     6,
 		"STATUS_UNAVAILABLE": 7,
+		"STATUS_REFERENCED":  8,
 	}
 )
 
@@ -333,9 +337,7 @@ type RestoreRequest struct {
 	// The end of the extent. One request may stop earlier, at the start of a batch.
 	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// The other replicas, in order of preference.
-	Sources []uint32 `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`
-	// Use only the capacity that is set aside for scrub.
-	Scrub         bool `protobuf:"varint,6,opt,name=scrub,proto3" json:"scrub,omitempty"`
+	Sources       []uint32 `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,17 +407,10 @@ func (x *RestoreRequest) GetSources() []uint32 {
 	return nil
 }
 
-func (x *RestoreRequest) GetScrub() bool {
-	if x != nil {
-		return x.Scrub
-	}
-	return false
-}
-
 type ReplicaResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=tyto.extent.Status" json:"status,omitempty"`
-	// Stat and Fence: the length of the file. Restore: the end of the intact prefix, also on failure.
+	// Fence: the length of the file. Restore: the end of the intact prefix, also on failure.
 	Length uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
 	// Read: the bytes.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
@@ -483,29 +478,28 @@ func (x *ReplicaResponse) GetRestoredBytes() uint64 {
 	return 0
 }
 
-type InventoryRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Disk  uint32                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	// Only extents with a higher ID are listed.
-	AfterId       uint64 `protobuf:"fixed64,2,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+type LengthsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disk          uint32                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	ExtentIds     []uint64               `protobuf:"fixed64,2,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InventoryRequest) Reset() {
-	*x = InventoryRequest{}
+func (x *LengthsRequest) Reset() {
+	*x = LengthsRequest{}
 	mi := &file_internal_extent_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InventoryRequest) String() string {
+func (x *LengthsRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InventoryRequest) ProtoMessage() {}
+func (*LengthsRequest) ProtoMessage() {}
 
-func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
+func (x *LengthsRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_extent_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -517,47 +511,48 @@ func (x *InventoryRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InventoryRequest.ProtoReflect.Descriptor instead.
-func (*InventoryRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use LengthsRequest.ProtoReflect.Descriptor instead.
+func (*LengthsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *InventoryRequest) GetDisk() uint32 {
+func (x *LengthsRequest) GetDisk() uint32 {
 	if x != nil {
 		return x.Disk
 	}
 	return 0
 }
 
-func (x *InventoryRequest) GetAfterId() uint64 {
+func (x *LengthsRequest) GetExtentIds() []uint64 {
 	if x != nil {
-		return x.AfterId
+		return x.ExtentIds
 	}
-	return 0
+	return nil
 }
 
-type InventoryEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ExtentId      uint64                 `protobuf:"fixed64,1,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
-	Length        uint64                 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
+type LengthsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=tyto.extent.Status" json:"status,omitempty"`
+	// The length of each file, and 0 for an absent one.
+	Lengths       []uint64 `protobuf:"varint,2,rep,packed,name=lengths,proto3" json:"lengths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *InventoryEntry) Reset() {
-	*x = InventoryEntry{}
+func (x *LengthsResponse) Reset() {
+	*x = LengthsResponse{}
 	mi := &file_internal_extent_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *InventoryEntry) String() string {
+func (x *LengthsResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*InventoryEntry) ProtoMessage() {}
+func (*LengthsResponse) ProtoMessage() {}
 
-func (x *InventoryEntry) ProtoReflect() protoreflect.Message {
+func (x *LengthsResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_extent_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -569,74 +564,21 @@ func (x *InventoryEntry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use InventoryEntry.ProtoReflect.Descriptor instead.
-func (*InventoryEntry) Descriptor() ([]byte, []int) {
+// Deprecated: Use LengthsResponse.ProtoReflect.Descriptor instead.
+func (*LengthsResponse) Descriptor() ([]byte, []int) {
 	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *InventoryEntry) GetExtentId() uint64 {
-	if x != nil {
-		return x.ExtentId
-	}
-	return 0
-}
-
-func (x *InventoryEntry) GetLength() uint64 {
-	if x != nil {
-		return x.Length
-	}
-	return 0
-}
-
-type InventoryResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=tyto.extent.Status" json:"status,omitempty"`
-	// One page, sorted by ID. It is empty after the last entry.
-	Entries       []*InventoryEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InventoryResponse) Reset() {
-	*x = InventoryResponse{}
-	mi := &file_internal_extent_protocol_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InventoryResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InventoryResponse) ProtoMessage() {}
-
-func (x *InventoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_protocol_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InventoryResponse.ProtoReflect.Descriptor instead.
-func (*InventoryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *InventoryResponse) GetStatus() Status {
+func (x *LengthsResponse) GetStatus() Status {
 	if x != nil {
 		return x.Status
 	}
 	return Status_STATUS_OK
 }
 
-func (x *InventoryResponse) GetEntries() []*InventoryEntry {
+func (x *LengthsResponse) GetLengths() []uint64 {
 	if x != nil {
-		return x.Entries
+		return x.Lengths
 	}
 	return nil
 }
@@ -668,28 +610,25 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"blockIndex\"A\n" +
 	"\x0eReplicaRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
-	"\textent_id\x18\x02 \x01(\x06R\bextentId\"\xa1\x01\n" +
+	"\textent_id\x18\x02 \x01(\x06R\bextentId\"\x8b\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x18\n" +
-	"\asources\x18\x05 \x03(\rR\asources\x12\x14\n" +
-	"\x05scrub\x18\x06 \x01(\bR\x05scrub\"\x91\x01\n" +
+	"\asources\x18\x05 \x03(\rR\asources\"\x91\x01\n" +
 	"\x0fReplicaResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12%\n" +
-	"\x0erestored_bytes\x18\x04 \x01(\x04R\rrestoredBytes\"A\n" +
-	"\x10InventoryRequest\x12\x12\n" +
-	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x19\n" +
-	"\bafter_id\x18\x02 \x01(\x06R\aafterId\"E\n" +
-	"\x0eInventoryEntry\x12\x1b\n" +
-	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x04R\x06length\"w\n" +
-	"\x11InventoryResponse\x12+\n" +
-	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x125\n" +
-	"\aentries\x18\x02 \x03(\v2\x1b.tyto.extent.InventoryEntryR\aentries*\xaf\x01\n" +
+	"\x0erestored_bytes\x18\x04 \x01(\x04R\rrestoredBytes\"C\n" +
+	"\x0eLengthsRequest\x12\x12\n" +
+	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\x02 \x03(\x06R\textentIds\"X\n" +
+	"\x0fLengthsResponse\x12+\n" +
+	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x18\n" +
+	"\alengths\x18\x02 \x03(\x04R\alengths*\xc6\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_DISK_FAILED\x10\x01\x12\x14\n" +
@@ -698,7 +637,8 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\x0eSTATUS_MISSING\x10\x04\x12\x11\n" +
 	"\rSTATUS_FENCED\x10\x05\x12\x12\n" +
 	"\x0eSTATUS_CORRUPT\x10\x06\x12\x16\n" +
-	"\x12STATUS_UNAVAILABLE\x10\aB,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
+	"\x12STATUS_UNAVAILABLE\x10\a\x12\x15\n" +
+	"\x11STATUS_REFERENCED\x10\bB,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
 
 var (
 	file_internal_extent_protocol_proto_rawDescOnce sync.Once
@@ -713,27 +653,25 @@ func file_internal_extent_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_extent_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_extent_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_extent_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_extent_protocol_proto_goTypes = []any{
-	(Status)(0),               // 0: tyto.extent.Status
-	(*AppendRequest)(nil),     // 1: tyto.extent.AppendRequest
-	(*ReadRequest)(nil),       // 2: tyto.extent.ReadRequest
-	(*ReplicaRequest)(nil),    // 3: tyto.extent.ReplicaRequest
-	(*RestoreRequest)(nil),    // 4: tyto.extent.RestoreRequest
-	(*ReplicaResponse)(nil),   // 5: tyto.extent.ReplicaResponse
-	(*InventoryRequest)(nil),  // 6: tyto.extent.InventoryRequest
-	(*InventoryEntry)(nil),    // 7: tyto.extent.InventoryEntry
-	(*InventoryResponse)(nil), // 8: tyto.extent.InventoryResponse
+	(Status)(0),             // 0: tyto.extent.Status
+	(*AppendRequest)(nil),   // 1: tyto.extent.AppendRequest
+	(*ReadRequest)(nil),     // 2: tyto.extent.ReadRequest
+	(*ReplicaRequest)(nil),  // 3: tyto.extent.ReplicaRequest
+	(*RestoreRequest)(nil),  // 4: tyto.extent.RestoreRequest
+	(*ReplicaResponse)(nil), // 5: tyto.extent.ReplicaResponse
+	(*LengthsRequest)(nil),  // 6: tyto.extent.LengthsRequest
+	(*LengthsResponse)(nil), // 7: tyto.extent.LengthsResponse
 }
 var file_internal_extent_protocol_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.ReplicaResponse.status:type_name -> tyto.extent.Status
-	0, // 1: tyto.extent.InventoryResponse.status:type_name -> tyto.extent.Status
-	7, // 2: tyto.extent.InventoryResponse.entries:type_name -> tyto.extent.InventoryEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	0, // 1: tyto.extent.LengthsResponse.status:type_name -> tyto.extent.Status
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_protocol_proto_init() }
@@ -747,7 +685,7 @@ func file_internal_extent_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_protocol_proto_rawDesc), len(file_internal_extent_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

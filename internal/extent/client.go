@@ -1,0 +1,200 @@
+package extent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+var (
+	appendMethod  = rpc.NewMethod[AppendRequest, ReplicaResponse](0x0201, rpc.ClassData)
+	readMethod    = rpc.NewMethod[ReadRequest, ReplicaResponse](0x0202, rpc.ClassData)
+	lengthsMethod = rpc.NewMethod[LengthsRequest, LengthsResponse](0x0203, rpc.ClassMetadata)
+	fenceMethod   = rpc.NewMethod[ReplicaRequest, ReplicaResponse](0x0204, rpc.ClassMetadata)
+	deleteMethod  = rpc.NewMethod[ReplicaRequest, ReplicaResponse](0x0205, rpc.ClassMetadata)
+	restoreMethod = rpc.NewMethod[RestoreRequest, ReplicaResponse](0x0206, rpc.ClassMetadata)
+)
+
+const (
+	// remoteWindowSize bounds one background transfer, and so the time for which it occupies a link
+	// that foreground messages share: 2.5 ms at 100 MB/s.
+	remoteWindowSize = 256 << 10
+
+	replicaCallTimeout    = 3 * time.Second
+	backgroundReadTimeout = 15 * time.Second
+	restoreTimeout        = 5 * time.Minute
+)
+
+// StatusError is an outcome other than STATUS_OK of an operation on one replica.
+type StatusError struct {
+	Disk   topology.DiskID
+	Status Status
+}
+
+func (e *StatusError) Error() string { return fmt.Sprintf("disk %d: %v", e.Disk, e.Status) }
+
+// HasStatus reports whether err wraps a StatusError with the given status.
+func HasStatus(err error, status Status) bool {
+	var statusError *StatusError
+	return errors.As(err, &statusError) && statusError.Status == status
+}
+
+// checkStatus folds the status of a response into the error of its call.
+func checkStatus(disk topology.DiskID, status Status, err error) error {
+	if err == nil && status != Status_STATUS_OK {
+		return &StatusError{Disk: disk, Status: status}
+	}
+	return err
+}
+
+// Client operates on whole replicas, for repair and compaction. It is safe for concurrent use.
+type Client struct {
+	transport *rpc.Transport
+	view      *topology.View
+}
+
+// NewClient returns a client that finds disks in view.
+func NewClient(transport *rpc.Transport, view *topology.View) *Client {
+	return &Client{transport: transport, view: view}
+}
+
+func (c *Client) findAddress(disk topology.DiskID) string {
+	_, node := c.view.Snapshot().FindDisk(disk)
+	return node.GetAddress()
+}
+
+// IsReachable reports whether disk has not failed and its node is probably up. It does not block.
+func (c *Client) IsReachable(id topology.DiskID) bool {
+	disk, node := c.view.Snapshot().FindDisk(id)
+	return disk != nil && disk.State != topology.DiskState_DISK_STATE_FAILED && c.transport.IsReachable(node.Address)
+}
+
+func callDisk[Request any, Response any, ResponsePointer interface {
+	*Response
+	GetStatus() Status
+}](
+	ctx context.Context, c *Client, method rpc.Method[Request, Response], disk topology.DiskID, request *Request, timeout time.Duration,
+) (*Response, error) {
+	if !c.IsReachable(disk) {
+		return nil, fmt.Errorf("disk %d: %w", disk, ErrUnavailable)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := method.Call(ctx, c.transport, c.findAddress(disk), request)
+	return response, checkStatus(disk, ResponsePointer(response).GetStatus(), err)
+}
+
+// GetLengths returns the length of the file of each of ids on disk, which is 0 if it is absent.
+func (c *Client) GetLengths(ctx context.Context, disk topology.DiskID, ids []uint64) ([]uint64, error) {
+	response, err := callDisk(ctx, c, lengthsMethod, disk, &LengthsRequest{Disk: disk, ExtentIds: ids}, replicaCallTimeout)
+	if err == nil && len(response.Lengths) != len(ids) {
+		return nil, fmt.Errorf("disk %d returned %d lengths for %d extents", disk, len(response.Lengths), len(ids))
+	}
+	return response.GetLengths(), err
+}
+
+// Fence makes disk refuse the writer's appends to an extent, also after a restart, and returns the
+// replica's length. The disk has acknowledged no byte beyond that length, and never will.
+func (c *Client) Fence(ctx context.Context, disk topology.DiskID, id ID) (uint64, error) {
+	response, err := callDisk(ctx, c, fenceMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id)}, replicaCallTimeout)
+	return response.GetLength(), err
+}
+
+// DeleteReplica removes one replica and its fence, unless the extent table lists it (I12). An absent
+// replica is not an error.
+func (c *Client) DeleteReplica(ctx context.Context, disk topology.DiskID, id ID) error {
+	_, err := callDisk(ctx, c, deleteMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id)}, replicaCallTimeout)
+	return err
+}
+
+// DeleteReplicas removes the replicas of a row that has been deleted from the table. It tries every
+// disk and returns the first error. Scrub later removes the replicas that it misses.
+func (c *Client) DeleteReplicas(ctx context.Context, row *Row) error {
+	var group errgroup.Group
+	for _, disk := range row.Disks {
+		group.Go(func() error { return c.DeleteReplica(ctx, disk, ID(row.Id)) })
+	}
+	return group.Wait()
+}
+
+// Restore has the node of request.Disk verify its replica from request.Offset to request.Length, and
+// replace every missing or damaged unit from request.Sources. It calls onProgress after each step,
+// with the bytes verified and the bytes replaced. It returns the end of the prefix that is intact
+// and durable, which is below request.Length only with an error.
+func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgress func(verifiedBytes, restoredBytes uint64)) (uint64, error) {
+	request = request.CloneVT()
+	for request.Offset < request.Length {
+		response, err := callDisk(ctx, c, restoreMethod, request.Disk, request, restoreTimeout)
+		if response.GetLength() > request.Offset {
+			onProgress(response.Length-request.Offset, response.RestoredBytes)
+			request.Offset = response.Length
+		}
+		if err != nil {
+			return request.Offset, err
+		}
+	}
+	return request.Offset, nil
+}
+
+// ScanFrames calls visit with every data frame of an extent whose length is final, in order. It
+// returns nil only if it verified every byte below that length.
+func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) error) error {
+	if !row.HasFinalLength() {
+		return fmt.Errorf("extent %v has no final length", ID(row.Id))
+	}
+	frames := &scanner{id: ID(row.Id), limit: row.Length, sources: c.openSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}
+	for frames.offset < frames.limit {
+		frame, err := frames.scanFrame(ctx, true)
+		if err == nil && frame != nil {
+			err = visit(frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SortByDistance returns disks with those of node first, then those of its zone.
+func (c *Client) SortByDistance(node topology.NodeID, disks []topology.DiskID) []topology.DiskID {
+	snapshot := c.view.Snapshot()
+	origin := snapshot.FindNode(node)
+	return slices.SortedStableFunc(slices.Values(disks), func(a, b topology.DiskID) int {
+		return cmp.Compare(getDistance(snapshot, origin, a), getDistance(snapshot, origin, b))
+	})
+}
+
+func getDistance(snapshot *topology.Snapshot, origin *topology.Node, disk topology.DiskID) int {
+	switch _, node := snapshot.FindDisk(disk); {
+	case node == origin:
+		return 0
+	case node.GetZone() == origin.GetZone():
+		return 1
+	default:
+		return 2
+	}
+}
+
+func (c *Client) openSources(id ID, disks []topology.DiskID) []*scanSource {
+	method := readMethod.WithClass(rpc.ClassBackground)
+	var sources []*scanSource
+	for _, disk := range disks {
+		sources = append(sources, &scanSource{
+			windowSize: remoteWindowSize,
+			read: func(ctx context.Context, offset uint64, length int) ([]byte, error) {
+				request := &ReadRequest{Disk: disk, ExtentId: uint64(id), Offset: offset, Length: uint32(length), Background: true}
+				response, err := callDisk(ctx, c, method, disk, request, backgroundReadTimeout)
+				return response.GetData(), err
+			},
+		})
+	}
+	return sources
+}

@@ -1,0 +1,330 @@
+package extent
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// laneProfile holds what differs between the lanes for small bodies, large bodies and compaction.
+type laneProfile struct {
+	class         rpc.Class
+	maxBatchBytes int
+	// minHedgeDelay is the least time for which an append waits for a lagging replica.
+	minHedgeDelay time.Duration
+	// After a batch of n frames, the next starts no earlier than (n-1) * lingerPerFrame after it did.
+	// A lone writer never waits, and a busy lane amortizes its fsyncs; see journal/append-batching.md.
+	lingerPerFrame time.Duration
+	// fifthCopyTimeout is how long the lane waits for a fifth copy that has fallen far behind.
+	fifthCopyTimeout time.Duration
+}
+
+var (
+	smallProfile = laneProfile{class: rpc.ClassData, maxBatchBytes: 2 << 20, minHedgeDelay: 150 * time.Millisecond, lingerPerFrame: time.Millisecond}
+	bulkProfile  = laneProfile{
+		class: rpc.ClassBulk, maxBatchBytes: MaxSegmentSize + BlockSize, minHedgeDelay: 400 * time.Millisecond, fifthCopyTimeout: 500 * time.Millisecond,
+	}
+	backgroundProfile = laneProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: 2 * time.Second, fifthCopyTimeout: 2 * time.Second}
+)
+
+const (
+	writeReplicaCount = 2 * topology.CopiesPerWriteZone
+
+	maxLinger     = 6 * time.Millisecond
+	appendTimeout = 15 * time.Second
+	// allocationTimeout bounds the wait for a usable extent. It outlasts a leader failover.
+	allocationTimeout = 3500 * time.Millisecond
+	// silentHedgeDelay applies while no replica has answered, when overload is as likely as a failure.
+	silentHedgeDelay = time.Second
+	// maxAttempts bounds the extents that one batch is sent to.
+	maxAttempts   = 12
+	retryInterval = 10 * time.Millisecond
+
+	timeoutPenalty = 5 * time.Second
+	lagPenalty     = 20 * time.Second
+	// A response lags if it takes lagFactor times as long as the one before it, plus lagMargin.
+	lagFactor = 2
+	lagMargin = 5 * time.Millisecond
+)
+
+// lane sends the requests of a queue in batches to one extent at a time, with one batch in flight.
+// All its fields belong to its goroutine.
+type lane struct {
+	writer  *Writer
+	queue   *appendQueue
+	profile *laneProfile
+
+	extent   *openExtent // May be nil.
+	requests []*appendRequest
+	batch    []byte
+	timer    *time.Timer
+	// results has room for every response of one batch. It is replaced if any may still arrive.
+	results chan appendResult
+}
+
+// attempt is one batch sent to the write replicas of one extent.
+type attempt struct {
+	extent    *openExtent
+	startedAt time.Time
+	hedgeAt   time.Time
+	// acknowledged lists disks in the order of their responses, and latencies their response times.
+	acknowledged []topology.DiskID
+	latencies    []time.Duration
+	isLate       bool
+}
+
+type appendResult struct {
+	attempt *attempt
+	disk    topology.DiskID
+	err     error
+}
+
+func newLane(writer *Writer, queue *appendQueue, profile *laneProfile) *lane {
+	return &lane{writer: writer, queue: queue, profile: profile, timer: time.NewTimer(0)}
+}
+
+func (l *lane) isBackground() bool { return l.profile.class == rpc.ClassBackground }
+
+func (l *lane) run() {
+	defer l.timer.Stop()
+	defer l.queue.close()
+	defer l.retireExtent()
+	idleTicker := time.NewTicker(min(time.Second, l.writer.config.MaxExtentAge))
+	defer idleTicker.Stop()
+	for {
+		select {
+		case <-l.queue.signal:
+			l.sendBatch()
+		case <-idleTicker.C:
+			if l.retireIfExhausted(); l.extent == nil {
+				l.batch = nil
+			}
+		case <-l.writer.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *lane) retireExtent() {
+	if l.extent != nil {
+		l.extent.retire()
+		l.extent = nil
+	}
+}
+
+func (l *lane) retireIfExhausted() {
+	if l.extent != nil && l.extent.isExhausted() {
+		l.retireExtent()
+	}
+}
+
+func (l *lane) sendBatch() {
+	l.requests = l.queue.take(l.requests[:0], l.profile.maxBatchBytes)
+	if len(l.requests) == 0 {
+		return
+	}
+	defer clear(l.requests)
+	startedAt := time.Now()
+	l.batch = l.batch[:0]
+	for _, request := range l.requests {
+		l.batch = appendFrame(l.batch, &request.owner, request.start, request.blocks)
+	}
+	l.batch = padBatch(l.batch)
+	if err := l.replicateBatch(); err != nil {
+		for _, request := range l.requests {
+			request.settle(nil, nil, err)
+		}
+		return
+	}
+	l.acknowledgeBatch()
+	if len(l.batch) < l.profile.maxBatchBytes/4 {
+		linger := min(time.Duration(len(l.requests)-1)*l.profile.lingerPerFrame, maxLinger)
+		time.Sleep(time.Until(startedAt.Add(linger)))
+	}
+}
+
+// acknowledgeBatch settles the requests of a batch that is durable at the end of l.extent.
+func (l *lane) acknowledgeBatch() {
+	extent := l.extent
+	offset := extent.length
+	extent.length += uint64(len(l.batch))
+	extent.references.Add(int64(len(l.requests)))
+	for _, request := range l.requests {
+		segment := &Segment{ExtentId: extent.row.Id, Offset: offset, Length: uint32(request.length), Disks: extent.row.Disks, Start: request.start}
+		offset += uint64(request.getFrameSize())
+		if !request.settle(segment, extent, nil) {
+			extent.release()
+		}
+	}
+	metrics := &l.writer.metrics
+	metrics.batches.Inc()
+	metrics.frames.Add(float64(len(l.requests)))
+	metrics.bytes.Add(float64(len(l.batch)))
+	extent.fifth.add(l.batch, l.profile)
+}
+
+// replicateBatch returns when the four write replicas of one extent have synced l.batch (I9), and
+// leaves that extent in l.extent. After an error or a delay it sends the batch to a standby too, and
+// the first extent to complete wins. Every other extent is retired, so no offset is reused (I10).
+func (l *lane) replicateBatch() error {
+	var pending []*attempt
+	attemptCount := 0
+	defer func() {
+		for _, loser := range pending {
+			loser.extent.retire()
+		}
+		if attemptCount > 1 || l.extent == nil {
+			l.results = nil
+		}
+	}()
+	var lastError error
+	giveUpAt := time.Now().Add(allocationTimeout)
+	for {
+		delay := retryInterval
+		if len(pending) > 0 && !pending[len(pending)-1].isLate {
+			delay = time.Until(pending[len(pending)-1].hedgeAt)
+		} else if attemptCount == maxAttempts {
+			giveUpAt = time.Time{}
+		} else if extent, err := l.chooseExtent(pending); err == nil {
+			if attemptCount++; attemptCount > 1 {
+				l.writer.metrics.failovers.Inc()
+			}
+			pending = append(pending, l.startAttempt(extent))
+			continue
+		} else if len(pending) == 0 && errors.Is(err, ErrClusterFull) {
+			return err
+		}
+		if len(pending) == 0 && time.Now().After(giveUpAt) {
+			return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", len(l.batch), attemptCount, ErrUnavailable), lastError)
+		}
+		l.timer.Reset(delay)
+		select {
+		case result := <-l.results:
+			index := slices.Index(pending, result.attempt)
+			if index < 0 {
+				continue
+			}
+			isDurable, err := l.recordResult(result)
+			if isDurable || err != nil {
+				pending = slices.Delete(pending, index, index+1)
+			}
+			if isDurable {
+				l.extent = result.attempt.extent
+				return nil
+			}
+			if err != nil {
+				result.attempt.extent.retire()
+				lastError, giveUpAt = err, time.Now().Add(allocationTimeout)
+			}
+		case <-l.timer.C:
+			if !slices.ContainsFunc(l.requests, func(request *appendRequest) bool { return !request.isSettled.Load() }) {
+				return ErrUnavailable // Every caller has given up.
+			}
+			if len(pending) > 0 {
+				l.markLate(pending[len(pending)-1])
+			}
+		case <-l.writer.ctx.Done():
+			return errWriterClosed
+		}
+	}
+}
+
+// chooseExtent returns the lane's extent unless a standby is on healthier disks. It avoids the disks
+// that pending attempts still wait for.
+func (l *lane) chooseExtent(pending []*attempt) (*openExtent, error) {
+	l.retireIfExhausted()
+	current := l.extent
+	l.extent = nil
+	var excluded []topology.DiskID
+	for _, attempt := range pending {
+		excluded = append(excluded, attempt.getMissingDisks()...)
+	}
+	return l.writer.allocator.exchange(current, excluded, l.isBackground())
+}
+
+func (l *lane) startAttempt(extent *openExtent) *attempt {
+	if l.results == nil {
+		l.results = make(chan appendResult, maxAttempts*writeReplicaCount)
+	}
+	results, now := l.results, time.Now()
+	started := &attempt{extent: extent, startedAt: now, hedgeAt: now.Add(max(silentHedgeDelay, l.profile.minHedgeDelay))}
+	if extent.firstAppendAt.IsZero() {
+		extent.firstAppendAt = now
+	}
+	stampBatch(l.batch, ID(extent.row.Id), extent.length)
+	request := &AppendRequest{
+		ExtentId: extent.row.Id, Offset: extent.length, Data: l.batch,
+		Background: l.isBackground(), KeepInMemory: l.profile.class == rpc.ClassData,
+	}
+	for _, disk := range extent.row.WriteDisks {
+		request.Disk = disk
+		appendMethod.WithClass(l.profile.class).Go(l.writer.config.Transport, l.writer.client.findAddress(disk), request, appendTimeout,
+			func(response *ReplicaResponse, err error) {
+				results <- appendResult{started, disk, checkStatus(disk, response.GetStatus(), err)}
+			})
+	}
+	return started
+}
+
+func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
+	attempt, health := result.attempt, l.writer.health
+	if result.err != nil {
+		health.recordError(result.disk, result.err)
+		if HasStatus(result.err, Status_STATUS_FENCED) {
+			l.writer.allocator.dropStandbys()
+		}
+		return false, result.err
+	}
+	latency := time.Since(attempt.startedAt)
+	attempt.acknowledged = append(attempt.acknowledged, result.disk)
+	attempt.latencies = append(attempt.latencies, latency)
+	if len(attempt.acknowledged) < writeReplicaCount {
+		// The replicas that have answered show what the current load allows.
+		attempt.hedgeAt = attempt.startedAt.Add(max(l.profile.minHedgeDelay, 4*latency))
+		return false, nil
+	}
+	if attempt.extent.hasOutlivedLease() {
+		return false, fmt.Errorf("extent %v is older than %v", ID(attempt.extent.row.Id), extentLease)
+	}
+	if l.profile.class == rpc.ClassData {
+		l.writer.config.Throttle.observe(signalAppend, latency)
+	}
+	if !l.isBackground() {
+		for index, disk := range attempt.acknowledged {
+			isLagging := index == writeReplicaCount-1 && latency > lagFactor*attempt.latencies[index-1]+lagMargin
+			health.recordPace(disk, isLagging, lagPenalty)
+		}
+	}
+	return true, nil
+}
+
+func (a *attempt) getMissingDisks() []topology.DiskID {
+	return slices.DeleteFunc(slices.Clone(a.extent.row.WriteDisks), func(disk topology.DiskID) bool {
+		return slices.Contains(a.acknowledged, disk)
+	})
+}
+
+// markLate marks the nodes that an attempt still waits for as slow, and their whole zone if both
+// of its replicas are silent while the other zone has answered.
+func (l *lane) markLate(late *attempt) {
+	if late.isLate || time.Now().Before(late.hedgeAt) {
+		return
+	}
+	late.isLate = true
+	snapshot := l.writer.config.View.Snapshot()
+	missingByZone := make(map[string]int)
+	for _, disk := range late.getMissingDisks() {
+		_, node := snapshot.FindDisk(disk)
+		l.writer.health.markNode(node, conditionSlow, timeoutPenalty)
+		missingByZone[node.GetZone()]++
+	}
+	for _, node := range snapshot.Nodes {
+		if len(missingByZone) == 1 && missingByZone[node.Zone] == topology.CopiesPerWriteZone {
+			l.writer.health.markNode(node, conditionSlow, timeoutPenalty)
+		}
+	}
+}

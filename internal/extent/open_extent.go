@@ -1,0 +1,142 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// extentLease is the time after allocation for which appends count. It stops a writer that was
+	// suspended for long from recreating replicas that have since been fenced and removed.
+	extentLease = 5 * time.Minute
+	// releaseTimeout is how long a retired extent waits for its commits before it publishes its length
+	// and stays open for them.
+	releaseTimeout = 2 * time.Second
+
+	tableRetryInterval = time.Second
+	// maxTableAttempts bounds the retries of closing a row. Repair seals a row that stays open, once
+	// its epoch is no longer active.
+	maxTableAttempts = 20
+)
+
+var errForeignRow = errors.New("the row belongs to another writer")
+
+// openExtent is the writer's state of one extent, from its allocation until it is closed. It belongs
+// in turn to the allocator, to one lane, and to the goroutine that retire starts.
+type openExtent struct {
+	writer      *Writer
+	row         *Row // As created; immutable.
+	zones       [2]string
+	allocatedAt clock.Instant
+	fifth       fifthCopy
+
+	firstAppendAt time.Time
+	length        uint64 // Acknowledged by all write replicas.
+
+	// references counts the frames that are not released, plus one until the extent is retired.
+	references atomic.Int64
+	released   chan struct{}
+}
+
+func newOpenExtent(writer *Writer, row *Row, zones [2]string) *openExtent {
+	extent := &openExtent{writer: writer, row: row, zones: zones, allocatedAt: writer.config.Clock.Now(), released: make(chan struct{})}
+	extent.fifth = fifthCopy{writer: writer, id: ID(row.Id), disk: getFifthDisk(row), signal: make(chan struct{}, 1), drained: make(chan struct{}, 1)}
+	extent.references.Store(1)
+	return extent
+}
+
+// getFifthDisk returns the disk of a new row that is not a write disk, or 0.
+func getFifthDisk(row *Row) topology.DiskID {
+	if len(row.Disks) > writeReplicaCount {
+		return row.Disks[writeReplicaCount]
+	}
+	return 0
+}
+
+func (e *openExtent) getAge() time.Duration { return e.writer.config.Clock.Now().Sub(e.allocatedAt) }
+
+func (e *openExtent) hasOutlivedLease() bool { return e.getAge() > extentLease }
+
+func (e *openExtent) isExhausted() bool {
+	return e.length >= uint64(e.writer.config.MaxExtentSize) || time.Since(e.firstAppendAt) >= e.writer.config.MaxExtentAge ||
+		e.hasOutlivedLease()
+}
+
+func (e *openExtent) release() {
+	if e.references.Add(-1) == 0 {
+		close(e.released)
+	}
+}
+
+// retire ends the appends, and closes the extent in the background. It does not block.
+func (e *openExtent) retire() {
+	e.release()
+	e.writer.finishers.Go(func() {
+		defer e.writer.allocator.forget(ID(e.row.Id))
+		if err := e.finish(e.writer.finishContext); err != nil && e.writer.ctx.Err() == nil && e.length > 0 {
+			e.writer.config.Logger.Warn("cannot close an extent, so repair will seal it", "extent", ID(e.row.Id), "error", err)
+		}
+	})
+}
+
+func (e *openExtent) finish(ctx context.Context) error {
+	if e.firstAppendAt.IsZero() {
+		return e.updateRow(ctx, 1, func(*Row) *Row { return nil })
+	}
+	hasFifthCopy := e.fifth.finish()
+	stop := func(row *Row) *Row {
+		if row.HasFinalLength() {
+			return row // Repair fixed a length, which covers every acknowledged byte.
+		}
+		row.Stopped, row.Length = true, e.length
+		row.IncompleteDisks = slices.DeleteFunc(slices.Clone(row.Disks), func(disk topology.DiskID) bool {
+			return e.length == 0 || slices.Contains(row.WriteDisks, disk) || hasFifthCopy && disk == e.fifth.disk
+		})
+		return row
+	}
+	timer := time.NewTimer(releaseTimeout)
+	defer timer.Stop()
+	for {
+		select {
+		case <-e.released:
+			return e.updateRow(ctx, maxTableAttempts, func(row *Row) *Row {
+				row = stop(row)
+				row.State, row.ClosedTime = State_STATE_CLOSED, e.writer.config.Clock.Wall().Unix()
+				return row
+			})
+		case <-timer.C:
+			// The extent must keep its epoch active whatever happens here, and closing repeats this step.
+			if err := e.updateRow(ctx, maxTableAttempts, stop); err != nil {
+				e.writer.config.Logger.Debug("cannot publish the length of an extent", "extent", ID(e.row.Id), "error", err)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// updateRow treats a row that is absent as updated.
+func (e *openExtent) updateRow(ctx context.Context, maxAttempts int, update func(*Row) *Row) error {
+	for attempt := 1; ; attempt++ {
+		attemptContext, cancel := context.WithTimeout(ctx, tableTimeout)
+		err := e.writer.config.Table.UpdateExtent(attemptContext, ID(e.row.Id), func(row *Row) (*Row, error) {
+			if row.WriterNode != e.row.WriterNode || row.CreatedTime != e.row.CreatedTime || !slices.Equal(row.WriteDisks, e.row.WriteDisks) {
+				return nil, errForeignRow // CreateExtent failed on a collision of IDs.
+			}
+			return update(row), nil
+		})
+		cancel()
+		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, errForeignRow) {
+			return nil
+		}
+		if attempt == maxAttempts || sleep(ctx, tableRetryInterval) != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,331 @@
+package extent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	readTimeout = 10 * time.Second
+	// A read is hedged after hedgeFactor times the mean latency of reads of its class, plus a margin.
+	hedgeFactor      = 4
+	smallHedgeMargin = 4 * time.Millisecond
+	bulkHedgeMargin  = 50 * time.Millisecond
+	maxHedgeDelay    = 500 * time.Millisecond
+	slowReadPenalty  = time.Second
+
+	maxCachedLocations = 16 << 10
+	// readBudgetBytes bounds the large fetches of all streams, read-ahead included.
+	readBudgetBytes = 64 << 20
+)
+
+// ReaderConfig configures a Reader. The fields from Cache on are optional.
+type ReaderConfig struct {
+	Transport *rpc.Transport
+	View      *topology.View
+	Table     Table
+	Cache     *Cache
+	// OnCorruption reports a replica with a damaged or missing block. It must not block.
+	OnCorruption func(ID, topology.DiskID)
+	Throttle     *Throttle
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+// Reader fetches and verifies blocks. It is safe for concurrent use, and has no goroutine of its own.
+type Reader struct {
+	config ReaderConfig
+	client *Client
+	health *healthTracker
+	budget *semaphore.Weighted
+	// Moving averages in nanoseconds.
+	smallLatency, bulkLatency atomic.Int64
+
+	fetches, fetchedBytes, hedges, corruptReads prometheus.Counter
+
+	mutex sync.Mutex // Guards the maps.
+	// flights has the fetches in progress by their first block, for concurrent misses to share.
+	flights map[cacheKey]*flight
+	// locations has the disks of the extents whose placement hints turned out to be stale.
+	locations map[ID][]topology.DiskID
+}
+
+type flight struct {
+	done   chan struct{}
+	blocks [][]byte // Valid after done is closed; nil after an error.
+}
+
+// blockRange is a run of blocks in one segment.
+type blockRange struct {
+	writeID WriteID
+	segment *Segment
+	first   int // The index in the segment.
+	count   int
+}
+
+func (b blockRange) getSequenceIndex(index int) int64 {
+	return int64(b.segment.Start/BlockSize) + int64(b.first+index)
+}
+
+// getStoredSize returns the bytes that the blocks and their checksums occupy.
+func (b blockRange) getStoredSize() int {
+	return min(b.count*BlockSize, int(b.segment.Length)-b.first*BlockSize) + b.count*checksumSize
+}
+
+// NewReader returns a reader.
+func NewReader(config ReaderConfig) *Reader {
+	config.Logger = getLogger(config.Logger)
+	client := NewClient(config.Transport, config.View)
+	return &Reader{
+		config: config, client: client, health: newHealthTracker(client), budget: semaphore.NewWeighted(readBudgetBytes),
+		flights: make(map[cacheKey]*flight), locations: make(map[ID][]topology.DiskID),
+		fetches:      newCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
+		fetchedBytes: newCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
+		hedges:       newCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
+		corruptReads: newCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
+	}
+}
+
+// ReadCached returns a range of a byte sequence if it lies inside one cached block. The result must
+// not be modified. It neither blocks nor allocates.
+func (r *Reader) ReadCached(writeID WriteID, offset, length int64) ([]byte, bool) {
+	start := offset % BlockSize
+	if offset < 0 || length < 0 || length > BlockSize-start {
+		return nil, false
+	}
+	block, found := r.config.Cache.Get(writeID, offset/BlockSize)
+	if !found || start+length > int64(len(block)) {
+		return nil, false
+	}
+	return block[start : start+length], true
+}
+
+// fetchShared is fetchBlocks through the cache. It may return fewer blocks than requested, or more.
+func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) ([][]byte, error) {
+	key := cacheKey{blocks.writeID, blocks.getSequenceIndex(0)}
+	r.mutex.Lock()
+	shared, isFollower := r.flights[key]
+	if !isFollower {
+		shared = &flight{done: make(chan struct{})}
+		r.flights[key] = shared
+	}
+	r.mutex.Unlock()
+	if isFollower {
+		select {
+		case <-shared.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if shared.blocks != nil {
+			return shared.blocks, nil
+		}
+		// The leader's error may come from its own context, or from a location older than this one.
+		return r.fetchBlocks(ctx, blocks)
+	}
+	fetched, err := r.fetchBlocks(ctx, blocks)
+	for index, block := range fetched {
+		if len(fetched) > 1 {
+			block = bytes.Clone(block) // A cached block must not pin the whole response.
+		}
+		r.config.Cache.Put(blocks.writeID, blocks.getSequenceIndex(index), block)
+	}
+	r.mutex.Lock()
+	delete(r.flights, key)
+	r.mutex.Unlock()
+	shared.blocks = fetched
+	close(shared.done)
+	return fetched, err
+}
+
+// fetchBlocks returns verified blocks. It asks the extent table only if the known disks fail.
+func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) ([][]byte, error) {
+	r.fetches.Inc()
+	r.fetchedBytes.Add(float64(blocks.getStoredSize()))
+	id := ID(blocks.segment.ExtentId)
+	r.mutex.Lock()
+	disks, found := r.locations[id]
+	r.mutex.Unlock()
+	if !found {
+		disks = blocks.segment.Disks
+	}
+	verified := make([][]byte, blocks.count)
+	// Only the fifth copy may lag, so two replicas without the bytes suggest that the extent moved.
+	err := r.readReplicas(ctx, blocks, disks, verified, 2)
+	if err == nil {
+		return verified, nil
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	row, tableError := r.config.Table.GetExtent(ctx, id)
+	if errors.Is(tableError, ErrNotFound) {
+		return nil, fmt.Errorf("extent %v: %w", id, ErrLocationGone)
+	}
+	if tableError == nil && !slices.Equal(row.Disks, disks) {
+		disks = row.Disks
+		r.rememberLocation(id, disks)
+	}
+	if err = r.readReplicas(ctx, blocks, disks, verified, len(disks)+1); err == nil {
+		return verified, nil
+	}
+	// Compaction may have deleted the extent since the lookup.
+	if _, tableError = r.config.Table.GetExtent(ctx, id); errors.Is(tableError, ErrNotFound) {
+		err = ErrLocationGone
+	} else if tableError != nil && errors.Is(err, ErrCorrupt) {
+		err = ErrUnavailable
+	}
+	return nil, fmt.Errorf("read extent %v at offset %d: %w", id, blocks.segment.Offset, err)
+}
+
+func (r *Reader) rememberLocation(id ID, disks []topology.DiskID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for victim := range r.locations {
+		if len(r.locations) < maxCachedLocations {
+			break
+		}
+		delete(r.locations, victim)
+	}
+	r.locations[id] = disks
+}
+
+// rankReplicas orders disks by health, then by distance. Ties depend on the frame, so that one
+// replica in each zone caches it.
+func (r *Reader) rankReplicas(disks []topology.DiskID, segment *Segment, now time.Time) []topology.DiskID {
+	snapshot, self := r.config.View.Snapshot(), r.config.View.Self()
+	ranks := make([]uint64, 0, 8)
+	for _, disk := range disks {
+		rank := uint64(r.health.getCondition(disk, now))<<2 | uint64(getDistance(snapshot, self, disk))
+		ranks = append(ranks, rank<<56|uint64(mixSeed(segment.ExtentId, segment.Offset, uint64(disk))>>8)<<32|uint64(disk))
+	}
+	slices.Sort(ranks)
+	ranked := make([]topology.DiskID, len(ranks))
+	for index, rank := range ranks {
+		ranked[index] = topology.DiskID(rank)
+	}
+	return ranked
+}
+
+type readResult struct {
+	disk topology.DiskID
+	data []byte
+	err  error
+}
+
+// readReplicas fills the nil entries of verified, each from the first replica whose copy passes
+// its checksum (I11). It moves to the next replica after an error or a short delay, and gives up
+// once maxMissingCount replicas lack the range.
+func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []topology.DiskID, verified [][]byte, maxMissingCount int) error {
+	request := &ReadRequest{
+		ExtentId: blocks.segment.ExtentId, Offset: blocks.segment.Offset + uint64(getBlockOffset(blocks.first)), Length: uint32(blocks.getStoredSize()),
+	}
+	if blocks.count == 1 {
+		request.WriteId, request.BlockIndex = blocks.writeID[:], uint64(blocks.getSequenceIndex(0))
+	}
+	method, meanLatency, margin := readMethod, &r.smallLatency, smallHedgeMargin
+	if blocks.count > maxSmallSize/BlockSize {
+		method, meanLatency, margin = readMethod.WithClass(rpc.ClassBulk), &r.bulkLatency, bulkHedgeMargin
+	}
+	hedgeDelay := min(hedgeFactor*time.Duration(meanLatency.Load())+margin, maxHedgeDelay)
+	startedAt := time.Now()
+	disks = r.rankReplicas(disks, blocks.segment, startedAt)
+	results := make(chan readResult, len(disks))
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+
+	failure := ErrCorrupt
+	var missing []topology.DiskID
+	for sentCount, receivedCount := 0, 0; receivedCount < len(disks) && len(missing) < maxMissingCount; {
+		if sentCount < len(disks) {
+			disk := disks[sentCount]
+			request.Disk = disk
+			method.Go(r.config.Transport, r.client.findAddress(disk), request, readTimeout, func(response *ReplicaResponse, err error) {
+				results <- readResult{disk, response.GetData(), checkStatus(disk, response.GetStatus(), err)}
+			})
+			if sentCount++; sentCount > 1 {
+				// Doubling keeps an overloaded cluster from receiving every read five times.
+				timer.Reset(hedgeDelay << (sentCount - 1))
+			}
+		}
+		var result readResult
+		select {
+		case result = <-results:
+			receivedCount++
+		case <-timer.C:
+			r.hedges.Inc()
+			continue
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		switch {
+		case result.err == nil && r.verifyBlocks(blocks, result, verified):
+			latency := time.Since(startedAt)
+			meanLatency.Add((int64(min(latency, hedgeDelay)) - meanLatency.Load()) / 16)
+			if margin == smallHedgeMargin {
+				r.config.Throttle.observe(signalFetch, latency)
+			}
+			r.health.recordPace(disks[0], receivedCount == 1 && result.disk != disks[0], slowReadPenalty)
+			r.reportMissing(blocks.segment, missing)
+			return nil
+		case result.err == nil:
+		case HasStatus(result.err, Status_STATUS_MISSING):
+			missing = append(missing, result.disk)
+		case HasStatus(result.err, Status_STATUS_OVERLOADED), errors.Is(result.err, rpc.ErrOverloaded):
+			failure = ErrOverloaded
+		default:
+			r.health.recordError(result.disk, result.err)
+			failure = ErrUnavailable
+		}
+	}
+	return failure
+}
+
+// verifyBlocks copies the intact blocks of a response to verified, and reports whether that is now full.
+func (r *Reader) verifyBlocks(blocks blockRange, result readResult, verified [][]byte) bool {
+	isIntact := len(result.data) == blocks.getStoredSize()
+	if isIntact {
+		index := 0
+		for unit := range slices.Chunk(result.data, BlockSize+checksumSize) {
+			if verifyUnit(unit, getBlockSeed(blocks.writeID, blocks.getSequenceIndex(index))) {
+				verified[index] = unit[:len(unit)-checksumSize]
+			} else {
+				isIntact = false
+			}
+			index++
+		}
+	}
+	if !isIntact {
+		r.corruptReads.Inc()
+		r.reportDamage(ID(blocks.segment.ExtentId), result.disk)
+	}
+	return !slices.ContainsFunc(verified, func(block []byte) bool { return block == nil })
+}
+
+// reportMissing reports the write replicas that lacked bytes which they once acknowledged.
+func (r *Reader) reportMissing(segment *Segment, missing []topology.DiskID) {
+	for _, disk := range missing {
+		if index := slices.Index(segment.Disks, disk); index >= 0 && index < writeReplicaCount {
+			r.reportDamage(ID(segment.ExtentId), disk)
+		}
+	}
+}
+
+func (r *Reader) reportDamage(id ID, disk topology.DiskID) {
+	r.config.Logger.Debug("a replica has a damaged or missing block", "extent", id, "disk", disk)
+	if r.config.OnCorruption != nil {
+		r.config.OnCorruption(id, disk)
+	}
+}

@@ -1,0 +1,110 @@
+package extent
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// restoreStepBytes bounds the work of one request, and so the work that a failure repeats.
+	restoreStepBytes  = 32 << 20
+	restoreWriteBytes = 1 << 20
+	localWindowSize   = 1 << 20
+)
+
+// restorer assembles verified units, and writes the runs that the local replica did not supply.
+// Writing over a damaged replica in place is safe, because an offset has only one content (I10).
+type restorer struct {
+	target *volume
+	id     ID
+
+	buffer []byte // Verified bytes from offset on.
+	offset uint64
+	// dirtyEnd is the end of the last unit that came from another replica.
+	dirtyEnd uint64
+
+	restoredBytes uint64
+}
+
+// serveRestore is one step of copying a new replica, completing a short one, or scrubbing one.
+func (s *Store) serveRestore(ctx context.Context, target *volume, request *RestoreRequest, response *ReplicaResponse) error {
+	id := ID(request.ExtentId)
+	if err := errors.Join(checkAligned(request.Offset, request.Length), target.checkPrefix(id, request.Offset)); err != nil {
+		return err
+	}
+	localLength, err := target.getLength(id)
+	if err != nil {
+		return err
+	}
+	local := &scanSource{windowSize: localWindowSize, read: func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
+		if offset < localLength {
+			err = s.readBackground(ctx, target, id, int64(offset), length, func(read []byte) { data = bytes.Clone(read) })
+		}
+		return data, err
+	}}
+	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
+	sources := append([]*scanSource{local}, s.client.openSources(id, remoteDisks)...)
+	for _, source := range sources[1:] {
+		read := source.read
+		source.read = func(ctx context.Context, offset uint64, length int) ([]byte, error) {
+			if err := s.config.Throttle.wait(ctx, directionWrite, length); err != nil {
+				return nil, err
+			}
+			return read(ctx, offset, length)
+		}
+	}
+	r := &restorer{target: target, id: id, offset: request.Offset}
+	frames := &scanner{id: id, sources: sources, offset: request.Offset, limit: request.Length, onUnit: func(unit []byte, sourceIndex int) error {
+		return r.addUnit(ctx, unit, sourceIndex > 0)
+	}}
+	// Every batch starts with a frame at an aligned offset, so the next step can start there too.
+	intactLength := request.Offset
+	var scanError error
+	for scanError == nil && intactLength < min(request.Length, request.Offset+restoreStepBytes) {
+		if _, scanError = frames.scanFrame(ctx, false); scanError == nil && frames.offset%alignment == 0 {
+			intactLength = frames.offset
+		}
+	}
+	if intactLength > request.Offset {
+		// Bytes that were already there may never have been synced, so this syncs in any case.
+		if err := r.flush(ctx, syncLevel{data: true, name: true}); err != nil {
+			return err
+		}
+	}
+	s.restoredBytes.Add(float64(r.restoredBytes))
+	response.Length, response.RestoredBytes = intactLength, r.restoredBytes
+	return scanError
+}
+
+func (r *restorer) addUnit(ctx context.Context, unit []byte, isRemote bool) error {
+	r.buffer = append(r.buffer, unit...)
+	if isRemote {
+		r.dirtyEnd = r.offset + uint64(len(r.buffer))
+		r.restoredBytes += uint64(len(unit))
+	}
+	if len(r.buffer) < restoreWriteBytes {
+		return nil
+	}
+	return r.flush(ctx, syncLevel{})
+}
+
+// flush consumes the aligned prefix of the buffer.
+func (r *restorer) flush(ctx context.Context, level syncLevel) error {
+	size := len(r.buffer) &^ (alignment - 1)
+	var data []byte
+	if r.dirtyEnd > r.offset {
+		data = r.buffer[:size]
+	}
+	if len(data) > 0 || level.data {
+		if err := r.target.backgroundQueue.run(ctx, func() error { return r.target.write(r.id, int64(r.offset), data, level) }); err != nil {
+			return err
+		}
+	}
+	r.offset += uint64(size)
+	r.buffer = append(r.buffer[:0], r.buffer[size:]...)
+	return nil
+}

@@ -1,0 +1,182 @@
+package extent
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sort"
+)
+
+const (
+	// A fetch has bulkFetchBlocks if the read budget allows. Otherwise it has smallFetchBlocks and no
+	// read-ahead, so slow clients that hold the budget block nobody.
+	bulkFetchBlocks  = 16
+	smallFetchBlocks = 2
+	maxReadAhead     = 3
+	// maxCachedRead is the longest read whose blocks enter the cache.
+	maxCachedRead = 4 << 20
+)
+
+// Stream yields one range of a byte sequence as verified chunks. It is not safe for concurrent use.
+type Stream struct {
+	reader   *Reader
+	ctx      context.Context
+	cancel   context.CancelFunc // Nil until the stream reads ahead.
+	writeID  WriteID
+	segments []*Segment
+	isCached bool
+
+	offset, end   int64    // What remains to be returned.
+	blocks        [][]byte // The first holds offset.
+	reservedBytes int64    // The budget that blocks holds.
+	readAhead     []*prefetch
+	err           error
+}
+
+type prefetch struct {
+	blocks  blockRange
+	done    chan struct{}
+	fetched [][]byte
+	err     error
+}
+
+// Open returns a stream of length bytes from offset of the byte sequence writeID. segments are in
+// order, and cover at least that range. Nothing is read before the first call of Next.
+func (r *Reader) Open(ctx context.Context, writeID WriteID, segments []*Segment, offset, length int64) *Stream {
+	return &Stream{
+		reader: r, ctx: ctx, writeID: writeID, segments: segments, offset: offset, end: offset + length,
+		isCached: length <= maxCachedRead && r.config.Cache != nil,
+	}
+}
+
+// Next returns the next chunk, of at most BlockSize bytes, or io.EOF after the last. The chunk must
+// not be modified. An error repeats on later calls.
+func (s *Stream) Next() ([]byte, error) {
+	if s.err == nil && s.offset >= s.end {
+		s.err = io.EOF
+	}
+	var block []byte
+	if s.err == nil {
+		block, s.err = s.nextBlock()
+	}
+	start := s.offset % BlockSize
+	if s.err == nil && start >= int64(len(block)) {
+		s.err = fmt.Errorf("byte sequence %v ends before offset %d", s.writeID, s.offset)
+	}
+	if s.err != nil {
+		return nil, s.err
+	}
+	chunk := block[start:min(int64(len(block)), start+s.end-s.offset)]
+	s.offset += int64(len(chunk))
+	return chunk, nil
+}
+
+func (s *Stream) nextBlock() ([]byte, error) {
+	if len(s.blocks) == 0 {
+		s.releaseBlocks()
+		if len(s.readAhead) == 0 {
+			if block, found := s.reader.config.Cache.Get(s.writeID, s.offset/BlockSize); found {
+				return block, nil
+			}
+		}
+		if err := s.fetchNext(); err != nil {
+			return nil, err
+		}
+	}
+	block := s.blocks[0]
+	s.blocks = s.blocks[1:]
+	return block, nil
+}
+
+func (s *Stream) fetchNext() (err error) {
+	if len(s.readAhead) > 0 {
+		next := s.readAhead[0]
+		s.readAhead = s.readAhead[1:]
+		s.reservedBytes = int64(next.blocks.getStoredSize())
+		s.startReadAhead(next.blocks)
+		<-next.done
+		s.blocks = next.fetched
+		return next.err
+	}
+	blocks, err := s.planFetch(s.offset / BlockSize)
+	if err != nil {
+		return err
+	}
+	if size := int64(blocks.getStoredSize()); blocks.count <= smallFetchBlocks || !s.reader.budget.TryAcquire(size) {
+		blocks.count = min(blocks.count, smallFetchBlocks)
+	} else {
+		s.reservedBytes = size
+	}
+	if s.isCached {
+		s.blocks, err = s.reader.fetchShared(s.ctx, blocks)
+		return err
+	}
+	s.startReadAhead(blocks)
+	s.blocks, err = s.reader.fetchBlocks(s.ctx, blocks)
+	return err
+}
+
+// planFetch returns the longest run from blockIndex that one fetch may have.
+func (s *Stream) planFetch(blockIndex int64) (blockRange, error) {
+	start := uint64(blockIndex) * BlockSize
+	index := sort.Search(len(s.segments), func(index int) bool { return s.segments[index].Start+uint64(s.segments[index].Length) > start })
+	if index == len(s.segments) || s.segments[index].Start > start {
+		return blockRange{}, fmt.Errorf("no segment of byte sequence %v holds offset %d", s.writeID, start)
+	}
+	segment := s.segments[index]
+	length := min(segment.Start+uint64(segment.Length), uint64(s.end)) - start
+	return blockRange{
+		writeID: s.writeID, segment: segment, first: int((start - segment.Start) / BlockSize),
+		count: min(countBlocks(int(length)), bulkFetchBlocks),
+	}, nil
+}
+
+// startReadAhead starts the fetches that follow current, as far as the budget allows.
+func (s *Stream) startReadAhead(current blockRange) {
+	for len(s.readAhead) < maxReadAhead {
+		if len(s.readAhead) > 0 {
+			current = s.readAhead[len(s.readAhead)-1].blocks
+		}
+		nextIndex := current.getSequenceIndex(current.count)
+		if nextIndex*BlockSize >= s.end {
+			return
+		}
+		// A planning error is reported when the stream reaches that block.
+		blocks, err := s.planFetch(nextIndex)
+		if err != nil || !s.reader.budget.TryAcquire(int64(blocks.getStoredSize())) {
+			return
+		}
+		if s.cancel == nil {
+			s.ctx, s.cancel = context.WithCancel(s.ctx)
+		}
+		next := &prefetch{blocks: blocks, done: make(chan struct{})}
+		s.readAhead = append(s.readAhead, next)
+		go func(ctx context.Context) {
+			defer close(next.done)
+			next.fetched, next.err = s.reader.fetchBlocks(ctx, blocks)
+		}(s.ctx)
+	}
+}
+
+func (s *Stream) releaseBlocks() {
+	if s.reservedBytes > 0 {
+		s.reader.budget.Release(s.reservedBytes)
+	}
+	s.blocks, s.reservedBytes = nil, 0
+}
+
+// Close stops the read-ahead and frees the stream's memory. Further calls do nothing.
+func (s *Stream) Close() {
+	if s.cancel != nil {
+		s.cancel()
+	}
+	for _, next := range s.readAhead {
+		<-next.done
+		s.reservedBytes += int64(next.blocks.getStoredSize())
+	}
+	s.readAhead = nil
+	s.releaseBlocks()
+	if s.err == nil {
+		s.err = io.ErrClosedPipe
+	}
+}

@@ -1,0 +1,259 @@
+package extent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+const (
+	// DirectoryName is the directory of a data disk that holds one file for each replica, named by
+	// ID.String.
+	DirectoryName = "extents"
+	fenceSuffix   = ".fence"
+
+	// maxStall is the age of a pending operation at which a disk refuses further requests.
+	maxStall = 5 * time.Second
+	// maxQueueLength bounds the requests that wait for one disk in each queue.
+	maxQueueLength = 2048
+)
+
+// volume is the replicas of one disk. It keeps no state about them, and opens a file for each
+// operation: that costs little beside the I/O, and a file that was truncated or deleted behind the
+// store's back is noticed at once.
+type volume struct {
+	device    *disk.Disk
+	directory string
+	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
+	writeQueue, readQueue, backgroundQueue *diskQueue
+
+	mutex sync.Mutex
+	// busy has the replicas that an operation is changing. The channel is closed when it ends.
+	busy map[ID]chan struct{}
+}
+
+// diskQueue bounds the operations that run on a disk, and those that wait for it.
+type diskQueue struct {
+	slots  chan struct{}
+	length atomic.Int64
+}
+
+func newDiskQueue(concurrency int) *diskQueue {
+	return &diskQueue{slots: make(chan struct{}, concurrency)}
+}
+
+func (q *diskQueue) run(ctx context.Context, operation func() error) error {
+	defer q.length.Add(-1)
+	if q.length.Add(1) > maxQueueLength {
+		return ErrOverloaded
+	}
+	select {
+	case q.slots <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-q.slots }()
+	return operation()
+}
+
+func openVolume(device *disk.Disk) (*volume, error) {
+	v := &volume{
+		device: device, directory: device.Join(DirectoryName), busy: make(map[ID]chan struct{}),
+		writeQueue: newDiskQueue(32), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
+	}
+	return v, device.MakeDirectory(v.directory)
+}
+
+func (v *volume) getPath(id ID) string { return v.device.FS().PathJoin(v.directory, id.String()) }
+
+// checkUsable accepts a nil volume, which stands for a disk that the node does not have.
+func (v *volume) checkUsable() error {
+	if v == nil || v.device.Err() != nil || v.device.StalledFor() > maxStall {
+		return disk.ErrFailed
+	}
+	return nil
+}
+
+// runExclusive runs operation when no other operation is changing the replica of id.
+func (v *volume) runExclusive(ctx context.Context, id ID, operation func() error) error {
+	done := make(chan struct{})
+	for {
+		if err := v.checkUsable(); err != nil {
+			return err
+		}
+		v.mutex.Lock()
+		other := v.busy[id]
+		if other == nil {
+			v.busy[id] = done
+		}
+		v.mutex.Unlock()
+		if other == nil {
+			break
+		}
+		select {
+		case <-other:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		delete(v.busy, id)
+		close(done)
+	}()
+	return operation()
+}
+
+func (v *volume) getLength(id ID) (uint64, error) {
+	info, err := v.device.FS().Stat(v.getPath(id))
+	if err != nil {
+		return 0, ignoreNotExist(err)
+	}
+	return uint64(info.Size()), nil
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// appendBatch durably writes a writer's batch. A repeated request rewrites the same bytes (I10).
+func (v *volume) appendBatch(id ID, offset int64, data []byte) error {
+	if _, err := v.device.FS().Stat(v.getPath(id) + fenceSuffix); err == nil {
+		return errFenced
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := v.checkPrefix(id, uint64(offset)); err != nil {
+		return err
+	}
+	// A writer sends a later offset only after the first append has made the name durable.
+	return v.write(id, offset, data, syncLevel{data: true, name: offset == 0})
+}
+
+// checkPrefix refuses to leave a hole in a replica, as after a rollback of its disk.
+func (v *volume) checkPrefix(id ID, offset uint64) error {
+	length, err := v.getLength(id)
+	if err == nil && length < offset {
+		return fmt.Errorf("extent %v ends at %d, before offset %d: %w", id, length, offset, fs.ErrNotExist)
+	}
+	return err
+}
+
+type syncLevel struct{ data, name bool }
+
+func (v *volume) write(id ID, offset int64, data []byte, level syncLevel) error {
+	file, err := v.device.OpenFile(v.getPath(id), disk.ReadWrite|disk.Direct)
+	if err != nil {
+		return err
+	}
+	if len(data) > 0 {
+		buffer := getAlignedBuffer(len(data))
+		copy(*buffer, data)
+		_, err = file.WriteAt(*buffer, offset)
+		putAlignedBuffer(buffer)
+	}
+	if err == nil && level.data {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err == nil && level.name {
+		err = v.device.SyncDirectory(v.directory)
+	}
+	return err
+}
+
+// read passes up to length bytes to consume, which must not retain them.
+func (v *volume) read(id ID, offset int64, length int, isDirect bool, consume func([]byte) error) error {
+	var mode disk.OpenMode
+	skipped, size := 0, length
+	if isDirect {
+		mode, skipped = disk.Direct, int(offset%alignment)
+		size = alignUp(skipped + length)
+	}
+	file, err := v.device.OpenFile(v.getPath(id), mode)
+	if err != nil {
+		return err
+	}
+	buffer := getAlignedBuffer(size)
+	defer putAlignedBuffer(buffer)
+	count, err := file.ReadAt(*buffer, offset-int64(skipped))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return consume((*buffer)[min(skipped, count):min(skipped+length, count)])
+}
+
+// fence durably creates the marker that appendBatch checks, and returns the replica's length.
+func (v *volume) fence(id ID) (uint64, error) {
+	marker, err := v.device.OpenFile(v.getPath(id)+fenceSuffix, disk.ReadWrite)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(marker.Sync(), marker.Close()); err != nil {
+		return 0, err
+	}
+	if err := v.device.SyncDirectory(v.directory); err != nil {
+		return 0, err
+	}
+	return v.getLength(id)
+}
+
+// remove does not sync the directory: a file that returns after a power loss is an orphan again.
+func (v *volume) remove(id ID) error {
+	if err := ignoreNotExist(v.device.FS().Remove(v.getPath(id))); err != nil {
+		return err
+	}
+	return ignoreNotExist(v.device.FS().Remove(v.getPath(id) + fenceSuffix))
+}
+
+// listExtents returns the extents that have a file or a fence. It ignores other names.
+func (v *volume) listExtents(ctx context.Context) (ids []ID, err error) {
+	if err := v.checkUsable(); err != nil {
+		return nil, err
+	}
+	err = v.backgroundQueue.run(ctx, func() error {
+		names, err := v.device.FS().List(v.directory)
+		for _, name := range names {
+			name = strings.TrimSuffix(name, fenceSuffix)
+			if id, err := strconv.ParseUint(name, 16, 64); err == nil && ID(id).String() == name {
+				ids = append(ids, ID(id))
+			}
+		}
+		return err
+	})
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// alignedPools has one pool for each power of two, by its exponent.
+var alignedPools [bits.UintSize]sync.Pool
+
+// getAlignedBuffer returns size bytes of arbitrary content that suit direct I/O.
+func getAlignedBuffer(size int) *[]byte {
+	exponent := bits.Len(uint(max(size, alignment) - 1))
+	buffer, found := alignedPools[exponent].Get().(*[]byte)
+	if !found {
+		buffer = new(disk.NewAlignedBuffer(1 << exponent)[: 1<<exponent : 1<<exponent])
+	}
+	*buffer = (*buffer)[:size]
+	return buffer
+}
+
+func putAlignedBuffer(buffer *[]byte) { alignedPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }

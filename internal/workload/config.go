@@ -1,0 +1,188 @@
+// Package workload drives S3 traffic against any endpoint and checks every response while it runs:
+// each byte, each size and range, and the freshness of GET, HEAD, LIST and conditional writes.
+//
+// It is a client only and shares no code with the server but the request signer. Run executes a
+// whole benchmark; tests that inject faults call the phases of a Runner themselves.
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/history"
+)
+
+// Payload selects how a PUT body is authenticated.
+type Payload string
+
+// The payload modes that S3 clients send.
+const (
+	PayloadUnsigned Payload = "unsigned"
+	PayloadSHA256   Payload = "sha256"
+	// PayloadTrailer is aws-chunked with a CRC32 trailer.
+	PayloadTrailer Payload = "trailer"
+)
+
+// DefaultTimeout is the default of Config.Timeout.
+const DefaultTimeout = 10 * time.Second
+
+// Config describes a run. A zero field selects the workload's default. Connections, Objects and
+// rates are totals over all clients.
+type Config struct {
+	Endpoints                    []string
+	AccessKey, SecretKey, Region string
+	// Bucket is created if it is absent. The default is a new bucket.
+	Bucket string
+	// ServerPIDs are the local processes whose CPU time and memory are reported.
+	ServerPIDs []int
+
+	Workload string
+	// Sizes is "small", "full" or one size such as "1MiB".
+	Sizes   string
+	Payload Payload
+	// Mix is the ratio GET:PUT:LIST, such as "80:8:1".
+	Mix string
+	// Multipart sends each PUT as a multipart upload of one part.
+	Multipart bool
+	// Objects is the number of objects written before the measurement.
+	Objects     int
+	Connections int
+	// Writers and WriteRate are the connections and the overwrites per second of hot-key.
+	Writers   int
+	WriteRate float64
+	// Probes is the number of keys whose availability is measured. Zero means none.
+	Probes int
+	// Timeout bounds the wait for a response, and for each further MiB of a body.
+	Timeout time.Duration
+
+	// Clients holds the host:port of every process that shares the run, and ClientIndex selects this one.
+	Clients     []string
+	ClientIndex int
+
+	// Progress, if set, receives one line per second.
+	Progress io.Writer
+	// History, if set, records every request except listings with a delimiter.
+	History *history.Recorder
+	// OnResult, if set, is called concurrently after every request.
+	OnResult func(Result)
+}
+
+// Result describes one finished request.
+type Result struct {
+	// Endpoint is an index into Config.Endpoints.
+	Endpoint int
+	Kind     history.Kind
+	// Sent excludes any wait for a free connection.
+	Sent, Finished time.Time
+	// Status is the HTTP status, or 0 without a response.
+	Status int
+	// Failure is empty if the server answered the request, which includes 304, 404 and 412.
+	Failure string
+}
+
+// Step is one measurement at one rate.
+type Step struct {
+	// Rate is the open-loop request rate per second. Zero runs a closed loop.
+	Rate float64
+	// PeakFraction, if set, makes Run use this fraction of the last closed-loop throughput as Rate.
+	PeakFraction float64
+	// Warmup precedes Duration. Its responses are checked but not measured.
+	Warmup, Duration time.Duration
+}
+
+// ParseSteps converts rates such as "max", "50000" and "70%" to steps.
+func ParseSteps(rates []string, warmup, duration time.Duration) ([]Step, error) {
+	if warmup < 0 || duration <= 0 {
+		return nil, fmt.Errorf("warmup %v, duration %v: expected a positive duration and no negative warmup", warmup, duration)
+	}
+	steps := make([]Step, len(rates))
+	for index, rate := range rates {
+		steps[index] = Step{Warmup: warmup, Duration: duration}
+		if rate == "max" {
+			continue
+		}
+		number, isPercentage := strings.CutSuffix(rate, "%")
+		value, err := strconv.ParseFloat(number, 64)
+		switch {
+		case err != nil || !(value > 0 && value <= 1e9):
+			return nil, fmt.Errorf("rate %q: expected \"max\", requests per second or a percentage", rate)
+		case !isPercentage:
+			steps[index].Rate = value
+		case !slices.Contains(rates[:index], "max"):
+			return nil, fmt.Errorf("rate %q: a percentage must follow \"max\"", rate)
+		default:
+			steps[index].PeakFraction = value / 100
+		}
+	}
+	return steps, nil
+}
+
+// ListWorkloads returns the valid values of Config.Workload.
+func ListWorkloads() []string { return slices.Sorted(maps.Keys(definitions)) }
+
+// applyDefaults fills the zero fields and validates the rest.
+func (c *Config) applyDefaults() (*definition, error) {
+	c.Workload = cmp.Or(c.Workload, "mixed")
+	definition := definitions[c.Workload]
+	if definition == nil {
+		return nil, fmt.Errorf("workload %q: expected one of %s", c.Workload, strings.Join(ListWorkloads(), ", "))
+	}
+	c.Region = cmp.Or(c.Region, "us-east-1")
+	c.Sizes = cmp.Or(c.Sizes, definition.sizes)
+	c.Mix = cmp.Or(c.Mix, definition.mix)
+	c.Payload = cmp.Or(c.Payload, PayloadUnsigned)
+	c.Connections = cmp.Or(c.Connections, definition.connections)
+	c.Writers = cmp.Or(c.Writers, 64)
+	c.WriteRate = cmp.Or(c.WriteRate, 5000)
+	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
+	if c.Objects == 0 {
+		c.Objects = definition.objects
+		if c.Sizes == fullSizes {
+			c.Objects /= 10
+		}
+	}
+	switch {
+	case len(c.Endpoints) == 0:
+		return nil, errors.New("no S3 endpoint is configured")
+	case c.AccessKey == "" || c.SecretKey == "":
+		return nil, errors.New("the access key or the secret key is empty")
+	case !slices.Contains([]Payload{PayloadUnsigned, PayloadSHA256, PayloadTrailer}, c.Payload):
+		return nil, fmt.Errorf("payload %q: expected %s, %s or %s", c.Payload, PayloadUnsigned, PayloadSHA256, PayloadTrailer)
+	case min(c.Objects, c.Connections, c.Writers, c.Probes) < 0 || c.Timeout < 0 || !(c.WriteRate > 0):
+		return nil, errors.New("objects, connections, writers, write rate, probes and timeout must not be negative")
+	case c.Objects > maxKeyCount/2:
+		return nil, fmt.Errorf("objects %d: expected at most %d", c.Objects, maxKeyCount/2)
+	case c.ClientIndex < 0 || c.ClientIndex >= c.getClientCount():
+		return nil, fmt.Errorf("client index %d: expected 0 to %d", c.ClientIndex, c.getClientCount()-1)
+	}
+	return definition, nil
+}
+
+func (c *Config) getClientCount() int { return max(1, len(c.Clients)) }
+
+// getClientShare returns this client's part of a total, rounded up.
+func (c *Config) getClientShare(total int) int {
+	return (total + c.getClientCount() - 1) / c.getClientCount()
+}
+
+// mix holds the relative weights of the request types.
+type mix struct{ get, put, list uint32 }
+
+func parseMix(text string, definition *definition) (mix, error) {
+	var m mix
+	_, err := fmt.Sscanf(text+"\n", "%d:%d:%d\n", &m.get, &m.put, &m.list)
+	if err != nil || max(m.get, m.put, m.list) > 1e6 || m == (mix{}) {
+		return m, fmt.Errorf("mix %q: expected GET:PUT:LIST weights such as 80:8:1", text)
+	}
+	if (m.get > 0 && definition.get == nil) || (m.list > 0 && definition.list == nil) {
+		return m, fmt.Errorf("mix %q: the workload has only the request types of %s", text, definition.mix)
+	}
+	return m, nil
+}

@@ -1,24 +1,30 @@
-// Package httpserver serves HTTP/1.1 with streamed bodies and timeouts on lack of progress. It passes
-// paths and headers to the handler as they were sent, because request signatures cover them.
+// Package httpserver serves HTTP/1.1 with streamed bodies and timeouts on lack of progress.
+//
+// It passes paths and headers to the handler as they were sent, because request signatures cover them,
+// and sends 100 Continue only when the handler reads the body. An idle connection holds no buffer, and
+// a small request costs one read, one write and one allocation. journal/http-server.md compares it
+// with fasthttp.
 package httpserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 const (
-	// maxHeadSize bounds the request line and the headers together.
-	maxHeadSize     = 16 << 10
-	writeBufferSize = 20 << 10
-
 	defaultIdleTimeout     = 5 * time.Minute
 	defaultProgressTimeout = 30 * time.Second
+	defaultMaxConnections  = 100_000
+	acceptRetryInterval    = 100 * time.Millisecond
 )
 
 // Config configures a Server.
@@ -29,54 +35,107 @@ type Config struct {
 	TLS *tls.Config
 	// IdleTimeout closes a connection that sends no request. The default is five minutes.
 	IdleTimeout time.Duration
-	// ProgressTimeout bounds the arrival of a request's headers, and each wait for the client to send
-	// or accept body bytes. A transfer has no total deadline. The default is 30 seconds.
+	// ProgressTimeout is how long the server waits for a client to send 4 KiB of a request, or to accept
+	// 256 KiB of a response. A transfer has no total deadline. The default is 30 seconds.
 	ProgressTimeout time.Duration
-	Logger          *slog.Logger
+	// MaxConnections is the count beyond which new connections are closed. The default is 100,000.
+	MaxConnections int
+	Logger         *slog.Logger
 }
 
 // Server serves connections. It is safe for concurrent use.
 type Server struct {
-	config Config
-	server fasthttp.Server
+	config     Config
+	isStopping atomic.Bool
+	// running counts the goroutines of connections.
+	running sync.WaitGroup
+
+	// mutex guards the fields below, and orders additions to running before Shutdown's wait.
+	mutex       sync.Mutex
+	listeners   []net.Listener
+	connections map[*connection]struct{}
 }
 
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) *Server {
-	if config.IdleTimeout == 0 {
-		config.IdleTimeout = defaultIdleTimeout
-	}
-	if config.ProgressTimeout == 0 {
-		config.ProgressTimeout = defaultProgressTimeout
-	}
-	s := &Server{config: config}
-	s.server = fasthttp.Server{
-		Handler:                       s.handleRequest,
-		ReadBufferSize:                maxHeadSize,
-		WriteBufferSize:               writeBufferSize,
-		ReadTimeout:                   config.ProgressTimeout,
-		WriteTimeout:                  config.ProgressTimeout,
-		IdleTimeout:                   config.IdleTimeout,
-		StreamRequestBody:             true,
-		DisablePreParseMultipartForm:  true,
-		DisableHeaderNamesNormalizing: true,
-		NoDefaultServerHeader:         true,
-		NoDefaultContentType:          true,
-		CloseOnShutdown:               true,
-		SecureErrorLogMessage:         true,
-		LazyRequestTime:               true,
-		Logger:                        slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
-	}
-	return s
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, defaultProgressTimeout)
+	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	return &Server{config: config, connections: map[*connection]struct{}{}}
 }
 
-// Serve accepts connections until Shutdown, and then returns nil.
+// Serve accepts connections until Shutdown, and then returns nil. It closes listener.
 func (s *Server) Serve(listener net.Listener) error {
-	if s.config.TLS != nil {
-		listener = tls.NewListener(listener, s.config.TLS)
+	defer listener.Close()
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	for !s.isStopping.Load() {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			if !s.startConnection(socket) {
+				_ = socket.Close()
+			}
+		case s.isStopping.Load():
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			// The usual cause is a lack of file descriptors, which passes.
+			s.config.Logger.Warn("accepting a connection failed", "address", listener.Addr(), "error", err)
+			time.Sleep(acceptRetryInterval)
+		}
 	}
-	return s.server.Serve(listener)
+	return nil
 }
 
-// Shutdown closes the listeners and waits until ctx ends for the requests in progress.
-func (s *Server) Shutdown(ctx context.Context) error { return s.server.ShutdownWithContext(ctx) }
+func (s *Server) startConnection(socket net.Conn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isStopping.Load() || len(s.connections) >= s.config.MaxConnections {
+		return false
+	}
+	c := newConnection(s, socket)
+	s.connections[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
+	return true
+}
+
+// CountConnections returns the number of open connections.
+func (s *Server) CountConnections() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.connections)
+}
+
+// Shutdown closes the listeners and the idle connections, and lets the requests in progress finish.
+// When ctx ends it closes their connections too, and returns the error of ctx. In both cases it waits
+// for every handler to return.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mutex.Lock()
+	s.isStopping.Store(true)
+	listeners, connections := slices.Clone(s.listeners), slices.Collect(maps.Keys(s.connections))
+	s.mutex.Unlock()
+	for _, listener := range listeners {
+		_ = listener.Close()
+	}
+	for _, c := range connections {
+		c.closeIfIdle()
+	}
+	cancelAbort := context.AfterFunc(ctx, func() {
+		for _, c := range connections {
+			_ = c.transport.Close()
+		}
+	})
+	s.running.Wait()
+	if cancelAbort() {
+		return nil
+	}
+	return ctx.Err()
+}

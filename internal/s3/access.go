@@ -24,11 +24,10 @@ func (c *call) authenticate() error {
 	if !found {
 		return newError("InvalidAccessKeyId", "The access key does not exist, or was revoked.")
 	}
-	now := c.server.config.Clock.Wall()
-	if err := c.server.verifier.Verify(&c.request, &c.authorization, accessKey.Secret, now); err != nil {
+	if err := c.server.verifier.Verify(&c.request, &c.authorization, accessKey.Secret, c.started); err != nil {
 		return err
 	}
-	if accessKey.IsExpired(now) {
+	if accessKey.IsExpired(c.started) {
 		return newError("InvalidAccessKeyId", "The access key has expired.")
 	}
 	c.accessKey = accessKey

@@ -10,9 +10,9 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
-	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -29,7 +29,7 @@ type call struct {
 	exchange *httpserver.Exchange
 	// ctx is never canceled: package object bounds each wait for the cluster without a timer per request.
 	ctx       context.Context
-	started   clock.Instant
+	started   time.Time
 	requestID [16]byte
 
 	request       sigv4.Request
@@ -52,7 +52,7 @@ type call struct {
 func (c *call) start(server *Server, exchange *httpserver.Exchange) {
 	*c = call{
 		server: server, objects: server.config.Objects, exchange: exchange, ctx: context.Background(),
-		started: server.config.Clock.Now(), operation: unknownOperation, scratch: c.scratch,
+		started: server.config.Clock.Wall(), operation: unknownOperation, scratch: c.scratch,
 		request: sigv4.Request{Method: exchange.Method, Path: exchange.Path, Headers: exchange.Headers, Query: c.request.Query[:0]},
 	}
 	c.scratch = binary.BigEndian.AppendUint64(c.scratch[:0], server.lastRequestID.Add(1))
@@ -63,6 +63,9 @@ func (c *call) start(server *Server, exchange *httpserver.Exchange) {
 // dispatch runs every check that needs no body, and then the operation. A handler either responds or
 // returns an error before it has added a header.
 func (c *call) dispatch() (err error) {
+	if c.exchange.Err != nil {
+		return c.exchange.Err
+	}
 	if c.request.Query, err = sigv4.AppendQuery(c.request.Query, c.exchange.Query); err != nil {
 		return newError("InvalidURI", "The query string is not valid: %v.", err)
 	}
@@ -90,7 +93,7 @@ func (c *call) dispatch() (err error) {
 func (c *call) finish() {
 	c.leaveAdmission()
 	c.releaseBodyBuffer()
-	c.server.metrics.observe(c, c.server.config.Clock.Now().Sub(c.started))
+	c.server.metrics.observe(c, c.server.config.Clock.Wall().Sub(c.started))
 	if cap(c.scratch) > maxRetainedScratchSize {
 		c.scratch = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
@@ -38,18 +39,20 @@ var statusByCode = map[string]int{
 	"InsufficientStorage":     http.StatusInsufficientStorage,
 }
 
-var codeBySignatureError = map[error]string{
-	sigv4.ErrAnonymous:            "AccessDenied",
-	sigv4.ErrUnsupportedAlgorithm: "InvalidRequest",
-	sigv4.ErrMalformedHeader:      "AuthorizationHeaderMalformed",
-	sigv4.ErrMalformedQuery:       "AuthorizationQueryParametersError",
-	sigv4.ErrMissingTimestamp:     "AccessDenied",
-	sigv4.ErrMissingPayloadHash:   "InvalidRequest",
-	sigv4.ErrTimeSkewed:           "RequestTimeTooSkewed",
-	sigv4.ErrExpired:              "AccessDenied",
-	sigv4.ErrUnsignedHeader:       "AccessDenied",
-	sigv4.ErrSignatureMismatch:    "SignatureDoesNotMatch",
-	sigv4.ErrMalformedChunk:       "IncompleteBody",
+var codeByProtocolError = map[error]string{
+	httpserver.ErrMalformedRequest: "BadRequest",
+	httpserver.ErrHeadTooLarge:     "RequestHeaderSectionTooLarge",
+	sigv4.ErrAnonymous:             "AccessDenied",
+	sigv4.ErrUnsupportedAlgorithm:  "InvalidRequest",
+	sigv4.ErrMalformedHeader:       "AuthorizationHeaderMalformed",
+	sigv4.ErrMalformedQuery:        "AuthorizationQueryParametersError",
+	sigv4.ErrMissingTimestamp:      "AccessDenied",
+	sigv4.ErrMissingPayloadHash:    "InvalidRequest",
+	sigv4.ErrTimeSkewed:            "RequestTimeTooSkewed",
+	sigv4.ErrExpired:               "AccessDenied",
+	sigv4.ErrUnsignedHeader:        "AccessDenied",
+	sigv4.ErrSignatureMismatch:     "SignatureDoesNotMatch",
+	sigv4.ErrMalformedChunk:        "IncompleteBody",
 }
 
 func newError(code, format string, arguments ...any) *object.Error {
@@ -66,7 +69,7 @@ func classifyError(err error) *object.Error {
 	if classified, isClassified := errors.AsType[*object.Error](err); isClassified {
 		return classified
 	}
-	for sentinel, code := range codeBySignatureError {
+	for sentinel, code := range codeByProtocolError {
 		if errors.Is(err, sentinel) {
 			return newError(code, "Refused: %v.", err)
 		}

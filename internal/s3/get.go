@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -88,7 +89,11 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 		c.exchange.RespondHead(status, output.Length)
 	case output.Body != nil:
 		c.beginResponse(status, output.Length)
-		c.exchange.RespondStream(status, output.Length, output.Body)
+		defer output.Body.Close()
+		if err := c.exchange.RespondStream(status, output.Length, output.Body); errors.Is(err, httpserver.ErrStreamFailed) {
+			c.status = http.StatusInternalServerError
+			c.logFailure(err)
+		}
 	default:
 		return c.respond(status, output.Data)
 	}

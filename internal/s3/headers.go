@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
@@ -41,6 +42,11 @@ func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
 			continue
 		}
 		value := c.joinHeader(header.Name)
+		if strings.ContainsFunc(value, func(character rune) bool {
+			return character < 0x80 && character != '\t' && unicode.IsControl(character)
+		}) {
+			return nil, newError("InvalidArgument", "The value of %s contains a control character.", header.Name)
+		}
 		if header.Name == "content-encoding" {
 			value = removeChunkedEncoding(value)
 		}

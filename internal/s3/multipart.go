@@ -72,7 +72,7 @@ func (c *call) uploadPartCopy() (err error) {
 			return newError("InvalidArgument", "x-amz-copy-source-range is %q; expected bytes=FIRST-LAST.", text)
 		}
 	}
-	output, err := c.objects.UploadPartCopy(c.ctx, input)
+	output, err := c.objects.UploadPartCopy(c.server.copyContext, input)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func (c *call) copyObject() (err error) {
 	if input.ChecksumAlgorithm, err = c.parseAlgorithmHeader("x-amz-checksum-algorithm"); err != nil {
 		return err
 	}
-	output, err := c.objects.CopyObject(c.ctx, input)
+	output, err := c.objects.CopyObject(c.server.copyContext, input)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
@@ -177,14 +178,10 @@ func (c *call) moveParametersToHeaders() error {
 			continue
 		}
 		name := strings.ToLower(parameter.Name)
-		if !isToken(name) {
+		if !httpserver.IsToken(name) {
 			return newError("InvalidArgument", "The query parameter %q is not a valid header name.", parameter.Name)
 		}
 		c.request.Headers = append(slices.Clip(c.request.Headers), sigv4.Field{Name: name, Value: parameter.Value})
 	}
 	return nil
-}
-
-func isToken(lowerCaseName string) bool {
-	return strings.Trim(lowerCaseName, "abcdefghijklmnopqrstuvwxyz0123456789!#$%&'*+-.^_`|~") == ""
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -61,6 +62,9 @@ type Server struct {
 	lastRequestID atomic.Uint64
 	// errorLogLimiter keeps an outage from writing one log line per request.
 	errorLogLimiter *rate.Limiter
+	// copyContext ends with Shutdown's. Copies need it, since closing their connection does not stop them.
+	copyContext  context.Context
+	cancelCopies context.CancelFunc
 }
 
 // NewServer returns a server that is not yet listening.
@@ -68,19 +72,26 @@ func NewServer(config Config) *Server {
 	config.Region = cmp.Or(config.Region, DefaultRegion)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
+	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
 	s.calls.New = func() any { return new(call) }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.handleExchange, TLS: config.TLS, ProgressTimeout: config.ProgressTimeout, Logger: config.Logger,
 	})
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "tyto_s3_connections", Help: "Open client connections."},
+		func() float64 { return float64(s.http.CountConnections()) })
 	return s
 }
 
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 
-// Shutdown closes the listeners and waits until ctx ends for the requests in progress.
-func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+// Shutdown closes the listeners and lets the requests in progress finish. When ctx ends it aborts
+// them. No request uses Config.Objects after it returns.
+func (s *Server) Shutdown(ctx context.Context) error {
+	defer context.AfterFunc(ctx, s.cancelCopies)()
+	return s.http.Shutdown(ctx)
+}
 
 func (s *Server) handleExchange(exchange *httpserver.Exchange) {
 	c := s.calls.Get().(*call)

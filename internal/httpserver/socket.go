@@ -1,0 +1,113 @@
+package httpserver
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// A client makes progress by sending readProgressSize bytes, or by accepting writeProgressSize.
+	readProgressSize  = 4 << 10
+	writeProgressSize = 256 << 10
+	// maxRecordSize is the most that one TLS record holds.
+	maxRecordSize = 16 << 10
+)
+
+var (
+	errWouldBlock = errors.New("the socket has no input")
+	recordPool    = sync.Pool{New: func() any { return new([maxRecordSize]byte) }}
+)
+
+// socket applies the timeouts to a connection's reads and writes.
+type socket struct {
+	conn   net.Conn
+	config *Config
+	// descriptor is valid while hasDescriptor is set. Reads then never block.
+	descriptor    uintptr
+	hasDescriptor bool
+
+	firstByte    [1]byte
+	hasFirstByte bool
+
+	// recentTime is the time of the last response's start, or of a later read or write that could block.
+	recentTime time.Time
+	// idleDeadline is the read deadline if that is the one for an idle connection, and otherwise zero.
+	idleDeadline time.Time
+	// waited and received accumulate since the client last made progress.
+	waited   time.Duration
+	received int
+}
+
+// setIdleDeadline leaves a deadline that is nearly right alone, so that a request modifies no timer.
+func (s *socket) setIdleDeadline(now time.Time) error {
+	s.waited, s.received = 0, 0
+	timeout := s.config.IdleTimeout
+	if s.idleDeadline.After(now.Add(timeout)) {
+		return nil
+	}
+	s.idleDeadline = now.Add(timeout + timeout/8)
+	return s.conn.SetReadDeadline(s.idleDeadline)
+}
+
+func (s *socket) prefetchByte() bool {
+	_, err := io.ReadFull(s.conn, s.firstByte[:])
+	s.hasFirstByte = err == nil
+	return s.hasFirstByte
+}
+
+// Read counts only the time that it waits for the client, not the time between its calls.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.hasDescriptor {
+		return readNonblocking(s.descriptor, buffer)
+	}
+	if s.hasFirstByte {
+		s.hasFirstByte = false
+		return copy(buffer, s.firstByte[:]), nil
+	}
+	s.recentTime, s.idleDeadline = time.Now(), time.Time{}
+	if err := s.conn.SetReadDeadline(s.recentTime.Add(s.config.ProgressTimeout - s.waited)); err != nil {
+		return 0, err
+	}
+	count, err := s.conn.Read(buffer)
+	if s.received += count; s.received >= readProgressSize {
+		s.waited, s.received = 0, 0
+	} else {
+		s.waited += time.Since(s.recentTime)
+	}
+	return count, err
+}
+
+// writeParts sends head and then body, in one system call or TLS record if they are small.
+func (s *socket) writeParts(head, body []byte) error {
+	if s.hasDescriptor && len(head) > 0 {
+		count := writeNonblocking(s.descriptor, head, body[:min(len(body), writeProgressSize)])
+		head, body = head[min(count, len(head)):], body[max(count-len(head), 0):]
+	} else if len(head) > 0 && len(head) < maxRecordSize && len(body) > 0 {
+		record := recordPool.Get().(*[maxRecordSize]byte)
+		defer recordPool.Put(record)
+		count := copy(record[copy(record[:], head):], body)
+		head, body = record[:len(head)+count], body[count:]
+	}
+	if err := s.writeAll(head); err != nil {
+		return err
+	}
+	return s.writeAll(body)
+}
+
+func (s *socket) writeAll(data []byte) error {
+	for len(data) > 0 {
+		s.recentTime = time.Now()
+		if err := s.conn.SetWriteDeadline(s.recentTime.Add(s.config.ProgressTimeout)); err != nil {
+			return err
+		}
+		count, err := s.conn.Write(data[:min(len(data), writeProgressSize)])
+		if err != nil {
+			return err
+		}
+		data = data[count:]
+	}
+	return nil
+}

@@ -171,8 +171,9 @@ type Row struct {
 	Length            uint64 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
 	WriterNode        uint32 `protobuf:"varint,8,opt,name=writer_node,json=writerNode,proto3" json:"writer_node,omitempty"`
 	WriterIncarnation uint64 `protobuf:"varint,9,opt,name=writer_incarnation,json=writerIncarnation,proto3" json:"writer_incarnation,omitempty"`
-	// An estimate of the bytes that no record references.
-	GarbageBytes uint64 `protobuf:"varint,10,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	// Set by the writer when it closes the extent. The Table stores it apart from the row, and does
+	// not return it with the row.
+	Sample *Sample `protobuf:"bytes,10,opt,name=sample,proto3" json:"sample,omitempty"`
 	// Wall times in Unix seconds. They schedule background work; safety never depends on them.
 	CreatedTime int64 `protobuf:"varint,11,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
 	ClosedTime  int64 `protobuf:"varint,12,opt,name=closed_time,json=closedTime,proto3" json:"closed_time,omitempty"`
@@ -277,11 +278,11 @@ func (x *Row) GetWriterIncarnation() uint64 {
 	return 0
 }
 
-func (x *Row) GetGarbageBytes() uint64 {
+func (x *Row) GetSample() *Sample {
 	if x != nil {
-		return x.GarbageBytes
+		return x.Sample
 	}
-	return 0
+	return nil
 }
 
 func (x *Row) GetCreatedTime() int64 {
@@ -312,6 +313,120 @@ func (x *Row) GetStopped() bool {
 	return false
 }
 
+// Sample lets compaction estimate the garbage of an extent without reading it.
+type Sample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Frames        []*SampledFrame        `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sample) Reset() {
+	*x = Sample{}
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sample) ProtoMessage() {}
+
+func (x *Sample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sample.ProtoReflect.Descriptor instead.
+func (*Sample) Descriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sample) GetFrames() []*SampledFrame {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+type SampledFrame struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"fixed64,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Offset   uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The bytes of the extent that the frame stands for.
+	Weight        uint64 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampledFrame) Reset() {
+	*x = SampledFrame{}
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampledFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampledFrame) ProtoMessage() {}
+
+func (x *SampledFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampledFrame.ProtoReflect.Descriptor instead.
+func (*SampledFrame) Descriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SampledFrame) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *SampledFrame) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *SampledFrame) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *SampledFrame) GetWeight() uint64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 var File_internal_extent_extent_proto protoreflect.FileDescriptor
 
 const file_internal_extent_extent_proto_rawDesc = "" +
@@ -322,7 +437,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xcd\x03\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xd5\x03\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -334,14 +449,21 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06length\x18\a \x01(\x04R\x06length\x12\x1f\n" +
 	"\vwriter_node\x18\b \x01(\rR\n" +
 	"writerNode\x12-\n" +
-	"\x12writer_incarnation\x18\t \x01(\x04R\x11writerIncarnation\x12#\n" +
-	"\rgarbage_bytes\x18\n" +
-	" \x01(\x04R\fgarbageBytes\x12!\n" +
+	"\x12writer_incarnation\x18\t \x01(\x04R\x11writerIncarnation\x12+\n" +
+	"\x06sample\x18\n" +
+	" \x01(\v2\x13.tyto.extent.SampleR\x06sample\x12!\n" +
 	"\fcreated_time\x18\v \x01(\x03R\vcreatedTime\x12\x1f\n" +
 	"\vclosed_time\x18\f \x01(\x03R\n" +
 	"closedTime\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x18\n" +
-	"\astopped\x18\x0e \x01(\bR\astopped*;\n" +
+	"\astopped\x18\x0e \x01(\bR\astopped\";\n" +
+	"\x06Sample\x121\n" +
+	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\"m\n" +
+	"\fSampledFrame\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06weight\x18\x04 \x01(\x04R\x06weight*;\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x00\x12\x10\n" +
@@ -361,19 +483,23 @@ func file_internal_extent_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_extent_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_extent_extent_proto_goTypes = []any{
-	(State)(0),      // 0: tyto.extent.State
-	(*Segment)(nil), // 1: tyto.extent.Segment
-	(*Row)(nil),     // 2: tyto.extent.Row
+	(State)(0),           // 0: tyto.extent.State
+	(*Segment)(nil),      // 1: tyto.extent.Segment
+	(*Row)(nil),          // 2: tyto.extent.Row
+	(*Sample)(nil),       // 3: tyto.extent.Sample
+	(*SampledFrame)(nil), // 4: tyto.extent.SampledFrame
 }
 var file_internal_extent_extent_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.Row.state:type_name -> tyto.extent.State
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
+	4, // 2: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_extent_proto_init() }
@@ -387,7 +513,7 @@ func file_internal_extent_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_extent_proto_rawDesc), len(file_internal_extent_extent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

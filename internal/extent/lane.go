@@ -155,6 +155,7 @@ func (l *lane) acknowledgeBatch() {
 	extent.references.Add(int64(len(l.requests)))
 	for _, request := range l.requests {
 		segment := &Segment{ExtentId: extent.row.Id, Offset: offset, Length: uint32(request.length), Disks: extent.row.Disks, Start: request.start}
+		extent.sampler.add(&request.owner, offset, uint64(request.getFrameSize()))
 		offset += uint64(request.getFrameSize())
 		if !request.settle(segment, extent, nil) {
 			extent.release()

@@ -38,6 +38,7 @@ type openExtent struct {
 
 	firstAppendAt time.Time
 	length        uint64 // Acknowledged by all write replicas.
+	sampler       sampler
 
 	// references counts the frames that are not released, plus one until the extent is retired.
 	references atomic.Int64
@@ -108,6 +109,7 @@ func (e *openExtent) finish(ctx context.Context) error {
 			return e.updateRow(ctx, maxTableAttempts, func(row *Row) *Row {
 				row = stop(row)
 				row.State, row.ClosedTime = State_STATE_CLOSED, e.writer.config.Clock.Wall().Unix()
+				row.Sample = e.sampler.getSample()
 				return row
 			})
 		case <-timer.C:

@@ -5,25 +5,18 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
-	"net/http/httputil"
 	"net/url"
 	"strconv"
+	"syscall"
 	"time"
-
-	"github.com/valyala/fasthttp"
 
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
 
-const (
-	// connectionsPerSource keeps one source address well inside the ephemeral port range.
-	connectionsPerSource = 10000
-	chunkedLength        = -1
-	identityLength       = -2
-)
+// connectionsPerSource keeps one source address well inside the ephemeral port range.
+const connectionsPerSource = 10000
 
 // endpoint is one S3 server.
 type endpoint struct {
@@ -74,7 +67,14 @@ type connection struct {
 	reader   *bufio.Reader
 	output   []byte
 	signed   sigv4.Request
-	response fasthttp.ResponseHeader
+	response response
+	// hasSent is set once a part of the current request has been written.
+	hasSent bool
+
+	// raw is nil with TLS. onReadable and writeError belong to flushAndWait.
+	raw        syscall.RawConn
+	onReadable func(uintptr) bool
+	writeError error
 
 	timestamp       string
 	timestampSecond int64
@@ -101,9 +101,12 @@ func (c *connection) connect() (err error) {
 	if c.reader == nil {
 		c.reader = bufio.NewReaderSize(nil, c.bufferSize)
 	}
-	c.socket = socket
+	c.socket, c.raw = socket, nil
 	c.reader.Reset(socket)
-	return nil
+	if tcp, isTCP := socket.(*net.TCPConn); isTCP {
+		c.raw, err = tcp.SyscallConn()
+	}
+	return err
 }
 
 func (c *connection) close() {
@@ -148,7 +151,7 @@ func (c *connection) startRequest(r *request) {
 		output = strconv.AppendInt(append(output, "\r\ncontent-length: "...), r.contentLength, 10)
 	}
 	output = c.signer.AppendAuthorization(append(output, "\r\nauthorization: "...), &c.signed)
-	c.output = append(output, "\r\n\r\n"...)
+	c.output, c.hasSent = append(output, "\r\n\r\n"...), false
 }
 
 func (c *connection) extendDeadline() error { return c.socket.SetDeadline(time.Now().Add(c.timeout)) }
@@ -161,56 +164,52 @@ func (c *connection) flush() error {
 	if err := c.extendDeadline(); err != nil {
 		return err
 	}
+	return c.write()
+}
+
+func (c *connection) write() error {
 	_, err := c.socket.Write(c.output)
-	c.output = c.output[:0]
+	c.output, c.hasSent = c.output[:0], true
 	return err
 }
 
 // exchange sends c.output and reads the response header. It returns the status.
 func (c *connection) exchange() (int, error) {
-	if err := c.flush(); err != nil {
+	if err := c.connect(); err != nil {
 		return 0, err
 	}
-	if err := c.response.Read(c.reader); err != nil {
+	if err := c.flushAndWait(); err != nil {
 		return 0, err
 	}
-	return c.response.StatusCode(), nil
+	if err := c.response.readHeader(c.reader); err != nil {
+		return 0, err
+	}
+	return c.response.status, nil
 }
 
-// readBody passes the response body to destination, which must not fail, and returns its length.
-func (c *connection) readBody(destination io.Writer) (length int64, err error) {
-	status, expected := c.response.StatusCode(), int64(c.response.ContentLength())
-	switch {
-	case c.signed.Method == http.MethodHead || status == http.StatusNoContent || status == http.StatusNotModified:
-	case expected == chunkedLength:
-		if length, err = io.Copy(destination, httputil.NewChunkedReader(c.reader)); err == nil {
-			err = c.response.ReadTrailer(c.reader)
-		}
-	case expected == identityLength:
-		length, err = io.Copy(destination, c.reader)
-	default:
-		length, err = c.readFixedBody(destination, expected)
+// flushAndWait saves the read that would find the socket empty, one system call in three. Writing
+// inside the callback means that the poller is armed before a response can arrive.
+func (c *connection) flushAndWait() error {
+	if c.raw == nil || c.hasSent {
+		return c.flush()
 	}
-	if c.response.ConnectionClose() {
-		c.close()
+	// The poller refuses to arm after the previous deadline.
+	if err := c.extendDeadline(); err != nil {
+		return err
 	}
-	return length, err
-}
-
-// readFixedBody passes slices of the read buffer, without a copy.
-func (c *connection) readFixedBody(destination io.Writer, expected int64) (length int64, err error) {
-	for deadlineLength := int64(mebibyte); length < expected && err == nil; {
-		if _, err := c.reader.Peek(1); err != nil {
-			return length, err
-		}
-		chunk, _ := c.reader.Peek(int(min(int64(c.reader.Buffered()), expected-length)))
-		_, _ = destination.Write(chunk)
-		_, _ = c.reader.Discard(len(chunk))
-		if length += int64(len(chunk)); length >= deadlineLength {
-			deadlineLength, err = length+mebibyte, c.extendDeadline()
+	if c.onReadable == nil {
+		c.onReadable = func(uintptr) bool {
+			if c.hasSent {
+				return true
+			}
+			c.writeError = c.write()
+			return c.writeError != nil
 		}
 	}
-	return length, err
+	if err := c.raw.Read(c.onReadable); err != nil {
+		return err
+	}
+	return c.writeError
 }
 
 // describeNetworkError returns the label under which err is counted.

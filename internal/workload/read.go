@@ -87,10 +87,7 @@ func (w *worker) observe(k key, actual observation) uint64 {
 
 // receiveObject checks a response with an object, and returns the length of its body.
 func (w *worker) receiveObject(k key, options *readOptions) int64 {
-	actual := observation{ETag: parseETag(w.response.Peek("Etag")), Size: int64(w.response.ContentLength())}
-	if actual.Size < 0 {
-		actual.Size = unknownSize
-	}
+	actual := observation{ETag: w.response.etag, Size: w.response.contentLength}
 	expectedLength := actual.Size
 	if options.length > 0 {
 		expectedLength, actual.Size = options.length, w.checkContentRange(k, options)
@@ -129,7 +126,7 @@ func (w *worker) receiveObject(k key, options *readOptions) int64 {
 
 // checkContentRange returns the object size that the response states.
 func (w *worker) checkContentRange(k key, options *readOptions) int64 {
-	header := w.response.Peek("Content-Range")
+	header := w.response.contentRange
 	bounds, total, _ := bytes.Cut(header, []byte("/"))
 	expected := options.appendBounds(append(make([]byte, 0, 48), "bytes "...))
 	size := parseNumber(total)

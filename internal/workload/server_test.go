@@ -119,7 +119,7 @@ func (s *fakeServer) respond(writer http.ResponseWriter, r *http.Request, body [
 
 func (s *fakeServer) putObject(writer http.ResponseWriter, r *http.Request, name string, object *fakeObject) {
 	current, ifMatch, ifAbsent := s.objects[name], r.Header.Get("If-Match"), r.Header.Get("If-None-Match") == "*"
-	conditionFails := (ifAbsent && current != nil) || (ifMatch != "" && (current == nil || current.etag != ifMatch))
+	conditionFails := (ifAbsent && current != nil) || (ifMatch != "" && (current == nil || current.etag != `"`+ifMatch+`"`))
 	if (conditionFails && s.defect != ignoredCondition) || (ifMatch != "" && s.defect == falsePreconditionFailure) {
 		writer.WriteHeader(http.StatusPreconditionFailed)
 		return

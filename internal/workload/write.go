@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/tyto-store/tyto/internal/history"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -153,21 +154,23 @@ func (w *worker) putObject(k key, size int64, c condition) bool {
 	if c.ifAbsent {
 		r.headers = []sigv4.Field{{Name: "if-none-match", Value: "*"}}
 	} else if c.ifMatch != (etag{}) {
-		r.headers = []sigv4.Field{{Name: "if-match", Value: c.ifMatch.formatHeader(isMultipart)}}
+		// Ceph 16 answers 412 to every quoted ETag here.
+		r.headers = []sigv4.Field{{Name: "if-match", Value: strings.Trim(c.ifMatch.formatHeader(isMultipart), `"`)}}
 	}
 	w.beginWrite(history.Put, k, &put)
 	var isReceived bool
-	var actualETag []byte
+	var actualETag etag
 	if isMultipart {
 		isReceived = w.sendMultipart(r, &p)
-		actualETag, _ = findElement(w.body.Bytes(), "<ETag>")
+		text, _ := findElement(w.body.Bytes(), "<ETag>")
+		actualETag = parseETag(text)
 	} else {
 		isReceived = w.sendPayload(r, &p)
-		actualETag = w.response.Peek("Etag")
+		actualETag = w.response.etag
 	}
 	isAcknowledged := w.endWrite(k, &put, isReceived)
-	if isAcknowledged && parseETag(actualETag) != put.etag {
-		w.reportIfWrong(k, fmt.Errorf("%w: the ETag is %q, expected %s", errCorrupt, actualETag, put.etag))
+	if isAcknowledged && actualETag != put.etag {
+		w.reportIfWrong(k, fmt.Errorf("%w: the ETag is %s, expected %s", errCorrupt, actualETag, put.etag))
 	}
 	if !isAcknowledged {
 		size = 0

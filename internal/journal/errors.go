@@ -14,6 +14,8 @@ var (
 	ErrOutcomeUnknown = errors.New("journal: outcome unknown")
 	// ErrWouldBlock means that TryRead has no valid lease, and that Read may wait for one.
 	ErrWouldBlock = errors.New("journal: no valid leader lease")
+	// ErrBusy means that another transfer, split or voter replacement is in progress.
+	ErrBusy = errors.New("journal: another operation is in progress")
 	// ErrCorrupt marks a store error that reopening does not cure. The store must be destroyed.
 	ErrCorrupt = errors.New("journal: store is corrupt")
 	// ErrClosed is the error of a store that was closed without having failed.

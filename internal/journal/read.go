@@ -1,6 +1,10 @@
 package journal
 
-import "github.com/tyto-store/tyto/internal/clock"
+import (
+	"context"
+
+	"github.com/tyto-store/tyto/internal/clock"
+)
 
 // ReadMode selects how a leader proves that it still leads.
 type ReadMode int
@@ -21,4 +25,72 @@ type ReadView struct {
 	// LeaseExpiry is when the leader lease ends on the store's clock, with the drift margin already
 	// subtracted. In ReadQuorum mode it can be in the past.
 	LeaseExpiry clock.Instant
+}
+
+// Read calls read with a view that reflects every command acknowledged before the call. It waits for
+// a leader that is not serving yet. What read saw may be used only if Read returns nil or read's own
+// error: the proof is checked again afterwards, and *NotLeaderError then replaces the result.
+//
+// The applied state suffices, because a leader acknowledges a command only after applying it, and a
+// new leader first applies all that its predecessors committed (I4).
+func (r *Replica) Read(ctx context.Context, mode ReadMode, read func(view ReadView) error) error {
+	var term uint64
+	var requiredRound clock.Instant
+	if mode == ReadQuorum {
+		err := r.updateLeader(0, func(l *leadership) error {
+			term, requiredRound = l.term, r.group.requestRound()
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for {
+		current := r.lease.Load()
+		if current.term == 0 || term != 0 && term != current.term {
+			return &NotLeaderError{Leader: current.leaderHint}
+		}
+		if current.round >= requiredRound && r.isProven(current, mode) {
+			return r.runRead(current, mode, read)
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// TryRead is Read in ReadLease mode, except that it returns ErrWouldBlock instead of waiting.
+func (r *Replica) TryRead(read func(view ReadView) error) error {
+	current := r.lease.Load()
+	if current.term == 0 {
+		return &NotLeaderError{Leader: current.leaderHint}
+	}
+	if !r.isProven(current, ReadLease) {
+		return ErrWouldBlock
+	}
+	return r.runRead(current, ReadLease, read)
+}
+
+func (r *Replica) isProven(current *lease, mode ReadMode) bool {
+	return current.isReadable && (mode == ReadQuorum || r.group.store.config.Clock.Now() < current.expiry)
+}
+
+func (r *Replica) runRead(before *lease, mode ReadMode, read func(view ReadView) error) error {
+	store := r.group.store
+	if !store.db.acquire() {
+		return &NotLeaderError{}
+	}
+	defer store.db.release()
+	reader := &stateReader{source: store.db.DB, shard: r.Shard()}
+	reader.keyBuffer = reader.initialBuffer[:0]
+	err := read(ReadView{Reader: reader, Term: before.term, LeaseExpiry: before.expiry})
+	// A replica that was deposed meanwhile may have applied entries that the new leader has not, and a
+	// lease granted by read may have missed a RevokeLeases.
+	after := r.lease.Load()
+	if after.term != before.term || after.readEpoch != before.readEpoch || !r.isProven(after, mode) || store.ctx.Err() != nil {
+		return &NotLeaderError{Leader: after.leaderHint}
+	}
+	return err
 }

@@ -1,4 +1,95 @@
 package journal
 
-// Replica is the application's handle on one shard of one store.
-type Replica struct{}
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Replica is the handle of one state machine. Its key range never changes: a snapshot, split or merge
+// closes it and opens another. A closed handle refuses every request with *NotLeaderError.
+// It is safe for concurrent use.
+type Replica struct {
+	group *group
+	// machine is set before the handle becomes the group's replica.
+	machine StateMachine
+	shard   atomic.Pointer[topology.Shard]
+	lease   atomic.Pointer[lease]
+}
+
+func newReplica(g *group, shard *topology.Shard) *Replica {
+	r := &Replica{group: g}
+	r.shard.Store(shard)
+	r.lease.Store(&lease{replaced: make(chan struct{})})
+	return r
+}
+
+// ShardID returns the ID of the replica's shard.
+func (r *Replica) ShardID() topology.ShardID { return r.group.id }
+
+// Shard returns the applied descriptor, which must not be modified. It takes no lock.
+func (r *Replica) Shard() *topology.Shard { return r.shard.Load() }
+
+// LeaderTerm returns the term in which the replica leads, or 0. It takes no lock.
+func (r *Replica) LeaderTerm() uint64 { return r.lease.Load().term }
+
+func (g *group) closeReplica() {
+	if g.replica == nil {
+		return
+	}
+	if g.leadership != nil {
+		g.leadership.proposals.failQueued(&NotLeaderError{Leader: g.getLeaderHint()})
+	}
+	g.replica.replaceLease(leaseState{leaderHint: g.getLeaderHint()})
+	g.replica = nil
+	g.signalChange()
+}
+
+func (g *group) getLeaderHint() topology.NodeID {
+	if g.leadership == nil && g.leader == g.store.ID() {
+		return topology.GetStoreNode(g.election.successor)
+	}
+	return topology.GetStoreNode(cmp.Or(g.leader, g.election.successor))
+}
+
+// updateLeader runs change under the store's mutex if the replica leads in term, or in any term if
+// term is 0. Otherwise it returns *NotLeaderError.
+func (r *Replica) updateLeader(term uint64, change func(*leadership) error) (err error) {
+	g := r.group
+	isRunning := g.store.update(func() {
+		if l := g.leadership; l != nil && g.replica == r && (term == 0 || term == l.term) {
+			err = change(l)
+		} else {
+			err = &NotLeaderError{Leader: g.getLeaderHint()}
+		}
+	})
+	if !isRunning {
+		return &NotLeaderError{}
+	}
+	return err
+}
+
+// waitAsLeader calls attempt like updateLeader, again after each event, until it returns true or an error.
+func (r *Replica) waitAsLeader(ctx context.Context, term uint64, attempt func(*leadership) (bool, error)) error {
+	for {
+		var changed chan struct{}
+		err := r.updateLeader(term, func(l *leadership) error {
+			isDone, err := attempt(l)
+			if !isDone {
+				changed = r.group.getChangeSignal()
+			}
+			return err
+		})
+		if err != nil || changed == nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-r.group.store.ctx.Done():
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package journal
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -38,4 +41,36 @@ type FollowerStatus struct {
 	// IsCaughtUp is true if the replica is live and holds the entries committed a moment ago.
 	IsCaughtUp bool
 	MatchIndex uint64
+}
+
+// Status returns the state of the replica's Raft group. It takes the store's mutex, so request paths
+// use Shard and LeaderTerm instead.
+func (r *Replica) Status() Status {
+	g := r.group
+	status := Status{Shard: r.Shard(), SizeBytes: g.sizeBytes.Load(), CommandCount: g.commandCount.Load()}
+	g.store.update(func() {
+		last := g.log.getLast()
+		status.Term, status.Leader = g.log.term, g.leader
+		status.AppliedIndex, status.LastTerm, status.LastIndex = g.state.AppliedIndex, last.term, last.index
+		status.IsRecovering, status.IsChangingVoters = !g.recovery.isComplete, g.state.isJoint()
+		if g.leadership != nil && g.replica == r {
+			status.IsLeader, status.IsServing = true, r.isProven(r.lease.Load(), ReadLease)
+			status.Followers = g.listFollowers()
+		}
+	})
+	return status
+}
+
+func (g *group) listFollowers() []FollowerStatus {
+	var followers []FollowerStatus
+	progresses := g.getProgress()
+	for _, store := range slices.Sorted(maps.Keys(progresses)) {
+		progress, f := progresses[store], g.leadership.getFollower(store)
+		followers = append(followers, FollowerStatus{
+			Store: store, IsLearner: progress.IsLearner, IsLive: g.isLive(f), MatchIndex: progress.Match,
+			IsCaughtUp: g.isLive(f) && !f.hasLostEntries &&
+				progress.Match >= max(g.leadership.earlierCommit, g.leadership.firstIndex),
+		})
+	}
+	return followers
 }

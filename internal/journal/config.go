@@ -1,0 +1,86 @@
+package journal
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Config configures a Store. Zero values of the optional fields select defaults.
+type Config struct {
+	// StoreID must match the ID stored in Directory, if there is one.
+	StoreID topology.StoreID
+	Disk    *disk.Disk
+	// Directory is the store's subdirectory of Disk. It defaults to "journal".
+	Directory   string
+	Transport   *rpc.Transport
+	View        *topology.View
+	Clock       clock.Clock
+	Application Application
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+	Timing      Timing
+	// CacheBytes is the size of the block cache.
+	CacheBytes int64
+	// MemtableBytes bounds the writes that a restart must apply again.
+	MemtableBytes int64
+	// SegmentBytes is the largest size of a log file.
+	SegmentBytes int64
+	// RetainedLogBytes bounds the log kept for replicas that are behind. Beyond it they need a snapshot.
+	RetainedLogBytes int64
+}
+
+// Timing holds the protocol's durations. Safety needs the same LeaseDuration and RecoveryWait on
+// every node.
+type Timing struct {
+	HeartbeatInterval time.Duration
+	// ElectionTimeout is the silence of a leader after which the first voter campaigns.
+	ElectionTimeout time.Duration
+	// LeaseDuration counts from the sending of a heartbeat that a majority acknowledges.
+	LeaseDuration time.Duration
+	// RecoveryWait is how long a started store stays passive, and so the greatest age at which a vote
+	// or an acknowledgment is counted (I3).
+	RecoveryWait time.Duration
+	// MaxBatchDelay is the longest time that a command waits for others to share its entry.
+	MaxBatchDelay time.Duration
+	// StallTimeout is the age of a disk operation at which leaders hand over.
+	StallTimeout time.Duration
+	// ScrubInterval is the time between verifications of all the store's files.
+	ScrubInterval time.Duration
+}
+
+func (c *Config) applyDefaults() error {
+	c.Directory = c.Disk.Join(cmp.Or(c.Directory, "journal"))
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	c.CacheBytes = cmp.Or(c.CacheBytes, 256<<20)
+	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
+	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
+	timing := &c.Timing
+	timing.HeartbeatInterval = cmp.Or(timing.HeartbeatInterval, 100*time.Millisecond)
+	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)
+	timing.LeaseDuration = cmp.Or(timing.LeaseDuration, 800*time.Millisecond)
+	timing.RecoveryWait = cmp.Or(timing.RecoveryWait, 2*time.Second)
+	timing.MaxBatchDelay = cmp.Or(timing.MaxBatchDelay, 5*time.Millisecond)
+	timing.StallTimeout = cmp.Or(timing.StallTimeout, time.Second)
+	timing.ScrubInterval = cmp.Or(timing.ScrubInterval, time.Hour)
+	if c.StoreID == 0 {
+		return fmt.Errorf("journal: StoreID is 0")
+	}
+	if min(timing.ElectionTimeout, timing.LeaseDuration) < 3*timing.HeartbeatInterval {
+		return fmt.Errorf("journal: ElectionTimeout %v and LeaseDuration %v must be at least three times HeartbeatInterval %v",
+			timing.ElectionTimeout, timing.LeaseDuration, timing.HeartbeatInterval)
+	}
+	return nil
+}
+
+// getStagger returns the time between the campaigns of two voters of consecutive rank.
+func (t *Timing) getStagger() time.Duration { return t.HeartbeatInterval / 4 }

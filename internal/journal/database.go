@@ -1,0 +1,173 @@
+package journal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	databaseFormatVersion = 1
+	databaseDirectory     = "state"
+	// closingBit is set in database.userCount once no new user is admitted.
+	closingBit = 1 << 40
+)
+
+// database is the store's Pebble instance. It has no write-ahead log: a write is durable after a
+// flush, and flushes keep the order of writes.
+type database struct {
+	*pebble.DB
+	options *pebble.Options
+	fs      *guardedFS
+	// userCount counts the users that are not goroutines of the store, because Pebble panics when it
+	// is used after Close.
+	userCount atomic.Int64
+	drained   chan struct{}
+}
+
+func openDatabase(config *Config, onFailure func(error)) (*database, error) {
+	guard := &guardedFS{FS: config.Disk.FS(), onFailure: onFailure}
+	options := &pebble.Options{
+		FS:                          guard,
+		Logger:                      pebbleLogger{config.Logger, onFailure},
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   config.CacheBytes,
+		MemTableSize:                uint64(config.MemtableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       100,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					onFailure(classifyError(err))
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				onFailure(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Without a write-ahead log, an ingestion that is queued behind memtables is not durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.Experimental.FileCacheShards = 4
+	options.EnsureDefaults()
+
+	db, err := pebble.Open(path.Join(config.Directory, databaseDirectory), options)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	opened := &database{DB: db, options: options, fs: guard, drained: make(chan struct{}, 1)}
+	if err := opened.checkIdentity(config.StoreID); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return opened, nil
+}
+
+// classifyError adds ErrCorrupt to an error that damaged or missing files caused.
+func classifyError(err error) error {
+	if !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+func (d *database) checkIdentity(store topology.StoreID) error {
+	expected := binary.BigEndian.AppendUint64([]byte{databaseFormatVersion}, store)
+	actual, found, err := getValue(d, []byte{identityPrefix})
+	switch {
+	case err != nil:
+		return classifyError(err)
+	case !found:
+		return d.Set([]byte{identityPrefix}, expected, pebble.NoSync)
+	case string(actual) != string(expected):
+		return fmt.Errorf("journal: the directory holds format version and store ID %x, expected %x", actual, expected)
+	}
+	return nil
+}
+
+// acquire admits a user, who must call release. It returns false once the database is closing.
+func (d *database) acquire() bool {
+	if d.userCount.Add(1)&closingBit != 0 {
+		d.release()
+		return false
+	}
+	return true
+}
+
+func (d *database) release() {
+	if d.userCount.Add(-1) == closingBit {
+		signal(d.drained)
+	}
+}
+
+// waitForUsers admits no more users and waits for the current ones.
+func (d *database) waitForUsers() {
+	if d.userCount.Add(closingBit) != closingBit {
+		<-d.drained
+	}
+}
+
+// writeDurably commits the writes of fill and flushes them. Every change of the ranges that the
+// store owns uses it, so that a later ingestion cannot become durable before such a change.
+func (d *database) writeDurably(fill func(*pebble.Batch) error) error {
+	batch := d.NewBatch()
+	defer batch.Close()
+	if err := fill(batch); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	return d.Flush()
+}
+
+// readDurableStates returns the shard states that would survive a crash.
+func (d *database) readDurableStates() (map[topology.ShardID]*ShardState, error) {
+	iterator, err := d.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return nil, err
+	}
+	states, err := readShardStates(iterator, makePrefixSpan([]byte{statePrefix}))
+	return states, errors.Join(err, iterator.Close())
+}
+
+type pebbleLogger struct {
+	logger    *slog.Logger
+	onFailure func(error)
+}
+
+func (l pebbleLogger) Infof(string, ...any) {}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Warn("pebble reported an error", "detail", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. guardedFS leaves only Pebble's own invariant violations to reach it; the
+// store then fails, and Close abandons the database.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.onFailure(fmt.Errorf("%w: %s", ErrCorrupt, fmt.Sprintf(format, arguments...)))
+	select {}
+}
+
+// signal makes a channel of capacity 1 readable, without blocking.
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,171 @@
+package journal
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// election holds a replica's deadlines while it does not lead, and what a candidate learns about
+// earlier leases. Voters campaign in the order of their rank, one stagger apart, so split votes are rare.
+type election struct {
+	// lastContact is when the replica last led or accepted a leader's message, or when the store
+	// started. No lease that relies on this replica began later (I4).
+	lastContact clock.Instant
+	// lastHeard is like lastContact, but also counts the messages that were dropped.
+	lastHeard clock.Instant
+	// Until leaderDeadline the replica refuses to vote against its leader.
+	leaderDeadline   clock.Instant
+	campaignDeadline clock.Instant
+	failedCount      int
+
+	// candidateSince is when the current candidacy began.
+	candidateSince clock.Instant
+	// earlierLeasesEnd is when the leases end that the votes received so far may have supported.
+	earlierLeasesEnd clock.Instant
+
+	// resignedTerm is the last term whose leader announced that it stepped down.
+	resignedTerm uint64
+	// leaselessTerm is a term such that no lease of it or an earlier term is valid.
+	leaselessTerm uint64
+	successor     topology.StoreID
+}
+
+func (e *election) extendDeadlines(pause time.Duration) {
+	e.leaderDeadline, e.campaignDeadline = e.leaderDeadline.Add(pause), e.campaignDeadline.Add(pause)
+}
+
+// getRankDelay orders the voters differently for each shard, which spreads the leaders.
+func (g *group) getRankDelay() time.Duration {
+	voters := g.state.Shard.Voters
+	index := uint64(max(0, slices.Index(voters, g.store.ID())))
+	return time.Duration((index+g.id*4)%uint64(len(voters))) * g.getTiming().getStagger()
+}
+
+func (g *group) postponeElection() {
+	timing, now := g.getTiming(), g.store.now
+	// The margin covers voters that received the last heartbeat later than the candidate did.
+	g.election.leaderDeadline = now.Add(timing.ElectionTimeout - 3*timing.HeartbeatInterval/2)
+	g.election.campaignDeadline = now.Add(timing.ElectionTimeout + g.getRankDelay())
+}
+
+func (g *group) scheduleCampaign(delay time.Duration) {
+	g.election.campaignDeadline = g.store.now.Add(delay)
+	g.advanceAt(g.election.campaignDeadline)
+}
+
+// getRetryDelay grows with each failed candidacy, because votes on slow disks need time.
+func (g *group) getRetryDelay() time.Duration {
+	timing := g.getTiming()
+	delay := min(timing.RecoveryWait/2, 2*timing.HeartbeatInterval<<min(g.election.failedCount, 8))
+	return delay + rand.N(delay)
+}
+
+func (g *group) advanceElection() {
+	if g.store.now < g.election.campaignDeadline {
+		g.advanceAt(g.election.campaignDeadline)
+		return
+	}
+	g.scheduleCampaign(g.getRetryDelay())
+	g.sendPolls() // The reports tell a replica that it was removed.
+	_ = g.node.ForgetLeader()
+	// A replica with a stalled disk leaves the election to the others for as long as they may need.
+	isYielding := g.store.isDiskStalled && g.store.now.Sub(g.election.lastContact) < 2*g.getTiming().RecoveryWait
+	if g.recovery.isCurrentEnough(g.log.getLast()) && !isYielding { // I3
+		_ = g.node.Campaign()
+	}
+	g.processReady(nil)
+}
+
+func (g *group) startCandidacy() {
+	g.election.candidateSince, g.election.earlierLeasesEnd = g.store.now, 0
+	g.noteSilence(g.store.now.Sub(g.election.lastContact))
+	g.election.failedCount++
+	g.scheduleCampaign(g.getRetryDelay())
+	signal(g.wake)
+}
+
+// noteSilence records that a voter had no contact with any leader during silence (I4). The majority
+// behind any earlier lease includes one of the voters that elect this candidate.
+func (g *group) noteSilence(silence time.Duration) {
+	remaining := g.getTiming().LeaseDuration - clock.Shorten(silence)
+	g.election.earlierLeasesEnd = max(g.election.earlierLeasesEnd, g.store.now.Add(clock.Lengthen(remaining)))
+}
+
+// yieldToCandidate gives a candidate that this replica supports the time to win.
+func (g *group) yieldToCandidate(responseType raftpb.MessageType) {
+	delay := g.getTiming().HeartbeatInterval
+	if responseType == raftpb.MsgVoteResp {
+		delay = g.getTiming().ElectionTimeout
+	}
+	g.election.campaignDeadline = max(g.election.campaignDeadline, g.store.now.Add(delay+g.getRankDelay()))
+}
+
+func (g *group) acceptLeaderMessage(message *Message) bool {
+	if message.Term < g.log.term {
+		return true // The response deposes the sender.
+	}
+	if message.Term <= g.election.resignedTerm {
+		return false
+	}
+	g.election.lastContact = g.store.now
+	g.postponeElection()
+	if message.isRaft(raftpb.MsgHeartbeat) {
+		g.replicatedIndex = message.ReplicatedIndex
+	}
+	return len(message.Entries) == 0 || g.log.commit == g.state.AppliedIndex ||
+		g.log.getBytesAfter(g.state.AppliedIndex) < maxUnappliedBytes
+}
+
+func (g *group) acceptVoteRequest(message *Message) bool {
+	if g.store.now >= g.election.leaderDeadline {
+		_ = g.node.ForgetLeader()
+		g.processReady(nil)
+	}
+	return g.recovery.isCurrentEnough(position{message.LogTerm, message.Index}) // I3
+}
+
+func (g *group) acceptVoteResponse(message *Message) bool {
+	if g.role != raft.StateCandidate || message.Term != g.log.term || message.Reject {
+		return true
+	}
+	if g.isTooOld(g.election.candidateSince) {
+		return false
+	}
+	g.noteSilence(time.Duration(message.SilenceNanoseconds))
+	return true
+}
+
+// isTooOld reports whether a voter may have answered a request sent at start, restarted without
+// that answer on its disk, and finished waiting (I3).
+func (g *group) isTooOld(start clock.Instant) bool {
+	return g.store.now.Sub(start) >= clock.Shorten(g.getTiming().RecoveryWait)
+}
+
+// handleResignation starts an election without waiting for the timeout.
+func (g *group) handleResignation(message *Message) {
+	if !g.recovery.isComplete || message.Term != g.log.term || message.Term <= g.election.resignedTerm {
+		return
+	}
+	g.election.resignedTerm, g.election.successor = message.Term, message.Successor
+	if message.HaveLeasesEnded {
+		g.election.leaselessTerm = message.Term
+	}
+	delay := g.getRankDelay()
+	if message.Successor != 0 {
+		delay += g.getTiming().HeartbeatInterval
+	}
+	g.scheduleCampaign(delay)
+	_ = g.node.ForgetLeader()
+	if message.Successor == g.store.ID() && g.recovery.isCurrentEnough(g.log.getLast()) {
+		g.scheduleCampaign(g.getTiming().getStagger()) // In case an unapplied membership change delays it.
+		g.stepLocal(raftpb.MsgTimeoutNow)
+	}
+	g.processReady(nil)
+}

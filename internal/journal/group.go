@@ -1,0 +1,350 @@
+package journal
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	maxAppendBytes   = 1 << 20
+	maxInflightBytes = 4 << 20
+	maxInflightCount = 256
+	maxApplyingBytes = 4 << 20
+	// A follower takes no more entries while it has this many bytes to apply.
+	maxUnappliedBytes = 64 << 20
+)
+
+// group is one store's member of one Raft group. Its fields are guarded by the store's mutex, except
+// where noted. The library's timers are never ticked: election.go and leader.go keep the deadlines
+// on the store's clock.
+type group struct {
+	store  *Store
+	id     topology.ShardID
+	logger *slog.Logger
+	// state is the applied state. Only the group's worker replaces it, and nothing modifies it.
+	// Its applied index is 0 while the first snapshot is being installed.
+	state *ShardState
+	log   *shardLog
+	// node is nil while the worker opens, replaces or removes the state. Messages are then dropped.
+	node *raft.RawNode
+	// replica is nil while no state machine is open.
+	replica *Replica
+	role    raft.StateType
+	leader  topology.StoreID
+	// leadership is not nil exactly while role is StateLeader.
+	leadership *leadership
+	recovery   recovery
+	election   election
+
+	// replicatedIndex is an index that every replica of the shard has reached.
+	replicatedIndex uint64
+	evictableIndex  uint64
+	isLoading       bool
+
+	// The worker's tasks.
+	applyQueue      []*raftpb.Entry
+	applyQueueBytes int
+	incoming        *incomingSnapshot
+	isRemoving      bool
+	wake            chan struct{}
+
+	// timer calls advance at timerDeadline, which is 0 if it is not set.
+	timer         *time.Timer
+	timerDeadline clock.Instant
+	// changed, if not nil, is closed after the next event.
+	changed chan struct{}
+
+	// These need no mutex.
+	sizeBytes, commandCount atomic.Uint64
+}
+
+// addGroup reserves the shard's range. The group is inert until its worker starts.
+func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
+	g := &group{
+		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
+		state: state, log: log, recovery: newRecovery(), wake: make(chan struct{}, 1),
+		election: election{lastContact: s.openedAt, lastHeard: s.now},
+	}
+	s.groups[g.id] = g
+	return g
+}
+
+func (g *group) getTiming() *Timing { return &g.store.config.Timing }
+
+// openNode starts Raft from the applied state and the log.
+func (g *group) openNode() {
+	if g.log.alignWithState(position{g.state.AppliedTerm, g.state.AppliedIndex}) {
+		g.enqueueRecord(nil, true)
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: g.store.ID(), Storage: raftStorage{g}, Applied: g.state.AppliedIndex,
+		ElectionTick: 2, HeartbeatTick: 1,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxInflightMsgs: maxInflightCount, MaxInflightBytes: maxInflightBytes,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		panic(fmt.Errorf("open shard %d: %w", g.id, err))
+	}
+	g.node, g.role, g.leader = node, raft.StateFollower, 0
+	g.postponeElection()
+	g.processReady(nil)
+	g.advance()
+}
+
+// closeNode stops Raft and closes the replica's handle.
+func (g *group) closeNode() {
+	if g.leadership != nil {
+		g.announceResignation(0)
+		g.endLeadership()
+	}
+	g.node, g.role, g.leader = nil, raft.StateFollower, 0
+	g.applyQueue, g.applyQueueBytes = nil, 0
+	if g.timer != nil {
+		g.timer.Stop()
+		g.timerDeadline = 0
+	}
+	g.closeReplica()
+}
+
+func (g *group) tick(pause time.Duration) {
+	g.election.extendDeadlines(pause)
+	if g.leadership != nil {
+		g.leadership.quorumDeadline = g.leadership.quorumDeadline.Add(pause)
+	}
+	g.advance()
+	if g.leadership != nil {
+		g.tickLeader()
+	} else if g.node != nil {
+		g.tickRecovery()
+	}
+	if len(g.applyQueue) > 0 {
+		signal(g.wake)
+	}
+	g.signalChange()
+}
+
+// advance does what is due, and sets the timer for the next deadline.
+func (g *group) advance() {
+	switch {
+	case g.node == nil:
+	case g.leadership != nil:
+		g.advanceLeader()
+	case !g.recovery.isComplete:
+		g.advanceRecovery()
+	default:
+		g.advanceElection()
+	}
+}
+
+// advanceAt makes advance run at deadline. A distant deadline is left to a later tick, so that a
+// healthy follower sets no timer.
+func (g *group) advanceAt(deadline clock.Instant) {
+	delay := deadline.Sub(g.store.now)
+	if delay > g.getTiming().HeartbeatInterval || g.timerDeadline != 0 && g.timerDeadline <= deadline {
+		return
+	}
+	g.timerDeadline = deadline
+	delay += time.Microsecond // A slow clock must not make the timer fire ever more often.
+	if g.timer != nil {
+		g.timer.Reset(delay)
+		return
+	}
+	g.timer = time.AfterFunc(delay, func() {
+		g.store.update(func() {
+			g.timerDeadline = 0
+			g.advance()
+		})
+	})
+}
+
+func (g *group) getChangeSignal() chan struct{} {
+	if g.changed == nil {
+		g.changed = make(chan struct{})
+	}
+	return g.changed
+}
+
+func (g *group) signalChange() {
+	if g.changed != nil {
+		close(g.changed)
+		g.changed = nil
+	}
+}
+
+func (g *group) handleMessage(from topology.StoreID, message *Message) {
+	if g.node == nil {
+		return
+	}
+	switch message.Kind {
+	case Kind_KIND_RAFT:
+		g.handleRaftMessage(from, message)
+	case Kind_KIND_POLL:
+		g.handlePoll(from, message)
+	case Kind_KIND_REPORT:
+		g.handleReport(from, message)
+	case Kind_KIND_MISSING:
+		if g.leadership != nil && message.Term == g.log.term {
+			g.startSnapshot(from)
+		}
+	case Kind_KIND_RESIGNATION:
+		g.handleResignation(message)
+	}
+}
+
+// handleRaftMessage applies the rules that the library lacks, and then passes message to it.
+func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
+	isFromLeader := message.isRaft(raftpb.MsgHeartbeat) || message.isRaft(raftpb.MsgApp)
+	if isFromLeader {
+		g.election.lastHeard, g.recovery.lastSender = g.store.now, from
+	}
+	if !g.recovery.isComplete {
+		return // I3
+	}
+	isAccepted := true
+	if isFromLeader {
+		isAccepted = g.acceptLeaderMessage(message)
+	} else if message.isRaft(raftpb.MsgVote) || message.isRaft(raftpb.MsgPreVote) {
+		isAccepted = g.acceptVoteRequest(message)
+	} else if message.isRaft(raftpb.MsgVoteResp) {
+		isAccepted = g.acceptVoteResponse(message)
+	} else if g.leadership != nil && g.checkLeaderDeadlines() && message.Term == g.log.term {
+		g.noteFollowerResponse(from, message)
+	}
+	if !isAccepted {
+		return
+	}
+	converted := message.convertToRaft(from, g.store.ID())
+	if message.isRaft(raftpb.MsgHeartbeat) {
+		converted.Commit = new(min(message.Commit, g.recovery.getVerifiedIndex(message.Term))) // I3
+	}
+	_ = g.node.Step(converted) // It refuses only responses from stores that are not members.
+	g.processReady(message)
+	if g.leadership != nil {
+		g.proposeQueued()
+	}
+}
+
+// stepLocal passes the library a message of a type that it normally generates itself.
+func (g *group) stepLocal(messageType raftpb.MessageType) {
+	_ = g.node.Step(&raftpb.Message{Type: &messageType, From: new(raft.LocalAppendThread)})
+}
+
+// processReady carries out what the library decided. It follows every call that can change the
+// library's state. cause is the received message that was just passed to it, or nil.
+func (g *group) processReady(cause *Message) {
+	for g.node.HasReady() {
+		ready := g.node.Ready()
+		var responses []*raftpb.Message
+		isVoteChanged := false
+		if ready.HardState != nil {
+			isVoteChanged = g.log.term != ready.GetTerm() || g.log.vote != ready.GetVote()
+			g.log.term, g.log.vote, g.log.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
+		}
+		// A new commit index alone is not worth an fsync. It is stored with the next entries.
+		if isVoteChanged || len(ready.Entries) > 0 {
+			g.enqueueRecord(ready.Entries, false)
+		}
+		if ready.SoftState != nil {
+			g.changeRole(ready.RaftState, ready.Lead)
+		}
+		if g.leadership != nil {
+			g.leadership.noteAppended(ready.Entries, g.store.now)
+		}
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				responses = message.Responses
+			case raftpb.MsgStorageApply:
+				g.enqueueApply(message.Entries)
+			default:
+				g.sendRaftMessage(message, cause)
+			}
+		}
+		for _, response := range responses {
+			g.handleStorageResponse(response)
+		}
+	}
+	g.signalChange()
+}
+
+func (g *group) changeRole(role raft.StateType, leader topology.StoreID) {
+	if g.leadership != nil && role != raft.StateLeader {
+		g.endLeadership()
+	}
+	previous := g.role
+	g.role, g.leader = role, leader
+	if leader != 0 {
+		g.election.successor, g.election.failedCount = 0, 0
+	}
+	if role == raft.StateCandidate && previous != role {
+		g.startCandidacy()
+	} else if role == raft.StateLeader && previous != role {
+		g.startLeadership()
+	}
+	g.publishLease()
+}
+
+func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
+	// After each commit the library sends every follower an empty append, and gets a response. That is
+	// half of all messages, and the next append or heartbeat carries the commit index anyway.
+	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
+		(cause == nil || cause.isRaft(raftpb.MsgAppResp) && !cause.Reject) {
+		return
+	}
+	converted := convertMessageFromRaft(g.id, message)
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		converted.Round, converted.ReplicatedIndex = int64(g.leadership.sentRound), g.replicatedIndex
+	case raftpb.MsgHeartbeatResp:
+		converted.Round, converted.IsUnverified = cause.Round, cause.Commit > g.log.commit
+		converted.IsStalled = g.store.isDiskStalled
+	}
+	g.store.send(message.GetTo(), converted)
+}
+
+// handleStorageResponse delays a vote or an acknowledgment until the log is synced.
+func (g *group) handleStorageResponse(response *raftpb.Message) {
+	if response.GetType() == raftpb.MsgStorageAppendResp {
+		// shardLog already has the entries. So a committed entry is applied without waiting for the
+		// local fsync, and alignWithState handles a crash in between.
+		_ = g.node.Step(response)
+		return
+	}
+	queue := &g.store.logQueue
+	if len(queue.actions) >= maxWaitingActions {
+		return
+	}
+	to, converted := response.GetTo(), convertMessageFromRaft(g.id, response)
+	switch {
+	case converted.Reject:
+	case response.GetType() == raftpb.MsgAppResp:
+		g.recovery.noteVerified(position{converted.Term, converted.Index})
+	case response.GetType() == raftpb.MsgVoteResp:
+		converted.SilenceNanoseconds = int64(g.store.now.Sub(g.election.lastContact)) // I4
+		fallthrough
+	default:
+		if to != g.store.ID() {
+			g.yieldToCandidate(response.GetType())
+		}
+	}
+	queue.runAfterSync(func() {
+		if to == g.store.ID() {
+			g.handleMessage(to, converted)
+		} else {
+			g.store.send(to, converted)
+		}
+	})
+}

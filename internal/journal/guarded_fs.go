@@ -1,0 +1,114 @@
+package journal
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// guardedFS keeps write errors from Pebble, which would exit the process or retry without backoff.
+// The first one is reported to onFailure. From then on every write is discarded and appears to
+// succeed, so the files stay as a crash would have left them and the database can be closed.
+// The store acknowledges nothing after onFailure, so the false successes mislead nobody.
+type guardedFS struct {
+	vfs.FS
+	onFailure    func(error)
+	isDiscarding atomic.Bool
+}
+
+func (g *guardedFS) guardWrite(write func() error) error {
+	if g.isDiscarding.Load() {
+		return nil
+	}
+	err := write()
+	if err == nil || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	g.onFailure(err)
+	g.isDiscarding.Store(true)
+	return nil
+}
+
+func (g *guardedFS) guardOpen(open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	err := g.guardWrite(func() (err error) {
+		if file, err = open(); err != nil {
+			file = nil
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if file == nil {
+		if file, err = vfs.NewMem().Create("discarded", vfs.WriteCategoryUnspecified); err != nil {
+			return nil, err
+		}
+	}
+	return &guardedFile{File: file, guard: g}, nil
+}
+
+func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.guardOpen(func() (vfs.File, error) { return g.FS.Create(name, category) })
+}
+
+func (g *guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.guardOpen(func() (vfs.File, error) { return g.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
+	return g.guardOpen(func() (vfs.File, error) { return g.FS.OpenDir(name) })
+}
+
+func (g *guardedFS) Link(oldName, newName string) error {
+	return g.guardWrite(func() error { return g.FS.Link(oldName, newName) })
+}
+
+func (g *guardedFS) Rename(oldName, newName string) error {
+	return g.guardWrite(func() error { return g.FS.Rename(oldName, newName) })
+}
+
+func (g *guardedFS) Remove(name string) error {
+	return g.guardWrite(func() error { return g.FS.Remove(name) })
+}
+
+func (g *guardedFS) RemoveAll(name string) error {
+	return g.guardWrite(func() error { return g.FS.RemoveAll(name) })
+}
+
+func (g *guardedFS) MkdirAll(name string, permissions os.FileMode) error {
+	return g.guardWrite(func() error { return g.FS.MkdirAll(name, permissions) })
+}
+
+func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
+
+type guardedFile struct {
+	vfs.File
+	guard *guardedFS
+}
+
+func (f *guardedFile) Write(data []byte) (int, error) {
+	return len(data), f.guard.guardWrite(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+}
+
+func (f *guardedFile) Sync() error     { return f.guard.guardWrite(f.File.Sync) }
+func (f *guardedFile) SyncData() error { return f.guard.guardWrite(f.File.SyncData) }
+
+func (f *guardedFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = f.guard.guardWrite(func() (err error) {
+		isFullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return isFullSync, err
+}
+
+func (f *guardedFile) Close() error {
+	err := f.File.Close()
+	return f.guard.guardWrite(func() error { return err })
+}

@@ -1,0 +1,303 @@
+package journal
+
+import (
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// leadership is the state of a leader during one term. A round is one broadcast of heartbeats, named
+// by its send time.
+type leadership struct {
+	term uint64
+	// The leader serves once serveAfter has passed and it has applied firstIndex (I4).
+	serveAfter clock.Instant
+	firstIndex uint64
+
+	sentRound clock.Instant
+	// confirmedRound is the newest round that a majority has acknowledged. The lease starts there.
+	confirmedRound   clock.Instant
+	isRoundRequested bool
+	// quorumDeadline is when the leader resigns unless another round is confirmed.
+	quorumDeadline clock.Instant
+	followers      map[topology.StoreID]*follower
+	// uncommitted holds the append time of each uncommitted entry of this term, oldest first.
+	uncommitted []appendTime
+	// recentCommit is the commit index at the last tick, and earlierCommit at the one before.
+	recentCommit, earlierCommit uint64
+
+	proposals proposalQueue
+	// suspension is the transfer or split in progress, or nil.
+	suspension *suspension
+	// readEpoch changes whenever reads are suspended.
+	readEpoch        uint64
+	isChangingVoters bool
+	// changeIndex is the last membership change that this leader proposed.
+	changeIndex   uint64
+	isHandingOver bool
+}
+
+type appendTime struct {
+	index uint64
+	time  clock.Instant
+}
+
+type follower struct {
+	acknowledgedRound clock.Instant
+	isStalled         bool
+	// hasLostEntries is true if the follower's log is shorter than the library has recorded.
+	hasLostEntries bool
+	// No snapshot starts before snapshotAfter.
+	snapshotAfter clock.Instant
+}
+
+func (g *group) startLeadership() {
+	now := g.store.now
+	l := &leadership{
+		term: g.log.term, serveAfter: g.election.earlierLeasesEnd, firstIndex: g.log.getLast().index,
+		quorumDeadline: now.Add(clock.Lengthen(g.getTiming().LeaseDuration)),
+		followers:      make(map[topology.StoreID]*follower),
+	}
+	if g.election.leaselessTerm == l.term-1 {
+		l.serveAfter = now
+	}
+	g.leadership = l
+	g.store.metrics.elections.Inc()
+	g.logger.Info("became leader", "term", l.term, "lease_wait", max(0, l.serveAfter.Sub(now)))
+	l.isRoundRequested = true
+	g.advanceAt(now)
+}
+
+func (g *group) endLeadership() {
+	l := g.leadership
+	g.leadership = nil
+	g.election.lastContact, g.election.lastHeard = g.store.now, g.store.now
+	g.postponeElection()
+	g.publishLease()
+	l.proposals.failQueued(&NotLeaderError{Leader: topology.GetStoreNode(g.election.successor)})
+	l.proposals.failPending()
+}
+
+func (l *leadership) getFollower(store topology.StoreID) *follower {
+	if l.followers[store] == nil {
+		l.followers[store] = &follower{}
+	}
+	return l.followers[store]
+}
+
+func (l *leadership) noteAppended(entries []*raftpb.Entry, now clock.Instant) {
+	if len(entries) > 0 {
+		l.uncommitted = append(l.uncommitted, appendTime{entries[len(entries)-1].GetIndex(), now})
+	}
+}
+
+// listUncommitted drops the committed entries from leadership.uncommitted and returns the rest.
+func (g *group) listUncommitted() []appendTime {
+	l := g.leadership
+	for len(l.uncommitted) > 0 && l.uncommitted[0].index <= g.log.commit {
+		l.uncommitted = l.uncommitted[1:]
+	}
+	return l.uncommitted
+}
+
+// isEstablished reports whether the leader has satisfied I4.
+func (g *group) isEstablished() bool {
+	l := g.leadership
+	return g.store.now >= l.serveAfter && g.state.AppliedIndex >= l.firstIndex && g.replica != nil
+}
+
+func (g *group) isLive(f *follower) bool {
+	return f.acknowledgedRound != 0 && g.store.now.Sub(f.acknowledgedRound) < g.getTiming().ElectionTimeout
+}
+
+// checkLeaderDeadlines resigns, and returns false, if an acknowledgment has become too old to count (I3).
+func (g *group) checkLeaderDeadlines() bool {
+	if uncommitted := g.listUncommitted(); len(uncommitted) > 0 && g.isTooOld(uncommitted[0].time) {
+		g.resign(0, "an entry is not committed in time")
+		return false
+	}
+	return true
+}
+
+func (g *group) advanceLeader() {
+	l, now := g.leadership, g.store.now
+	if !g.checkLeaderDeadlines() {
+		return
+	}
+	if now >= l.quorumDeadline {
+		g.resign(0, "no majority answers")
+		return
+	}
+	g.advanceAt(l.quorumDeadline)
+	if now < l.serveAfter {
+		g.advanceAt(l.serveAfter)
+	}
+	if l.isRoundRequested && l.confirmedRound == l.sentRound {
+		g.sendRound()
+	}
+	g.publishLease()
+	g.proposeQueued()
+	g.signalChange()
+}
+
+func (g *group) tickLeader() {
+	l := g.leadership
+	l.earlierCommit, l.recentCommit = l.recentCommit, g.log.commit
+	g.replicatedIndex = g.log.commit
+	hasLostEntries := false
+	for store, progress := range g.getProgress() {
+		f := l.getFollower(store)
+		g.replicatedIndex = min(g.replicatedIndex, progress.Match)
+		hasLostEntries = hasLostEntries || f.hasLostEntries
+		if !g.isLive(f) && progress.State == tracker.StateReplicate && f.acknowledgedRound != 0 {
+			g.node.ReportUnreachable(store) // Stops the stream of appends.
+		} else if g.isLive(f) && progress.Next <= g.log.base.index {
+			g.startSnapshot(store)
+		}
+	}
+	g.sendRound()
+	if hasLostEntries {
+		// The library never lowers a follower's match index within a term.
+		g.startHandover("a follower has lost entries", true)
+	} else if g.store.isDiskStalled {
+		g.startHandover("the disk is stalled", false)
+	}
+}
+
+// getProgress returns the library's record of each other replica.
+func (g *group) getProgress() map[topology.StoreID]tracker.Progress {
+	followers := make(map[topology.StoreID]tracker.Progress, len(g.state.Shard.Voters))
+	g.node.WithProgress(func(store uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if store != g.store.ID() {
+			followers[store] = progress
+		}
+	})
+	return followers
+}
+
+func (g *group) sendRound() {
+	l := g.leadership
+	l.sentRound, l.isRoundRequested = max(g.store.now, l.sentRound+1), false
+	g.stepLocal(raftpb.MsgBeat)
+	g.processReady(nil)
+	g.confirmRounds()
+}
+
+// requestRound returns a round that is sent after the call. One round is in flight at a time, so
+// concurrent callers share the next one.
+func (g *group) requestRound() clock.Instant {
+	l := g.leadership
+	round := l.sentRound + 1
+	if l.isRoundRequested = true; l.confirmedRound == l.sentRound {
+		g.sendRound()
+	}
+	return round
+}
+
+func (g *group) noteFollowerResponse(from topology.StoreID, response *Message) {
+	l := g.leadership
+	if from == g.store.ID() || !g.state.isMember(from) {
+		return
+	}
+	f := l.getFollower(from)
+	switch {
+	case response.isRaft(raftpb.MsgHeartbeatResp):
+		f.acknowledgedRound, f.isStalled = max(f.acknowledgedRound, clock.Instant(response.Round)), response.IsStalled
+		if response.IsUnverified {
+			g.sendVerification(from)
+		}
+		g.confirmRounds()
+	case response.isRaft(raftpb.MsgAppResp) && response.Reject:
+		f.hasLostEntries = response.Index <= g.getProgress()[from].Match
+	case response.isRaft(raftpb.MsgAppResp):
+		f.hasLostEntries = false
+	}
+}
+
+// sendVerification makes a restarted follower compare its log with what it acknowledged earlier.
+func (g *group) sendVerification(to topology.StoreID) {
+	match := g.getProgress()[to].Match
+	if term, err := (raftStorage{g}).Term(match); err == nil {
+		g.store.send(to, &Message{
+			ShardId: g.id, RaftType: int32(raftpb.MsgApp), Term: g.log.term, Index: match, LogTerm: term, Commit: g.log.commit,
+		})
+	}
+}
+
+func (g *group) confirmRounds() {
+	l := g.leadership
+	confirmed := min(g.findMajorityRound(g.state.Shard.Voters), g.findMajorityRound(g.state.OutgoingVoters))
+	if confirmed <= l.confirmedRound {
+		return
+	}
+	l.confirmedRound = confirmed
+	l.quorumDeadline = max(l.quorumDeadline, g.getLeasesEnd())
+	g.publishLease()
+	if l.isRoundRequested && confirmed == l.sentRound {
+		g.sendRound()
+	}
+}
+
+func (g *group) findMajorityRound(voters []topology.StoreID) clock.Instant {
+	if len(voters) == 0 {
+		return math.MaxInt64
+	}
+	rounds := make([]clock.Instant, 0, topology.ZoneCount*topology.VotersPerZone)
+	for _, voter := range voters {
+		if voter == g.store.ID() {
+			rounds = append(rounds, g.leadership.sentRound)
+		} else {
+			rounds = append(rounds, g.leadership.getFollower(voter).acknowledgedRound)
+		}
+	}
+	slices.Sort(rounds)
+	return rounds[(len(rounds)-1)/2]
+}
+
+// getLeasesEnd returns when this leader's lease, and every lease derived from it, has surely ended.
+func (g *group) getLeasesEnd() clock.Instant {
+	return g.leadership.confirmedRound.Add(clock.Lengthen(g.getTiming().LeaseDuration))
+}
+
+// resumeReplication makes the library send what it could not read earlier.
+func (g *group) resumeReplication() {
+	if g.leadership == nil {
+		return
+	}
+	for store, progress := range g.getProgress() {
+		if g.isLive(g.leadership.getFollower(store)) && progress.Next <= g.log.getLast().index {
+			_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &store})
+		}
+	}
+	g.processReady(nil)
+}
+
+// resign steps down in the same term, and tells the voters to elect a leader at once.
+func (g *group) resign(successor topology.StoreID, reason string) {
+	g.logger.Info("resigning as leader", "term", g.log.term, "reason", reason, "successor", successor)
+	g.announceResignation(successor)
+	// The first check marks every follower inactive, so the second finds no quorum.
+	g.stepLocal(raftpb.MsgCheckQuorum)
+	g.stepLocal(raftpb.MsgCheckQuorum)
+	g.processReady(nil)
+}
+
+// announceResignation must be followed by the end of the leadership within the same update.
+func (g *group) announceResignation(successor topology.StoreID) {
+	l, now := g.leadership, g.store.now
+	isRevoked := l.suspension != nil && l.suspension.areLeasesRevoked
+	message := &Message{
+		ShardId: g.id, Kind: Kind_KIND_RESIGNATION, Term: l.term, Successor: successor,
+		HaveLeasesEnded: now >= l.serveAfter && (isRevoked || now >= g.getLeasesEnd()),
+	}
+	g.election.successor = successor
+	for _, voter := range g.state.Shard.Voters {
+		g.store.send(voter, message)
+	}
+}

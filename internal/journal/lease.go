@@ -1,0 +1,46 @@
+package journal
+
+import (
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// leaseState is what a read needs to know of its group.
+type leaseState struct {
+	// term is 0 if the replica does not lead.
+	term       uint64
+	leaderHint topology.NodeID
+	// isReadable is true if the leader has satisfied I4 and has not suspended reads.
+	isReadable bool
+	readEpoch  uint64
+	// round is the newest confirmed round, and expiry the end of the lease that it gives.
+	round, expiry clock.Instant
+}
+
+// lease is an immutable leaseState, so that reads take no lock.
+type lease struct {
+	leaseState
+	// replaced is closed once the replica has a newer lease.
+	replaced chan struct{}
+}
+
+func (r *Replica) replaceLease(state leaseState) {
+	if previous := r.lease.Load(); previous.leaseState != state {
+		r.lease.Store(&lease{state, make(chan struct{})})
+		close(previous.replaced)
+	}
+}
+
+// publishLease follows every change of what leaseState is derived from.
+func (g *group) publishLease() {
+	if g.replica == nil {
+		return
+	}
+	state := leaseState{leaderHint: g.getLeaderHint()}
+	if l := g.leadership; l != nil {
+		state.term, state.readEpoch, state.round = l.term, l.readEpoch, l.confirmedRound
+		state.isReadable = g.isEstablished() && l.suspension == nil && l.confirmedRound != 0
+		state.expiry = l.confirmedRound.Add(clock.Shorten(g.getTiming().LeaseDuration))
+	}
+	g.replica.replaceLease(state)
+}

@@ -1,0 +1,48 @@
+package journal
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	commands, entries, messages, envelopes prometheus.Counter
+	logBytes, elections, snapshots         prometheus.Counter
+	syncSeconds                            prometheus.Histogram
+	registerer                             prometheus.Registerer
+	collectors                             []prometheus.Collector
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	m := &metrics{registerer: registerer}
+	newCounter := func(name, help string) prometheus.Counter {
+		counter := factory.NewCounter(prometheus.CounterOpts{Name: "tyto_journal_" + name + "_total", Help: help})
+		m.collectors = append(m.collectors, counter)
+		return counter
+	}
+	m.commands = newCounter("proposed_commands", "Commands proposed as leader.")
+	m.entries = newCounter("proposed_entries", "Log entries proposed as leader.")
+	m.messages = newCounter("sent_messages", "Messages sent to other replicas.")
+	m.envelopes = newCounter("sent_envelopes", "Network messages that carried them.")
+	m.logBytes = newCounter("log_bytes", "Bytes written to the log, with padding.")
+	m.elections = newCounter("elections_won", "Terms in which a local replica became leader.")
+	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")
+	m.syncSeconds = factory.NewHistogram(prometheus.HistogramOpts{
+		Name:    "tyto_journal_log_sync_seconds",
+		Help:    "Duration of a group commit's write and fsync.",
+		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
+	})
+	m.collectors = append(m.collectors, m.syncSeconds)
+	return m
+}
+
+// unregister lets a replacement store register the same names.
+func (m *metrics) unregister() {
+	if m.registerer == nil {
+		return
+	}
+	for _, collector := range m.collectors {
+		m.registerer.Unregister(collector)
+	}
+}

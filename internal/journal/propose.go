@@ -1,0 +1,185 @@
+package journal
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// MaxCommandBytes is the size of the largest command.
+const MaxCommandBytes = 8 << 20
+
+const (
+	maxQueuedBytes = 32 << 20
+	maxQueuedCount = 1 << 16
+	// maxEntryBytes is the size at which an entry takes no more commands.
+	maxEntryBytes = 512 << 10
+	// maxPendingEntries bounds the entries that are proposed and not yet applied.
+	maxPendingEntries = 16
+	// delayPerCommand scales the time between entries with the number of commands that recent entries
+	// held. One client then never waits, and a busy shard waits MaxBatchDelay (journal/journal-batching.md).
+	delayPerCommand = 400 * time.Microsecond
+)
+
+// The first byte of a normal entry's data. Empty data is a new leader's first entry.
+const (
+	// commandsEntry is followed by commands, each with its length as a uvarint.
+	commandsEntry = 1
+	// splitEntry is followed by a SplitCommand.
+	splitEntry = 2
+)
+
+type proposal struct {
+	command []byte
+	done    func(result any, err error)
+}
+
+type pendingEntry struct {
+	index     uint64
+	proposals []proposal
+}
+
+// proposalQueue holds a leader's commands from Propose until they are applied.
+type proposalQueue struct {
+	queued      []proposal
+	queuedBytes int
+	pending     []pendingEntry
+	lastEntry   clock.Instant
+	// meanCommandCount is a moving average over the recent entries.
+	meanCommandCount float64
+}
+
+// Propose orders command in the shard's log. It never blocks. If term is not 0, the command can be
+// committed only in that term. command must not change until done runs.
+//
+// done runs exactly once, never on the calling goroutine, and must not block. On success it receives
+// the result of Apply, in log order, after the command's writes are visible to reads.
+// *NotLeaderError and ErrOverloaded mean that the command was not proposed. ErrOutcomeUnknown comes
+// only after the replica has stopped leading in the term.
+func (r *Replica) Propose(term uint64, command []byte, done func(result any, err error)) {
+	if len(command) > MaxCommandBytes {
+		go done(nil, fmt.Errorf("journal: command has %d bytes, the limit is %d", len(command), MaxCommandBytes))
+		return
+	}
+	isQueued := false
+	err := r.updateLeader(term, func(l *leadership) error {
+		queue := &l.proposals
+		if queue.queuedBytes+len(command) > maxQueuedBytes || len(queue.queued) >= maxQueuedCount {
+			return ErrOverloaded
+		}
+		queue.queued = append(queue.queued, proposal{command, done})
+		queue.queuedBytes += len(command)
+		isQueued = true
+		r.group.proposeQueued()
+		return nil
+	})
+	if !isQueued {
+		go done(nil, err)
+	}
+}
+
+// proposeQueued turns the queued commands into entries, if it is time to.
+func (g *group) proposeQueued() {
+	l := g.leadership
+	queue := &l.proposals
+	for len(queue.queued) > 0 && len(queue.pending) < maxPendingEntries && g.isEstablished() {
+		if l.suspension != nil && l.suspension.areLeasesRevoked {
+			return
+		}
+		delay := g.getTiming().MaxBatchDelay
+		if len(g.listUncommitted()) == 0 {
+			delay = min(delay, time.Duration((queue.meanCommandCount-1)*float64(delayPerCommand)))
+		}
+		if due := queue.lastEntry.Add(delay); g.store.now < due && queue.queuedBytes < maxEntryBytes {
+			g.advanceAt(due)
+			return
+		}
+		data, proposals := queue.takeEntry()
+		queue.lastEntry = g.store.now
+		queue.meanCommandCount += (float64(len(proposals)) - queue.meanCommandCount) / 4
+		queue.pending = append(queue.pending, pendingEntry{g.log.getLast().index + 1, proposals})
+		g.store.metrics.commands.Add(float64(len(proposals)))
+		g.proposeEntry(data)
+	}
+}
+
+func (g *group) proposeEntry(data []byte) {
+	// The library drops only the proposals of a replica that does not lead.
+	if err := g.node.Propose(data); err != nil {
+		panic(fmt.Errorf("propose to shard %d: %w", g.id, err))
+	}
+	g.store.metrics.entries.Inc()
+	g.processReady(nil)
+}
+
+func (q *proposalQueue) takeEntry() ([]byte, []proposal) {
+	count, commandBytes := 0, 0
+	for ; count < len(q.queued) && commandBytes < maxEntryBytes; count++ {
+		commandBytes += len(q.queued[count].command)
+	}
+	proposals := q.queued[:count:count]
+	q.queued, q.queuedBytes = q.queued[count:], q.queuedBytes-commandBytes
+	if len(q.queued) == 0 {
+		q.queued = make([]proposal, 0, count)
+	}
+	data := append(make([]byte, 0, 1+commandBytes+count*binary.MaxVarintLen32), commandsEntry)
+	for _, proposal := range proposals {
+		data = append(binary.AppendUvarint(data, uint64(len(proposal.command))), proposal.command...)
+	}
+	return data, proposals
+}
+
+// takeApplied removes and returns the pending entries up to index.
+func (q *proposalQueue) takeApplied(index uint64) []pendingEntry {
+	count := 0
+	for count < len(q.pending) && q.pending[count].index <= index {
+		count++
+	}
+	applied := q.pending[:count:count]
+	q.pending = append([]pendingEntry(nil), q.pending[count:]...)
+	return applied
+}
+
+func (q *proposalQueue) failQueued(err error) {
+	failProposals(q.queued, err)
+	q.queued, q.queuedBytes = nil, 0
+}
+
+func (q *proposalQueue) failPending() {
+	for _, entry := range q.pending {
+		failProposals(entry.proposals, ErrOutcomeUnknown)
+	}
+	q.pending = nil
+}
+
+// failProposals runs the callbacks on a new goroutine, because the caller holds the store's mutex
+// and the group's worker may be waiting for a stalled disk.
+func failProposals(proposals []proposal, err error) {
+	if len(proposals) == 0 {
+		return
+	}
+	go func() {
+		for _, proposal := range proposals {
+			proposal.done(nil, err)
+		}
+	}()
+}
+
+// visitCommands visits the commands of a commandsEntry.
+func visitCommands(shard topology.ShardID, data []byte, visit func(command []byte) error) error {
+	for data = data[1:]; len(data) > 0; {
+		length, headerBytes := binary.Uvarint(data)
+		if headerBytes <= 0 || length > uint64(len(data)-headerBytes) {
+			return fmt.Errorf("%w: shard %d has an entry with an invalid command length", ErrCorrupt, shard)
+		}
+		end := headerBytes + int(length)
+		if err := visit(data[headerBytes:end:end]); err != nil {
+			return err
+		}
+		data = data[end:]
+	}
+	return nil
+}

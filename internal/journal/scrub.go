@@ -1,0 +1,150 @@
+package journal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/time/rate"
+
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+// scrubBytesPerSecond keeps a scrub from competing with the log for the disk.
+const scrubBytesPerSecond = 64 << 20
+
+// Scrub reads the log, the tables and the manifest from the disk and verifies their checksums. Damage
+// fails the store with ErrCorrupt, which Scrub also returns. It runs by itself every ScrubInterval.
+func (s *Store) Scrub(ctx context.Context) error {
+	if !s.db.acquire() {
+		return s.Err()
+	}
+	defer s.db.release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBytesPerSecond)
+	pace := func(byteCount int64) bool { return limiter.WaitN(ctx, int(min(byteCount, scrubBytesPerSecond))) == nil }
+	isComplete, err := s.scrubLog(pace)
+	if isComplete && err == nil {
+		isComplete, err = s.scrubDatabase(pace)
+	}
+	if err != nil {
+		s.fail(err)
+	}
+	if err := s.Err(); err != nil || isComplete {
+		return err
+	}
+	return errors.Join(errors.New("journal: scrub was interrupted"), ctx.Err())
+}
+
+func (s *Store) scrubLog(pace func(int64) bool) (isComplete bool, err error) {
+	var segments []frameLocation
+	s.update(func() { segments = slices.Clone(s.logQueue.segments) })
+	for _, segment := range segments {
+		if !pace(segment.length) {
+			return false, nil
+		}
+		if err := s.readLog(segment, func(*LogFrame, frameLocation) {}); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (s *Store) scrubDatabase(pace func(int64) bool) (isComplete bool, err error) {
+	tables, err := s.listTables()
+	if err != nil {
+		return false, err
+	}
+	directory := path.Join(s.config.Directory, databaseDirectory)
+	for name, size := range tables {
+		if !pace(int64(size)) {
+			return false, nil
+		}
+		if damage := s.scrubTable(path.Join(directory, name)); damage != nil {
+			// A compaction may have deleted the table meanwhile.
+			if current, err := s.listTables(); err != nil || current[name] != 0 {
+				return false, errors.Join(s.describeDamage(name, damage), err)
+			}
+		}
+	}
+	return true, s.scrubManifest(directory)
+}
+
+func (s *Store) describeDamage(name string, damage error) error {
+	if s.config.Disk.Err() != nil {
+		return damage
+	}
+	return fmt.Errorf("%w: %s: %w", ErrCorrupt, name, damage)
+}
+
+// listTables returns the size of each live table by file name.
+func (s *Store) listTables() (map[string]uint64, error) {
+	levels, err := s.db.SSTables()
+	tables := make(map[string]uint64)
+	for _, table := range slices.Concat(levels...) {
+		tables[fmt.Sprintf("%06d.sst", uint64(table.BackingSSTNum))] += max(1, table.Size)
+	}
+	return tables, err
+}
+
+func (s *Store) scrubTable(tablePath string) error {
+	file, err := s.config.Disk.OpenFile(tablePath, 0)
+	if err != nil {
+		return err
+	}
+	file.DropCache(0, 0)
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, s.db.options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}
+
+// scrubManifest tolerates a damaged last record, which looks like one that is being written. Its loss
+// is a rollback (I3).
+func (s *Store) scrubManifest(directory string) error {
+	var damage error
+	for range 2 { // The manifest may be rotated during the first attempt.
+		var description *pebble.DBDesc
+		if description, damage = pebble.Peek(directory, s.config.Disk.FS()); damage != nil {
+			continue
+		}
+		if !description.Exists {
+			damage = errors.New("no manifest")
+		} else if damage = readManifest(s.config.Disk, description.ManifestFilename); damage == nil {
+			return nil
+		}
+	}
+	return s.describeDamage("manifest", damage)
+}
+
+func readManifest(source *disk.Disk, manifestPath string) error {
+	file, err := source.OpenFile(manifestPath, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	reader := record.NewReader(file, 0)
+	for err == nil {
+		var content io.Reader
+		if content, err = reader.Next(); err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF) {
+		return nil
+	}
+	return err
+}

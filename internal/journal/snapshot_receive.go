@@ -1,0 +1,193 @@
+package journal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+const (
+	snapshotDirectory    = "snapshots"
+	maxIncomingSnapshots = 16
+	// snapshotIdleTimeout is the silence of a sender after which its files are deleted.
+	snapshotIdleTimeout = 2 * snapshotCallTimeout
+)
+
+// incomingSnapshot is a snapshot that is being received or installed.
+type incomingSnapshot struct {
+	state       *ShardState
+	paths       []string
+	lastRequest time.Time
+	// installed is closed when the group's worker is done with the snapshot.
+	installed chan struct{}
+}
+
+// snapshotReceiver stores the files of snapshots until they are complete. Requests are idempotent.
+type snapshotReceiver struct {
+	store     *Store
+	directory string
+	// lock guards snapshots and the directory. It is held across I/O.
+	lock      *semaphore.Weighted
+	snapshots map[uint64]*incomingSnapshot
+}
+
+func newSnapshotReceiver(s *Store) (*snapshotReceiver, error) {
+	directory := path.Join(s.config.Directory, snapshotDirectory)
+	if err := s.config.Disk.FS().RemoveAll(directory); err != nil {
+		return nil, err
+	}
+	receiver := &snapshotReceiver{
+		store: s, directory: directory, lock: semaphore.NewWeighted(1), snapshots: make(map[uint64]*incomingSnapshot),
+	}
+	return receiver, s.config.Disk.MakeDirectory(directory)
+}
+
+func (r *snapshotReceiver) handleRequest(ctx context.Context, _ rpc.Peer, request *SnapshotRequest) (*SnapshotResponse, error) {
+	store := r.store
+	if request.ToStore != store.ID() || request.State.GetShard() == nil || !request.State.isMember(store.ID()) {
+		return nil, fmt.Errorf("journal: store %d is not the recipient of the snapshot", store.ID())
+	}
+	if !store.db.acquire() {
+		return nil, store.Err()
+	}
+	defer store.db.release()
+	response := &SnapshotResponse{}
+	var err error
+	if response.IsInstalled, err = r.checkSnapshot(request.State, nil); response.IsInstalled || err != nil {
+		return response, err
+	}
+	if len(request.File) == 0 && !request.IsCommit {
+		return response, nil
+	}
+	snapshot, err := r.storeFile(ctx, request)
+	if err != nil || !request.IsCommit {
+		return response, err
+	}
+	defer r.removeFiles(snapshot)
+	if response.IsInstalled, err = r.checkSnapshot(snapshot.state, snapshot); response.IsInstalled || err != nil {
+		return response, err
+	}
+	select {
+	case <-snapshot.installed:
+		response.IsInstalled, err = r.checkSnapshot(snapshot.state, nil)
+		return response, err
+	case <-store.ctx.Done():
+		return nil, store.Err()
+	}
+}
+
+// checkSnapshot reports whether the store already has state, and returns an error if it cannot take
+// it now. Otherwise it gives complete, if that is not nil, to the group's worker.
+func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSnapshot) (isInstalled bool, err error) {
+	store := r.store
+	isRunning := store.update(func() {
+		g := store.groups[state.Shard.Id]
+		switch overlap := store.findOverlap(state.Shard); {
+		case g != nil && (g.node == nil || g.incoming != nil):
+			err = fmt.Errorf("%w: shard %d is being opened or removed", ErrBusy, g.id)
+		case g != nil && g.state.AppliedIndex >= state.AppliedIndex:
+			isInstalled = true
+		case overlap != nil:
+			// That replica has yet to apply a split, or to learn of its removal.
+			err = fmt.Errorf("%w: shard %d overlaps the local replica of shard %d", ErrBusy, state.Shard.Id, overlap.id)
+		case complete != nil:
+			if g == nil {
+				g = store.addGroup(&ShardState{Shard: state.Shard}, &shardLog{})
+				store.startWorker((&worker{group: g}).run)
+			}
+			g.incoming = complete
+			signal(g.wake)
+		}
+	})
+	if !isRunning {
+		return false, store.Err()
+	}
+	return isInstalled, err
+}
+
+// storeFile writes the request's file. For a commit it passes the snapshot's files to the caller.
+func (r *snapshotReceiver) storeFile(ctx context.Context, request *SnapshotRequest) (*incomingSnapshot, error) {
+	if err := r.lock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.lock.Release(1)
+	snapshot := r.snapshots[request.SnapshotId]
+	if snapshot == nil && request.FileIndex == 0 && len(r.snapshots) < maxIncomingSnapshots {
+		snapshot = &incomingSnapshot{state: request.State.CloneVT(), installed: make(chan struct{})}
+		r.snapshots[request.SnapshotId] = snapshot
+	}
+	if snapshot == nil || int(request.FileIndex) > len(snapshot.paths) {
+		return nil, fmt.Errorf("%w: file %d of snapshot %x is not expected", ErrBusy, request.FileIndex, request.SnapshotId)
+	}
+	snapshot.lastRequest = time.Now()
+	if request.IsCommit {
+		delete(r.snapshots, request.SnapshotId)
+	} else if int(request.FileIndex) == len(snapshot.paths) {
+		filePath := path.Join(r.directory, fmt.Sprintf("%016x-%d.sst", request.SnapshotId, request.FileIndex))
+		if err := r.store.config.Disk.WriteFileAtomic(filePath, request.File); err != nil {
+			return nil, err
+		}
+		snapshot.paths = append(snapshot.paths, filePath)
+	}
+	return snapshot, nil
+}
+
+func (r *snapshotReceiver) removeFiles(snapshot *incomingSnapshot) {
+	for _, filePath := range snapshot.paths {
+		_ = r.store.db.fs.Remove(filePath) // An ingested file is already gone.
+	}
+}
+
+func (r *snapshotReceiver) removeAbandoned() {
+	if !r.lock.TryAcquire(1) {
+		return
+	}
+	defer r.lock.Release(1)
+	for id, snapshot := range r.snapshots {
+		if time.Since(snapshot.lastRequest) > snapshotIdleTimeout {
+			r.removeFiles(snapshot)
+			delete(r.snapshots, id)
+		}
+	}
+}
+
+// installSnapshot replaces the state, and restarts Raft from it as after a process start.
+func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
+	g, store := w.group, w.group.store
+	defer close(snapshot.installed)
+	previous := g.state
+	if snapshot.state.AppliedIndex <= previous.AppliedIndex {
+		store.update(func() { g.incoming = nil })
+		return nil
+	}
+	if !store.update(g.closeNode) {
+		return nil
+	}
+	w.closeMachine()
+	if err := store.db.Ingest(context.Background(), snapshot.paths); err != nil {
+		return err
+	}
+	if end := snapshot.state.Shard.EndKey; len(end) > 0 && previous.Shard.Contains(end) {
+		// The replica missed a split. The other half arrives in its own snapshot.
+		err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {
+			for table := range Table(TableCount) {
+				err = errors.Join(err, deleteSpans(batch, makeTableSpan(previous.Shard, table, end, nil)))
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	store.metrics.snapshots.Inc()
+	g.logger.Info("installed a snapshot", "index", snapshot.state.AppliedIndex, "file_count", len(snapshot.paths))
+	store.update(func() { g.state, g.incoming, g.election.lastHeard = snapshot.state, nil, store.now })
+	return w.openMachine()
+}

@@ -1,0 +1,131 @@
+package journal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// suspension stops a leader's service before it gives up keys. Reads stop when it begins. Proposals
+// stop once the leases are revoked, and stay queued.
+type suspension struct {
+	areLeasesRevoked bool
+}
+
+// suspend waits for an established leader, runs check, stops reads and ends the application's leases.
+// After a nil result the caller must end the term or the handle, or call resume.
+func (r *Replica) suspend(ctx context.Context, check func() error) (term uint64, err error) {
+	g := r.group
+	err = r.waitAsLeader(ctx, 0, func(l *leadership) (bool, error) {
+		if l.suspension != nil {
+			return false, fmt.Errorf("%w: shard %d is suspended", ErrBusy, g.id)
+		}
+		if !g.isEstablished() {
+			return false, nil
+		}
+		if err := check(); err != nil {
+			return false, err
+		}
+		term, l.suspension = l.term, &suspension{}
+		l.readEpoch++
+		g.publishLease()
+		return true, nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	if err = r.machine.RevokeLeases(ctx); err != nil {
+		r.resume(term)
+		return 0, fmt.Errorf("revoke the leases of shard %d: %w", g.id, err)
+	}
+	return term, r.updateLeader(term, func(l *leadership) error {
+		l.suspension.areLeasesRevoked = true
+		return nil
+	})
+}
+
+func (r *Replica) resume(term uint64) {
+	_ = r.updateLeader(term, func(l *leadership) error { // A suspension ends with its term or handle.
+		l.suspension = nil
+		r.group.advanceLeader()
+		return nil
+	})
+}
+
+// TransferLeadership hands leadership to the voter to, or to any healthy voter if to is 0. The
+// successor serves without waiting for a lease to expire. It returns once this replica has stepped
+// down; if the successor then fails, another voter is elected.
+func (r *Replica) TransferLeadership(ctx context.Context, to topology.StoreID) error {
+	g := r.group
+	if to == g.store.ID() {
+		return r.updateLeader(0, func(*leadership) error { return nil })
+	}
+	term, err := r.suspend(ctx, func() error {
+		if len(g.listSuccessors(to)) == 0 {
+			return fmt.Errorf("journal: shard %d has no healthy voter to hand over to (requested store %d)", g.id, to)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.getTiming().ElectionTimeout)
+	defer cancel()
+	err = r.waitAsLeader(ctx, term, func(l *leadership) (bool, error) {
+		// Waiting for the pending commands spares them an unknown outcome.
+		if len(l.proposals.pending) > 0 && !g.store.isDiskStalled {
+			return false, nil
+		}
+		for _, successor := range g.listSuccessors(to) {
+			if successor.MatchIndex == g.log.getLast().index {
+				g.resign(successor.Store, "leadership transfer")
+				return true, nil
+			}
+		}
+		return false, nil
+	})
+	if err != nil {
+		r.resume(term)
+	}
+	return err
+}
+
+// listSuccessors returns the healthy voters among to, or among all if to is 0. The order depends on
+// the shard, so that the shards of one leader go to different nodes.
+func (g *group) listSuccessors(to topology.StoreID) []FollowerStatus {
+	successors := slices.DeleteFunc(g.listFollowers(), func(f FollowerStatus) bool {
+		return to != 0 && f.Store != to || !f.IsCaughtUp || g.leadership.getFollower(f.Store).isStalled ||
+			!slices.Contains(g.state.Shard.Voters, f.Store)
+	})
+	if len(successors) == 0 {
+		return nil
+	}
+	first := g.id % uint64(len(successors))
+	return slices.Concat(successors[first:], successors[:first])
+}
+
+// startHandover transfers leadership in the background. If that fails, the leader resigns anyway,
+// unless no healthy voter could take over and the handover is not required.
+func (g *group) startHandover(reason string, isRequired bool) {
+	l, replica := g.leadership, g.replica
+	if l.isHandingOver || replica == nil || !isRequired && len(g.listSuccessors(0)) == 0 {
+		return
+	}
+	l.isHandingOver = true
+	g.logger.Warn("handing over leadership", "reason", reason)
+	g.store.startWorker(func() error {
+		ctx, cancel := context.WithTimeout(g.store.ctx, 2*g.getTiming().LeaseDuration)
+		defer cancel()
+		err := replica.TransferLeadership(ctx, 0)
+		g.store.update(func() {
+			l.isHandingOver = false
+			if g.leadership == l && (!errors.Is(err, ErrBusy) || !isRequired) {
+				g.resign(0, reason)
+			}
+		})
+		return nil
+	})
+}

@@ -1,0 +1,263 @@
+package journal
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// lazyApplyBytes is how much a follower lets accumulate between ticks. Nobody waits for a follower's
+// state, and larger batches cost fewer wake-ups and commits.
+const lazyApplyBytes = 64 << 10
+
+// worker does all the I/O on one group's state, on one goroutine: it applies entries, installs
+// snapshots and removes the replica. It is the only writer of group.state, so it reads that without
+// the mutex.
+type worker struct {
+	group *group
+	// replica is the handle whose state machine is open, or nil.
+	replica *Replica
+	// results holds the result of each command of the current batch, and resultStarts the index of
+	// each entry's first one.
+	results      []any
+	resultStarts []int
+}
+
+// openGroups opens the state machines of new groups, whose state is durable, and starts their workers.
+func (s *Store) openGroups(groups []*group) error {
+	for _, g := range groups {
+		w := &worker{group: g}
+		if err := w.openMachine(); err != nil {
+			return err
+		}
+		if !s.update(func() { s.startWorker(w.run) }) {
+			w.closeMachine()
+		}
+	}
+	return nil
+}
+
+// openMachine opens the state machine and publishes its handle, and starts Raft if that is stopped.
+func (w *worker) openMachine() error {
+	g, store := w.group, w.group.store
+	replica := newReplica(g, g.state.Shard)
+	var err error
+	replica.machine, err = store.config.Application.OpenShard(replica, &stateReader{source: store.db.DB, shard: g.state.Shard})
+	if err != nil {
+		return fmt.Errorf("open shard %d: %w", g.id, err)
+	}
+	w.replica = replica
+	store.update(func() {
+		if g.isRemoving {
+			return
+		}
+		g.replica = replica
+		if g.node == nil {
+			g.openNode()
+		}
+		g.signalChange()
+		g.publishLease()
+		store.publishReplica(g.id, replica)
+	})
+	return nil
+}
+
+func (w *worker) closeMachine() {
+	if w.replica != nil {
+		w.replica.machine.Close()
+		w.replica = nil
+	}
+}
+
+func (w *worker) run() error {
+	g, store := w.group, w.group.store
+	defer w.closeMachine()
+	for {
+		var entries []*raftpb.Entry
+		var incoming *incomingSnapshot
+		var isRemoving bool
+		select {
+		case <-g.wake:
+		case <-store.ctx.Done():
+		}
+		isRunning := store.update(func() {
+			entries, incoming, isRemoving = g.applyQueue, g.incoming, g.isRemoving
+			g.applyQueue, g.applyQueueBytes = nil, 0
+		})
+		if !isRunning {
+			return nil
+		}
+		if isRemoving {
+			return w.removeReplica()
+		}
+		for len(entries) > 0 && store.ctx.Err() == nil {
+			count, err := w.applyPrefix(entries)
+			if err != nil {
+				return fmt.Errorf("apply entry %d of shard %d: %w", entries[0].GetIndex(), g.id, err)
+			}
+			entries = entries[count:]
+		}
+		if incoming != nil {
+			if err := w.installSnapshot(incoming); err != nil {
+				return fmt.Errorf("install a snapshot of shard %d: %w", g.id, err)
+			}
+		}
+	}
+}
+
+func (g *group) enqueueApply(entries []*raftpb.Entry) {
+	g.applyQueue = append(g.applyQueue, entries...)
+	isUrgent := g.leadership != nil
+	for _, entry := range entries {
+		g.applyQueueBytes += len(entry.Data)
+		isUrgent = isUrgent || !holdsCommands(entry)
+	}
+	if isUrgent || g.applyQueueBytes >= lazyApplyBytes {
+		signal(g.wake)
+	}
+}
+
+// holdsCommands is false for an entry that changes the shard's range or members.
+func holdsCommands(entry *raftpb.Entry) bool {
+	return entry.GetType() == raftpb.EntryNormal && (len(entry.Data) == 0 || entry.Data[0] == commandsEntry)
+}
+
+// applyPrefix applies at least one of entries, and returns how many.
+func (w *worker) applyPrefix(entries []*raftpb.Entry) (int, error) {
+	count := 0
+	for count < len(entries) && holdsCommands(entries[count]) {
+		count++
+	}
+	switch first := entries[0]; {
+	case count > 0:
+		return count, w.applyCommands(entries[:count])
+	case first.GetType() == raftpb.EntryConfChangeV2:
+		return 1, w.applyMembershipChange(first)
+	case first.GetType() == raftpb.EntryNormal && first.Data[0] == splitEntry:
+		return 1, w.applySplit(first)
+	}
+	return 0, fmt.Errorf("unknown format of an entry of type %v", entries[0].GetType())
+}
+
+// advanceState returns a copy of the applied state, positioned at entry.
+func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
+	state := w.group.state
+	return &ShardState{
+		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
+	}
+}
+
+func (w *worker) applyCommands(entries []*raftpb.Entry) error {
+	g, machine := w.group, w.replica.machine
+	state := w.advanceState(entries[len(entries)-1])
+	batch := newStateBatch(g.store.db.DB, state.Shard)
+	defer batch.batch.Close()
+	clear(w.results)
+	w.results, w.resultStarts = w.results[:0], w.resultStarts[:0]
+	for _, entry := range entries {
+		w.resultStarts = append(w.resultStarts, len(w.results))
+		if len(entry.Data) == 0 {
+			continue
+		}
+		err := visitCommands(g.id, entry.Data, func(command []byte) error {
+			result, err := machine.Apply(batch, command)
+			w.results = append(w.results, result)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := machine.Flush(batch); err != nil {
+		return err
+	}
+	if err := setShardState(batch.batch, state); err != nil {
+		return err
+	}
+	if err := batch.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	machine.Committed()
+	g.commandCount.Add(uint64(len(w.results)))
+
+	// Pending entries belong to the current leadership, so the applied entry at each index is theirs.
+	var completed []pendingEntry
+	g.store.update(func() {
+		if g.leadership != nil {
+			completed = g.leadership.proposals.takeApplied(state.AppliedIndex)
+		}
+		g.noteApplied(state, entries)
+	})
+	for _, entry := range completed {
+		results := w.results[w.resultStarts[entry.index-entries[0].GetIndex()]:]
+		for index, proposal := range entry.proposals {
+			proposal.done(results[index], nil)
+		}
+	}
+	return nil
+}
+
+func (g *group) noteApplied(state *ShardState, entries []*raftpb.Entry) {
+	if g.state = state; g.node == nil {
+		return
+	}
+	_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+	g.processReady(nil)
+	if g.leadership != nil && !holdsCommands(entries[0]) {
+		g.sendRound() // Tells the followers of the commit.
+	}
+	if g.leadership != nil {
+		g.publishLease()
+		g.proposeQueued()
+	}
+}
+
+func (w *worker) applyMembershipChange(entry *raftpb.Entry) error {
+	g := w.group
+	change := &raftpb.ConfChangeV2{}
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	state := w.advanceState(entry)
+	state.changeMembers(change)
+	batch := g.store.db.NewBatch()
+	defer batch.Close()
+	if err := setShardState(batch, state); err != nil {
+		return err
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	w.replica.shard.Store(state.Shard)
+	g.store.update(func() {
+		if g.leadership != nil {
+			g.checkLeaderDeadlines() // A new quorum can commit entries on old acknowledgments.
+		}
+		if g.state = state; g.node != nil {
+			g.node.ApplyConfChange(change)
+		}
+		g.noteApplied(state, []*raftpb.Entry{entry})
+	})
+	return nil
+}
+
+func (w *worker) removeReplica() error {
+	g, store := w.group, w.group.store
+	store.update(func() { store.publishReplica(g.id, nil) })
+	w.closeMachine()
+	err := store.db.writeDurably(func(batch *pebble.Batch) error {
+		return deleteSpans(batch, listShardSpans(g.state.Shard)...)
+	})
+	if err != nil {
+		return err
+	}
+	store.update(func() {
+		*g.log = shardLog{}
+		g.enqueueRecord(nil, true)
+		delete(store.groups, g.id)
+	})
+	return nil
+}

@@ -43,6 +43,7 @@ linters:
             - github.com/tyto-store/tyto/internal/journal
             - github.com/tyto-store/tyto/internal/extent
             - github.com/tyto-store/tyto/internal/coherence
+            - github.com/tyto-store/tyto/internal/metadata
         services:
           list-mode: lax
           files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test"]

@@ -42,7 +42,7 @@ const (
 	Operation_OPERATION_ABORT_UPLOAD Operation = 7
 	// value: the row. Also uses expected_version and new_version.
 	Operation_OPERATION_SWAP_ROW Operation = 8
-	// Closes the shard's whole part of the bucket for bucket_generation, if it is empty.
+	// Makes the shard refuse the bucket's requests up to bucket_generation.
 	Operation_OPERATION_CLOSE_BUCKET Operation = 9
 	// Uses extent_ids and oldest_active_epoch.
 	Operation_OPERATION_FENCE_EXTENTS Operation = 10
@@ -138,6 +138,7 @@ const (
 	Status_STATUS_NOT_LEADER          Status = 15
 	// The command was proposed, and the leader lost its term before it learned the result.
 	Status_STATUS_OUTCOME_UNKNOWN Status = 16
+	Status_STATUS_INVALID_REQUEST Status = 17
 )
 
 // Enum value maps for Status.
@@ -160,6 +161,7 @@ var (
 		14: "STATUS_OVERLOADED",
 		15: "STATUS_NOT_LEADER",
 		16: "STATUS_OUTCOME_UNKNOWN",
+		17: "STATUS_INVALID_REQUEST",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":                  0,
@@ -179,6 +181,7 @@ var (
 		"STATUS_OVERLOADED":          14,
 		"STATUS_NOT_LEADER":          15,
 		"STATUS_OUTCOME_UNKNOWN":     16,
+		"STATUS_INVALID_REQUEST":     17,
 	}
 )
 
@@ -563,7 +566,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x17OPERATION_FENCE_EXTENTS\x10\n" +
 	"\x12\x1b\n" +
 	"\x17OPERATION_MOVE_SEGMENTS\x10\v\x12\x19\n" +
-	"\x15OPERATION_DROP_LAYOUT\x10\f*\xbe\x03\n" +
+	"\x15OPERATION_DROP_LAYOUT\x10\f*\xda\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_WRONG_SHARD\x10\x01\x12\x1a\n" +
@@ -582,7 +585,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x16STATUS_OBJECT_REPLACED\x10\r\x12\x15\n" +
 	"\x11STATUS_OVERLOADED\x10\x0e\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x0f\x12\x1a\n" +
-	"\x16STATUS_OUTCOME_UNKNOWN\x10\x10B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x16STATUS_OUTCOME_UNKNOWN\x10\x10\x12\x1a\n" +
+	"\x16STATUS_INVALID_REQUEST\x10\x11B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_command_proto_rawDescOnce sync.Once

@@ -32,6 +32,11 @@ var (
 // ErrOutcomeUnknown means that a write may have been applied, or may still be.
 var ErrOutcomeUnknown = errors.New("outcome of the write is unknown")
 
+// ErrNotLeader makes Client.CallLeader try again.
+var ErrNotLeader = errors.New("node does not lead the shard")
+
+var errInvalidRequest = errors.New("request is malformed")
+
 // errBucketClosed makes the client resolve the bucket's name at the root shard again.
 var errBucketClosed = errors.New("shard is closed for this bucket generation")
 
@@ -49,6 +54,7 @@ var statusErrors = map[Status]error{
 	Status_STATUS_EXTENT_NOT_FENCED:   errExtentNotFenced,
 	Status_STATUS_OBJECT_REPLACED:     ErrObjectReplaced,
 	Status_STATUS_OVERLOADED:          ErrOverloaded,
+	Status_STATUS_INVALID_REQUEST: errInvalidRequest,
 }
 
 // toError returns the error of a final status, or nil for STATUS_OK.
@@ -60,4 +66,9 @@ func (s Status) toError() error {
 		return err
 	}
 	return fmt.Errorf("%w: status %v", ErrOutcomeUnknown, s)
+}
+
+// needsOtherLeader reports whether the request must be sent again after the route is corrected.
+func (s Status) needsOtherLeader() bool {
+	return s == Status_STATUS_NOT_LEADER || s == Status_STATUS_WRONG_SHARD || s == Status_STATUS_OUTCOME_UNKNOWN
 }

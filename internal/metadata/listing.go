@@ -1,5 +1,12 @@
 package metadata
 
+import (
+	"fmt"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
 // ListQuery selects one page of a listing.
 type ListQuery struct {
 	Prefix    string
@@ -42,4 +49,63 @@ type PartPage struct {
 	IsTruncated bool
 	// Completed is the key's current version, if the completion of this upload created it.
 	Completed *Object
+}
+
+// A page crosses the network as a sequence of length-prefixed (key, summary) pairs. A summary is
+// the leading fields of the stored record, so neither side decodes the rest. It is empty for a
+// common prefix.
+const (
+	objectSummaryFields = 4
+	uploadSummaryFields = 2
+)
+
+func appendListEntry(page, key, summary []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendBytes(page, key), summary)
+}
+
+// cutSummary returns the format version and the first fieldCount fields of a stored record.
+func cutSummary(value []byte, fieldCount int) ([]byte, error) {
+	rest, err := stripFormatVersion(value)
+	if err != nil {
+		return nil, err
+	}
+	for len(rest) > 0 && int(rest[0]>>3) <= fieldCount {
+		size := protowire.ConsumeFieldValue(protowire.Number(rest[0]>>3), protowire.Type(rest[0]&7), rest[1:])
+		if size < 0 {
+			return nil, fmt.Errorf("decode record summary: %w", protowire.ParseError(size))
+		}
+		rest = rest[1+size:]
+	}
+	return value[:len(value)-len(rest)], nil
+}
+
+// decodeListEntries appends the entries of page, whose keys then alias it.
+func decodeListEntries(entries []ListEntry, page []byte, query Query) ([]ListEntry, error) {
+	var object Object
+	for len(page) > 0 {
+		key, keySize := protowire.ConsumeBytes(page)
+		summary, summarySize := protowire.ConsumeBytes(page[max(keySize, 0):])
+		if keySize < 0 || summarySize < 0 {
+			return nil, fmt.Errorf("decode listing: %w", protowire.ParseError(min(keySize, summarySize)))
+		}
+		page = page[keySize+summarySize:]
+		entry := ListEntry{Key: unsafe.String(unsafe.SliceData(key), len(key)), IsPrefix: len(summary) == 0}
+		var err error
+		switch {
+		case entry.IsPrefix:
+		case query == Query_QUERY_UPLOAD_PAGE:
+			entry.Upload = &Upload{}
+			err = decodeRecord(summary, entry.Upload)
+		default:
+			object.Size, object.Md5, object.PartCount, object.ModifiedTime = 0, nil, 0, 0
+			err = decodeRecord(summary, &object)
+			entry.Size, entry.PartCount, entry.ModifiedTime = object.Size, object.PartCount, object.ModifiedTime
+			copy(entry.MD5[:], object.Md5)
+		}
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
 }

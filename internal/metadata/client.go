@@ -1,0 +1,108 @@
+package metadata
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// ClientConfig configures a Client. Logger and Registerer may be nil.
+type ClientConfig struct {
+	Transport  *rpc.Transport
+	View       *topology.View
+	Clock      clock.Clock
+	Coherence  coherence.Mode
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Client reads and writes metadata on any node. It is safe for concurrent use. Its methods retry
+// until their context ends, and then return ErrUnavailable or ErrOutcomeUnknown. They neither
+// modify nor retain their arguments.
+type Client struct {
+	transport *rpc.Transport
+	view      *topology.View
+	clock     clock.Clock
+	router    *routing.Router
+	buckets   bucketCache
+	lookups   *lookupClient
+	// sessionFloor is the highest floor that any shard has reported.
+	sessionFloor atomic.Uint64
+}
+
+// NewClient returns a client that routes by the shard directory of config.View.
+func NewClient(config ClientConfig) *Client {
+	client := &Client{
+		transport: config.Transport,
+		view:      config.View,
+		clock:     config.Clock,
+		router:    routing.New(config.Transport, config.View),
+	}
+	client.lookups = newLookupClient(client, config)
+	return client
+}
+
+// Close ends the calls in progress.
+func (c *Client) Close() {
+	c.router.Close()
+	c.lookups.close()
+}
+
+// CallLeader runs call with the address of the presumed leader for key, until it returns nil or
+// ctx ends. Every error is retried, so call reports final outcomes through its closure. Its context
+// is cancelled when another leader becomes known, or when the attempt takes too long.
+func (c *Client) CallLeader(ctx context.Context, key []byte, call func(ctx context.Context, address string, shard topology.ShardID) error) error {
+	return c.callLeader(ctx, key, func(ctx context.Context, leader *routing.Leader) error {
+		return call(ctx, leader.GetAddress(), leader.Route.Shard().Id)
+	})
+}
+
+func (c *Client) callLeader(ctx context.Context, key []byte, call func(context.Context, *routing.Leader) error) error {
+	if err := c.router.Call(ctx, key, call); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return nil
+}
+
+// read returns a response with STATUS_OK, or the error of its status.
+func (c *Client) read(ctx context.Context, request *ReadRequest) (response *ReadResponse, err error) {
+	err = c.callLeader(ctx, request.Key, func(ctx context.Context, leader *routing.Leader) (err error) {
+		if response, err = readMethod.Call(ctx, c.transport, leader.GetAddress(), request); err != nil {
+			return err
+		}
+		if response.Status.needsOtherLeader() {
+			c.router.Observe(response.Hint)
+			return ErrNotLeader
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, response.Status.toError()
+}
+
+// readPages repeats request from each reply's resume key, and so crosses shards without a gap
+// whatever splits happen meanwhile. It advances request.Key.
+func (c *Client) readPages(ctx context.Context, request *ReadRequest, visit func(*ReadResponse) error) error {
+	for !request.getSpan().IsEmpty() {
+		response, err := c.read(ctx, request)
+		if err != nil {
+			return err
+		}
+		if err := visit(response); err != nil || len(response.ResumeKey) == 0 {
+			return err
+		}
+		request.Key = response.ResumeKey
+	}
+	return nil
+}

@@ -1,0 +1,248 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+const (
+	maxCachedBuckets = 4096
+	// A request that finds its bucket being deleted polls this often and this many times. Then it
+	// cancels the attempt, whose gateway may have died.
+	deletionPollInterval = 20 * time.Millisecond
+	deletionPollCount    = 25
+)
+
+// bucketCache needs no coherence: a shard refuses an entry that is out of date (I13).
+type bucketCache struct {
+	// mutex serializes replacements of byName, an immutable map.
+	mutex  sync.Mutex
+	byName atomic.Pointer[map[string]*Bucket]
+}
+
+func (c *bucketCache) find(name string) *Bucket {
+	if byName := c.byName.Load(); byName != nil {
+		return (*byName)[name]
+	}
+	return nil
+}
+
+// set removes the entry if bucket is nil.
+func (c *bucketCache) set(name string, bucket *Bucket) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.find(name).EqualVT(bucket) {
+		return
+	}
+	byName := make(map[string]*Bucket)
+	if previous := c.byName.Load(); previous != nil {
+		maps.Copy(byName, *previous)
+	}
+	delete(byName, name)
+	for other := range byName {
+		if len(byName) < maxCachedBuckets {
+			break
+		}
+		delete(byName, other)
+	}
+	if bucket != nil {
+		byName[bucket.Name] = bucket
+	}
+	c.byName.Store(&byName)
+}
+
+func (b *Bucket) isBeingDeleted() bool { return b.Generation%2 == 1 }
+
+// CreateBucket returns ErrBucketExists if the name is taken. Like every *Bucket that the client
+// returns, the result must not be modified.
+func (c *Client) CreateBucket(ctx context.Context, name string) (*Bucket, error) {
+	bucket := &Bucket{Name: strings.Clone(name), Id: rand.Uint64(), CreatedTime: c.clock.Wall().UnixMilli()}
+	switch _, err := c.replaceRow(ctx, keys.EncodeBucket(name), 0, bucket); {
+	case errors.Is(err, ErrConflict):
+		return nil, ErrBucketExists
+	case err != nil:
+		return nil, err
+	}
+	c.buckets.set(name, bucket)
+	return bucket, nil
+}
+
+// ListBuckets returns all buckets in the order of their names.
+func (c *Client) ListBuckets(ctx context.Context) (buckets []*Bucket, err error) {
+	err = c.scanVersionedRows(ctx, keys.GetPrefixSpan(keys.EncodeBucket("")), func(payload []byte, _ uint64) error {
+		bucket := &Bucket{}
+		buckets = append(buckets, bucket)
+		return bucket.UnmarshalVT(payload)
+	})
+	return buckets, err
+}
+
+// ResolveBucket returns the cached bucket if there is one. That bucket may have been deleted, in
+// which case the shards refuse it.
+func (c *Client) ResolveBucket(ctx context.Context, name string) (*Bucket, error) {
+	if bucket := c.buckets.find(name); bucket != nil {
+		return bucket, nil
+	}
+	return c.refreshBucket(ctx, name)
+}
+
+// GetBucket returns the current bucket. For a cached one it does not need the root shard.
+func (c *Client) GetBucket(ctx context.Context, name string) (current *Bucket, err error) {
+	if c.buckets.find(name) == nil {
+		return c.refreshBucket(ctx, name)
+	}
+	err = c.runInBucket(ctx, name, func(bucket *Bucket) error {
+		_, err := c.read(ctx, bucket.newRead(Query_QUERY_BUCKET_IS_OPEN, ""))
+		if err == nil {
+			current = bucket
+		}
+		return err
+	})
+	return current, err
+}
+
+func (b *Bucket) newRead(query Query, key string) *ReadRequest {
+	return &ReadRequest{Query: query, Key: keys.EncodeObject(b.Id, key), BucketGeneration: b.Generation}
+}
+
+func (b *Bucket) newCommand(operation Operation, key string) *Command {
+	return &Command{Operation: operation, Key: keys.EncodeObject(b.Id, key), BucketGeneration: b.Generation}
+}
+
+func (c *Client) readBucketRow(ctx context.Context, name string) (*Bucket, uint64, error) {
+	payload, version, err := c.getRow(ctx, keys.EncodeBucket(name))
+	if err != nil {
+		return nil, 0, err
+	}
+	if version == 0 {
+		c.buckets.set(name, nil)
+		return nil, 0, ErrNoSuchBucket
+	}
+	bucket := &Bucket{}
+	return bucket, version, bucket.UnmarshalVT(payload)
+}
+
+// advanceGeneration starts or cancels an attempt to delete bucket, and updates it.
+func (c *Client) advanceGeneration(ctx context.Context, bucket *Bucket, version uint64) (newVersion uint64, err error) {
+	bucket.Generation++
+	return c.replaceRow(ctx, keys.EncodeBucket(bucket.Name), version, bucket)
+}
+
+// refreshBucket reads the bucket from the root shard, once no attempt to delete it is in progress.
+func (c *Client) refreshBucket(ctx context.Context, name string) (*Bucket, error) {
+	for pollCount := 0; ; pollCount++ {
+		bucket, version, err := c.readBucketRow(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if !bucket.isBeingDeleted() {
+			c.buckets.set(name, bucket)
+			return bucket, nil
+		}
+		if pollCount < deletionPollCount {
+			select {
+			case <-time.After(deletionPollInterval):
+			case <-ctx.Done():
+			}
+		} else if _, err := c.advanceGeneration(ctx, bucket, version); err != nil && !errors.Is(err, ErrConflict) {
+			return nil, fmt.Errorf("%w: cancel the deletion of bucket %q: %s", ErrUnavailable, name, err.Error())
+		}
+	}
+}
+
+// runInBucket runs operation with the cached bucket, and again with a fresh one while a shard
+// refuses it.
+func (c *Client) runInBucket(ctx context.Context, name string, operation func(*Bucket) error) error {
+	bucket, err := c.ResolveBucket(ctx, name)
+	for err == nil {
+		if err = operation(bucket); !errors.Is(err, errBucketClosed) {
+			break
+		}
+		bucket, err = c.refreshBucket(ctx, name)
+	}
+	return err
+}
+
+// commitInBucket commits a command whose frames name bucket.Id as their owner.
+func (c *Client) commitInBucket(ctx context.Context, bucket *Bucket, command *Command) error {
+	for {
+		if err := c.commit(ctx, command); !errors.Is(err, errBucketClosed) {
+			return err
+		}
+		current, err := c.refreshBucket(ctx, bucket.Name)
+		if err != nil {
+			return err
+		}
+		if current.Id != bucket.Id {
+			return ErrBucketReplaced
+		}
+		command.BucketGeneration = current.Generation
+	}
+}
+
+// DeleteBucket deletes a bucket that has no objects, whatever uploads it has.
+//
+// An attempt makes the generation odd, closes every shard of the bucket for it, and checks that each
+// is empty. Only a higher generation passes a closed shard, and none exists while the root row is
+// unchanged. So the compare-and-set that deletes the row loses no acknowledged object (I13).
+func (c *Client) DeleteBucket(ctx context.Context, name string) error {
+	for {
+		if err := c.tryDeleteBucket(ctx, name); !errors.Is(err, ErrConflict) && !errors.Is(err, errBucketClosed) {
+			return err
+		}
+	}
+}
+
+func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
+	bucket, version, err := c.readBucketRow(ctx, name)
+	if err != nil {
+		return err
+	}
+	if !bucket.isBeingDeleted() {
+		// Looking first keeps a mistaken request from interrupting the traffic of a bucket in use.
+		page, err := c.listBucket(ctx, bucket, Query_QUERY_OBJECT_PAGE, ListQuery{})
+		if err != nil {
+			return err
+		}
+		if page.IsTruncated {
+			return ErrBucketNotEmpty
+		}
+		if version, err = c.advanceGeneration(ctx, bucket, version); err != nil {
+			return err
+		}
+	}
+	switch err := c.drainBucket(ctx, bucket); {
+	case errors.Is(err, ErrBucketNotEmpty):
+		// If this fails, the next request that a closed shard refuses cancels the attempt.
+		_, _ = c.advanceGeneration(ctx, bucket, version)
+		return err
+	case err != nil:
+		return err
+	}
+	c.buckets.set(name, nil)
+	return c.deleteRow(ctx, keys.EncodeBucket(name), version)
+}
+
+func (c *Client) drainBucket(ctx context.Context, bucket *Bucket) error {
+	span := getBucketSpan(bucket.Id)
+	request := &ReadRequest{Query: Query_QUERY_BUCKET_IS_DRAINED, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation}
+	for {
+		err := c.readPages(ctx, request, func(*ReadResponse) error { return nil })
+		if !errors.Is(err, ErrConflict) {
+			return err
+		}
+		err = c.commit(ctx, &Command{Operation: Operation_OPERATION_CLOSE_BUCKET, Key: request.Key, BucketGeneration: bucket.Generation})
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package metadata
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// maxParallelShards bounds the concurrent requests of one liveness check.
+const maxParallelShards = 16
+
+// FindLiveFrames reports for each frame of extent id whether a record references it now. A frame
+// that is not live can still become so.
+func (c *Client) FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
+	return c.checkFrames(ctx, id, frames, false)
+}
+
+// FenceAndFindLiveFrames is like FindLiveFrames, but first makes each frame's shard refuse new
+// references into the extent. So a frame that is not live never will be (I12).
+func (c *Client) FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
+	return c.checkFrames(ctx, id, frames, true)
+}
+
+func getOwnerKey(frame *extent.Frame) []byte {
+	return keys.EncodeObject(frame.Owner.BucketID, frame.Owner.Key)
+}
+
+func (c *Client) checkFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, requiresFence bool) ([]bool, error) {
+	queries, indexes := make([]*FrameQuery, len(frames)), make(map[*FrameQuery]int, len(frames))
+	for index, frame := range frames {
+		queries[index] = &FrameQuery{Key: getOwnerKey(frame), Offset: frame.Offset}
+		indexes[queries[index]] = index
+	}
+	slices.SortFunc(queries, func(left, right *FrameQuery) int { return bytes.Compare(left.Key, right.Key) })
+
+	isLive := make([]bool, len(frames))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelShards)
+	for len(queries) > 0 {
+		span := c.router.Find(queries[0].Key).Route.Span
+		count := sort.Search(len(queries), func(index int) bool { return !span.IsBeforeEnd(queries[index].Key) })
+		request := &ReadRequest{Query: Query_QUERY_LIVENESS, ExtentId: uint64(id), RequiresFence: requiresFence, Frames: queries[:count]}
+		queries = queries[count:]
+		group.Go(func() error {
+			return c.readLiveness(ctx, request, func(query *FrameQuery, isReferenced bool) { isLive[indexes[query]] = isReferenced })
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return isLive, nil
+}
+
+// readLiveness sends a fence only to a shard that lacks it. The shard checks the fence in the same
+// request that judges the frames, so a split between the two steps does no harm.
+func (c *Client) readLiveness(ctx context.Context, request *ReadRequest, report func(*FrameQuery, bool)) error {
+	for len(request.Frames) > 0 {
+		request.Key = request.Frames[0].Key
+		response, err := c.read(ctx, request)
+		if errors.Is(err, errExtentNotFenced) {
+			err = c.commit(ctx, &Command{
+				Operation: Operation_OPERATION_FENCE_EXTENTS, Key: request.Key,
+				ExtentIds: []uint64{request.ExtentId}, OldestActiveEpoch: c.view.Snapshot().OldestActiveEpoch,
+			})
+		}
+		if err != nil {
+			return err
+		}
+		for _, isReferenced := range response.IsLive {
+			report(request.Frames[0], isReferenced)
+			request.Frames = request.Frames[1:]
+		}
+	}
+	return nil
+}
+
+// MoveFrames makes every record that references frames[i] of extent id reference segments[i]. After
+// a nil result none of the frames is referenced. Each changed object gets a new revision.
+func (c *Client) MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error {
+	var commands []*Command
+	commandsByKey := make(map[string]*Command)
+	for index, frame := range frames {
+		key := getOwnerKey(frame)
+		command := commandsByKey[string(key)]
+		if command == nil {
+			command = &Command{Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: key}
+			commandsByKey[string(key)], commands = command, append(commands, command)
+		}
+		command.Moves = append(command.Moves, &SegmentMove{OldExtentId: uint64(id), OldOffset: frame.Offset, Segment: segments[index]})
+		command.ExtentIds = append(command.ExtentIds, segments[index].ExtentId)
+	}
+	return getFirstError(c.commitAll(ctx, commands))
+}
+
+func getFirstError(errs []error) error {
+	for _, err := range errs {
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ExpireUploads aborts the uploads of shard that have had no new part since idleSince, and those
+// whose bucket was deleted. It returns their number.
+func (c *Client) ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince time.Time) (abortedCount int, err error) {
+	request := newRowPageRequest(uploadTable, keys.GetObjectSpan().Intersect(routing.GetSpan(shard)))
+	err = c.readPages(ctx, request, func(response *ReadResponse) error {
+		commands, err := c.buildAborts(ctx, response.Rows, idleSince)
+		for _, result := range c.commitAll(ctx, commands) {
+			if result == nil {
+				abortedCount++
+			} else if !errors.Is(result, ErrConflict) && !errors.Is(result, ErrNoSuchUpload) {
+				err = result
+			}
+		}
+		return err
+	})
+	return abortedCount, err
+}
+
+// buildAborts lists the buckets after the uploads were read, so a bucket that is absent was deleted.
+func (c *Client) buildAborts(ctx context.Context, uploadRows []*KeyValue, idleSince time.Time) (commands []*Command, err error) {
+	if len(uploadRows) == 0 {
+		return nil, nil
+	}
+	buckets, err := c.ListBuckets(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range uploadRows {
+		upload := &Upload{}
+		if err := decodeRecord(row.Value, upload); err != nil {
+			return nil, fmt.Errorf("upload row %q: %w", row.Key, err)
+		}
+		command := &Command{Operation: Operation_OPERATION_ABORT_UPLOAD, Key: keys.TrimSuffix(row.Key), UploadId: upload.Id, IdleSince: idleSince.UnixMilli()}
+		bucketID, _ := keys.GetBucketID(row.Key)
+		if !slices.ContainsFunc(buckets, func(bucket *Bucket) bool { return bucket.Id == bucketID }) {
+			command.IdleSince = math.MaxInt64
+		}
+		if upload.CreatedTime <= command.IdleSince {
+			commands = append(commands, command)
+		}
+	}
+	return commands, nil
+}
+
+// DropUnusedLayouts deletes the layout rows that overwritten and deleted objects left in shard, and
+// returns the number of keys that had any.
+func (c *Client) DropUnusedLayouts(ctx context.Context, shard *topology.Shard) (keyCount int, err error) {
+	span := keys.GetObjectSpan().Intersect(routing.GetSpan(shard))
+	request := &ReadRequest{Query: Query_QUERY_UNUSED_LAYOUTS, Key: span.Start, EndKey: span.End, Limit: rowsPerPage}
+	err = c.readPages(ctx, request, func(response *ReadResponse) error {
+		for _, row := range response.Rows {
+			// One key can have 10,000 rows, so each gets its own journal entry.
+			if err := c.commit(ctx, &Command{Operation: Operation_OPERATION_DROP_LAYOUT, Key: row.Key}); err != nil {
+				return err
+			}
+			keyCount++
+		}
+		return nil
+	})
+	return keyCount, err
+}

@@ -1,0 +1,53 @@
+package metadata
+
+import "context"
+
+// CreateUpload starts a multipart upload of key.
+func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, upload *Upload) error {
+	return c.commitByName(ctx, bucketName, key, &Command{
+		Operation: Operation_OPERATION_CREATE_UPLOAD, UploadId: upload.Id, Value: encodeRecord(upload),
+	})
+}
+
+// PutPart adds part to an upload, or replaces the part with its number. Its frames must name
+// bucket.Id as their owner.
+func (c *Client) PutPart(ctx context.Context, bucket *Bucket, key string, uploadID []byte, part *Part) error {
+	command := bucket.newCommand(Operation_OPERATION_PUT_PART, key)
+	command.UploadId, command.PartNumber, command.ExtentIds, command.Value = uploadID, part.Number, getExtentIDs(part), encodeRecord(part)
+	return c.commitInBucket(ctx, bucket, command)
+}
+
+// ListParts returns an upload and up to limit of its parts above afterNumber.
+func (c *Client) ListParts(ctx context.Context, bucketName, key string, uploadID []byte, afterNumber uint32, limit int) (*PartPage, error) {
+	response, err := c.readByName(ctx, bucketName, key, &ReadRequest{
+		Query: Query_QUERY_PART_PAGE, UploadId: uploadID, FirstPart: max(afterNumber, afterNumber+1), Limit: uint32(limit + 1),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &PartPage{
+		Upload: response.Upload, Completed: response.Completed,
+		Parts: response.Parts[:min(len(response.Parts), limit)], IsTruncated: len(response.Parts) > limit,
+	}, nil
+}
+
+// CompleteUpload replaces the upload by object, in one journal entry. parts come from ListParts and
+// ascend by number; the shard fills in object's parts and upload ID. Repeating a completion
+// succeeds, and changes nothing, for as long as its object is current.
+func (c *Client) CompleteUpload(ctx context.Context, bucketName, key string, uploadID []byte, object *Object, parts []*Part, conditions *Conditions) error {
+	command := &Command{Operation: Operation_OPERATION_COMPLETE_UPLOAD, UploadId: uploadID, Value: encodeRecord(object), Conditions: conditions}
+	for _, part := range parts {
+		command.Parts = append(command.Parts, &Part{Number: part.Number, WriteId: part.WriteId})
+	}
+	return c.commitByName(ctx, bucketName, key, command)
+}
+
+// AbortUpload deletes an upload and its parts.
+func (c *Client) AbortUpload(ctx context.Context, bucketName, key string, uploadID []byte) error {
+	return c.commitByName(ctx, bucketName, key, &Command{Operation: Operation_OPERATION_ABORT_UPLOAD, UploadId: uploadID})
+}
+
+// ListUploads is like ListObjects, with one entry for each upload in progress.
+func (c *Client) ListUploads(ctx context.Context, bucketName string, query ListQuery) (*ListPage, error) {
+	return c.listByName(ctx, bucketName, Query_QUERY_UPLOAD_PAGE, query)
+}

@@ -1,0 +1,213 @@
+package metadata
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+// formatVersion is the first byte of every stored value, and the version of CommandBatch.
+const formatVersion = 1
+
+// The journal's tables. A listing reads only mainTable, so it never steps over the rows or the
+// tombstones of uploads and long layouts.
+const (
+	// mainTable holds objects and versioned rows.
+	mainTable journal.Table = iota
+	uploadTable
+	partTable
+	layoutTable
+	// attachmentTable holds the rarely read part of a versioned row, under the same key.
+	attachmentTable
+)
+
+// The first bytes of the shard-local keys. Each is followed by a 64-bit ID.
+const (
+	sessionPrefix      = 's'
+	closedBucketPrefix = 'b'
+	fencePrefix        = 'f'
+	counterPrefix      = 'c'
+)
+
+// The IDs under counterPrefix.
+const (
+	sessionFloorCounter = iota
+	fenceWatermarkCounter
+)
+
+const (
+	// MaxUploadIDSize is the longest ID of an upload.
+	MaxUploadIDSize = 64
+	// maxInlineLayoutSize bounds the encoded parts in an object record, which a listing steps over.
+	maxInlineLayoutSize = 1024
+	// maxPageSize ends a page of rows or parts, in bytes.
+	maxPageSize = 1 << 20
+)
+
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVTUnsafe([]byte) error
+}
+
+// appendMessage appends the encoding of m, whose SizeVT is size.
+func appendMessage(buffer []byte, m message, size int) []byte {
+	buffer = append(buffer, make([]byte, size)...)
+	if _, err := m.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", m, err)) // The generated encoders return no error.
+	}
+	return buffer
+}
+
+func encodeRecord(record message) []byte {
+	size := record.SizeVT()
+	return appendMessage(append(make([]byte, 0, 1+size), formatVersion), record, size)
+}
+
+func stripFormatVersion(value []byte) ([]byte, error) {
+	if len(value) == 0 || value[0] != formatVersion {
+		return nil, fmt.Errorf("value starts with %x, expected format version %d", value[:min(len(value), 1)], formatVersion)
+	}
+	return value[1:], nil
+}
+
+// decodeRecord fills record, which then aliases value.
+func decodeRecord(value []byte, record message) error {
+	payload, err := stripFormatVersion(value)
+	if err == nil {
+		err = record.UnmarshalVTUnsafe(payload)
+	}
+	if err != nil {
+		return fmt.Errorf("decode %T: %w", record, err)
+	}
+	return nil
+}
+
+// encodeNumbered encodes a number and a payload: a versioned row, or with no payload a counter.
+func encodeNumbered(number uint64, payload []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{formatVersion}, number), payload...)
+}
+
+// decodeNumbered returns 0 for the empty value of an absent row.
+func decodeNumbered(value []byte) (number uint64, payload []byte, err error) {
+	if len(value) == 0 {
+		return 0, nil, nil
+	}
+	if payload, err = stripFormatVersion(value); err != nil {
+		return 0, nil, err
+	}
+	if len(payload) < 8 {
+		return 0, nil, fmt.Errorf("numbered value has %d bytes, expected at least 9", len(value))
+	}
+	return binary.BigEndian.Uint64(payload), payload[8:], nil
+}
+
+func encodeLocalKey(prefix byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), id)
+}
+
+// scanLocalRows visits the shard-local rows under prefix. value is valid only during the visit.
+func scanLocalRows(reader localReader, prefix byte, visit func(id uint64, value []byte) error) error {
+	return reader.ScanLocal([]byte{prefix}, func(key, value []byte) error {
+		if len(key) != 9 {
+			return fmt.Errorf("shard-local key %x has %d bytes, expected 9", key, len(key))
+		}
+		return visit(binary.BigEndian.Uint64(key[1:]), value)
+	})
+}
+
+// localReader is the part of journal.Reader that reads shard-local state.
+type localReader interface {
+	GetLocal(key []byte) (value []byte, found bool, err error)
+	ScanLocal(prefix []byte, visit func(key, value []byte) error) error
+}
+
+// getLocalNumber returns 0 if the row is absent.
+func getLocalNumber(reader localReader, prefix byte, id uint64) (uint64, error) {
+	value, _, err := reader.GetLocal(encodeLocalKey(prefix, id))
+	if err != nil {
+		return 0, err
+	}
+	number, _, err := decodeNumbered(value)
+	return number, err
+}
+
+func setLocalNumber(batch journal.Batch, prefix byte, id, number uint64) error {
+	return batch.SetLocal(encodeLocalKey(prefix, id), encodeNumbered(number, nil))
+}
+
+// getRecord returns nil if the row is absent.
+func getRecord[T any, P interface {
+	*T
+	message
+}](reader journal.Reader, table journal.Table, key []byte) (P, error) {
+	value, found, err := reader.Get(table, key)
+	if err != nil || !found {
+		return nil, err
+	}
+	record := P(new(T))
+	return record, decodeRecord(value, record)
+}
+
+// errStopScan ends scanRows without an error.
+var errStopScan = errors.New("scan stopped")
+
+// scanRows visits the shard's rows in span. The slices are valid only during the visit.
+func scanRows(reader journal.Reader, table journal.Table, span keys.Span, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIterator(table, span.Start, span.End)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+		if err != nil {
+			break
+		}
+	}
+	if errors.Is(err, errStopScan) {
+		err = nil
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// partRow is a row of the part table or the layout table.
+type partRow struct {
+	key  []byte
+	part *Part
+}
+
+func loadPartRows(reader journal.Reader, table journal.Table, span keys.Span) ([]partRow, error) {
+	var rows []partRow
+	err := scanRows(reader, table, span, func(key, value []byte) error {
+		row := partRow{append([]byte(nil), key...), &Part{}}
+		rows = append(rows, row)
+		return decodeRecord(append([]byte(nil), value...), row.part)
+	})
+	return rows, err
+}
+
+func deletePartRows(batch journal.Batch, table journal.Table, rows []partRow) error {
+	for _, row := range rows {
+		if err := batch.Delete(table, row.key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isLayoutInline reports whether parts belong in their object's record.
+func isLayoutInline(parts []*Part) bool {
+	size := 0
+	for _, part := range parts {
+		if size += part.SizeVT(); size > maxInlineLayoutSize {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,183 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// probeInterval is how long a route with waiting calls may go without a success before it asks
+	// other voters who leads, and the interval of those probes.
+	probeInterval = 40 * time.Millisecond
+	// probesPerInterval is small because every gateway probes every shard of a failed node at once.
+	probesPerInterval = 2
+	probeTimeout      = time.Second
+)
+
+// Route is a span of keys that the router believes one shard owns. A split or merge replaces it.
+type Route struct {
+	Span keys.Span
+
+	router *Router
+	shard  atomic.Pointer[topology.Shard]
+	leader atomic.Pointer[Leader]
+	// term is that of the latest hint that named a leader, or 0. Router.mutex guards it.
+	term uint64
+
+	attachmentOnce sync.Once
+	attachment     any
+
+	waitingCalls atomic.Int64
+	hasSucceeded atomic.Bool
+	isTimerArmed atomic.Bool
+	probeCursor  atomic.Uint32
+}
+
+// Leader is the node that a route presumes to lead its shard.
+type Leader struct {
+	Route *Route
+	Node  topology.NodeID
+
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// newRoute presumes that the controller's hint leads, or else fallback, or else any voter.
+func (r *Router) newRoute(span keys.Span, shard *topology.Shard, fallback topology.NodeID) *Route {
+	route := &Route{Span: span, router: r}
+	route.shard.Store(shard)
+	route.probeCursor.Store(rand.Uint32())
+	node := r.view.GetLeaderHint(shard.Id)
+	if node == 0 {
+		node = fallback
+	}
+	if !hasVoterOn(shard, node) && len(shard.Voters) > 0 {
+		node = topology.GetStoreNode(shard.Voters[rand.IntN(len(shard.Voters))])
+	}
+	route.setLeaderLocked(node)
+	return route
+}
+
+func hasVoterOn(shard *topology.Shard, node topology.NodeID) bool {
+	return slices.ContainsFunc(shard.Voters, func(store topology.StoreID) bool { return topology.GetStoreNode(store) == node })
+}
+
+func (r *Route) narrowTo(span keys.Span) *Route {
+	return r.router.newRoute(span, r.shard.Load(), r.leader.Load().Node)
+}
+
+// Shard returns the latest descriptor. Just after a split it may be that of the parent.
+func (r *Route) Shard() *topology.Shard { return r.shard.Load() }
+
+// GetAttachment returns the caller's state for this route, which the first call creates.
+func (r *Route) GetAttachment(create func() any) any {
+	r.attachmentOnce.Do(func() { r.attachment = create() })
+	return r.attachment
+}
+
+func (r *Route) setShardLocked(shard *topology.Shard) {
+	r.shard.Store(shard)
+	// A shard that was rebuilt from one survivor can continue in a lower term.
+	r.term = 0
+}
+
+func (r *Route) observeLeaderLocked(node topology.NodeID, term uint64) {
+	if node == 0 || term <= r.term {
+		return
+	}
+	r.term = term
+	if node != r.leader.Load().Node {
+		r.setLeaderLocked(node)
+	}
+}
+
+func (r *Route) setLeaderLocked(node topology.NodeID) {
+	leader := &Leader{Route: r, Node: node}
+	leader.ctx, leader.cancel = context.WithCancel(r.router.ctx)
+	if previous := r.leader.Swap(leader); previous != nil {
+		previous.cancel()
+	}
+}
+
+// BeginCall registers a call that waits for the leader. EndCall must follow.
+func (r *Route) BeginCall() {
+	r.waitingCalls.Add(1)
+	r.armTimer()
+}
+
+// EndCall reports whether the leader served the call.
+func (r *Route) EndCall(isServed bool) {
+	if isServed && !r.hasSucceeded.Load() {
+		r.hasSucceeded.Store(true)
+	}
+	r.waitingCalls.Add(-1)
+}
+
+// armTimer keeps one timer running while calls wait, so that no call needs its own to notice a
+// silent leader, and an idle route costs nothing.
+func (r *Route) armTimer() {
+	if !r.isTimerArmed.Load() && r.isTimerArmed.CompareAndSwap(false, true) {
+		r.hasSucceeded.Store(false)
+		time.AfterFunc(probeInterval, r.checkProgress)
+	}
+}
+
+func (r *Route) checkProgress() {
+	hasSucceeded := r.hasSucceeded.Load()
+	r.isTimerArmed.Store(false)
+	if r.waitingCalls.Load() == 0 || r.router.ctx.Err() != nil {
+		return
+	}
+	r.armTimer()
+	if !hasSucceeded {
+		r.probeVoters()
+	}
+}
+
+func (r *Route) probeVoters() {
+	router, voters := r.router, r.shard.Load().Voters
+	for range min(probesPerInterval, len(voters)) {
+		voter := voters[r.probeCursor.Add(1)%uint32(len(voters))]
+		address := router.view.GetAddress(topology.GetStoreNode(voter))
+		LocateMethod.Go(router.transport, address, &LocateRequest{Key: r.Span.Start}, probeTimeout, func(hint *Hint, err error) {
+			if err == nil {
+				router.Observe(hint)
+			}
+		})
+	}
+}
+
+// GetAddress returns the leader's RPC address, or "" if the cluster map does not list it yet.
+func (l *Leader) GetAddress() string { return l.Route.router.view.GetAddress(l.Node) }
+
+// Replaced returns a channel that is closed when the router has another leader for these keys.
+func (l *Leader) Replaced() <-chan struct{} { return l.ctx.Done() }
+
+func (l *Leader) runAttempt(ctx context.Context, timeout time.Duration, attempt func(context.Context, *Leader) error) (isTimedOut bool, err error) {
+	attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
+	err = attempt(attemptCtx, l)
+	return errors.Is(attemptCtx.Err(), context.DeadlineExceeded), err
+}
+
+func (l *Leader) waitForChange(ctx context.Context, timeout time.Duration) {
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	select {
+	case <-l.ctx.Done():
+	case <-ctx.Done():
+	case <-timer.C:
+	}
+}
+
+// IsReplaced reports whether the channel of Replaced is closed.
+func (l *Leader) IsReplaced() bool { return l.ctx.Err() != nil }

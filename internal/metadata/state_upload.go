@@ -1,0 +1,144 @@
+package metadata
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+func putPart(batch journal.Batch, command *Command) (Status, error) {
+	_, found, err := batch.Get(uploadTable, keys.EncodeUpload(command.Key, command.UploadId))
+	if err != nil || !found {
+		return Status_STATUS_NO_SUCH_UPLOAD, err
+	}
+	return Status_STATUS_OK, batch.Set(partTable, keys.EncodePart(command.Key, command.UploadId, command.PartNumber), command.Value)
+}
+
+// loadUpload returns a nil upload if it is absent.
+func loadUpload(reader journal.Reader, command *Command) (*Upload, []partRow, error) {
+	upload, err := getRecord[Upload](reader, uploadTable, keys.EncodeUpload(command.Key, command.UploadId))
+	if err != nil || upload == nil {
+		return nil, nil, err
+	}
+	rows, err := loadPartRows(reader, partTable, keys.GetPrefixSpan(keys.EncodePartPrefix(command.Key, command.UploadId)))
+	return upload, rows, err
+}
+
+func deleteUpload(batch journal.Batch, command *Command, rows []partRow) error {
+	if err := deletePartRows(batch, partTable, rows); err != nil {
+		return err
+	}
+	return batch.Delete(uploadTable, keys.EncodeUpload(command.Key, command.UploadId))
+}
+
+// getCompletedObject returns the key's object if completing uploadID created it, and otherwise nil.
+func getCompletedObject(reader journal.Reader, objectKey, uploadID []byte) (*Object, error) {
+	object, err := getRecord[Object](reader, mainTable, objectKey)
+	if err != nil || len(uploadID) == 0 || !bytes.Equal(object.GetUploadId(), uploadID) {
+		return nil, err
+	}
+	return object, nil
+}
+
+// completeUpload takes the locations from the part rows and not from the command, because
+// compaction may have moved them since the client listed the parts (I12).
+func completeUpload(batch journal.Batch, command *Command) (Status, error) {
+	object := &Object{}
+	if decodeRecord(command.Value, object) != nil {
+		return Status_STATUS_INVALID_REQUEST, nil
+	}
+	upload, rows, err := loadUpload(batch, command)
+	if err != nil {
+		return 0, err
+	}
+	if upload == nil {
+		completed, err := getCompletedObject(batch, command.Key, command.UploadId)
+		if completed == nil || !bytes.Equal(completed.Md5, object.Md5) {
+			return Status_STATUS_NO_SUCH_UPLOAD, err
+		}
+		return Status_STATUS_OK, nil
+	}
+	parts, isComplete := selectParts(rows, command.Parts)
+	if !isComplete {
+		return Status_STATUS_PART_CHANGED, nil
+	}
+	if status, err := checkConditions(batch, command); err != nil || status != Status_STATUS_OK {
+		return status, err
+	}
+	object.UploadId = command.UploadId
+	if isLayoutInline(parts) {
+		object.Parts = parts
+	} else {
+		object.ExternalPartCount = uint32(len(parts))
+		if err := writeLayout(batch, command.Key, parts); err != nil {
+			return 0, err
+		}
+	}
+	if err := deleteUpload(batch, command, rows); err != nil {
+		return 0, err
+	}
+	return Status_STATUS_OK, batch.Set(mainTable, command.Key, encodeRecord(object))
+}
+
+// selectParts returns the stored parts that selection names, as parts of an object. Both lists
+// ascend by number.
+func selectParts(rows []partRow, selection []*Part) (parts []*Part, isComplete bool) {
+	var offset uint64
+	for _, selected := range selection {
+		for len(rows) > 0 && rows[0].part.Number < selected.Number {
+			rows = rows[1:]
+		}
+		if len(rows) == 0 || rows[0].part.Number != selected.Number || !bytes.Equal(rows[0].part.WriteId, selected.WriteId) {
+			return nil, false
+		}
+		part := rows[0].part
+		part.Offset, part.Md5, part.ModifiedTime = offset, nil, 0
+		offset += part.Size
+		parts, rows = append(parts, part), rows[1:]
+	}
+	return parts, true
+}
+
+func abortUpload(batch journal.Batch, command *Command) (Status, error) {
+	upload, rows, err := loadUpload(batch, command)
+	if err != nil || upload == nil {
+		return Status_STATUS_NO_SUCH_UPLOAD, err
+	}
+	isRecent := func(row partRow) bool { return row.part.ModifiedTime > command.IdleSince }
+	if command.IdleSince != 0 && (upload.CreatedTime > command.IdleSince || slices.ContainsFunc(rows, isRecent)) {
+		return Status_STATUS_CONFLICT, nil
+	}
+	return Status_STATUS_OK, deleteUpload(batch, command, rows)
+}
+
+// readPartPage reads the upload after its parts: if it still exists, no completion or abort has
+// removed a part during the scan.
+func readPartPage(reader journal.Reader, request *ReadRequest) (*ReadResponse, error) {
+	response := &ReadResponse{}
+	span := keys.GetPrefixSpan(keys.EncodePartPrefix(request.Key, request.UploadId))
+	span.Start = keys.EncodePart(request.Key, request.UploadId, request.FirstPart)
+	err := scanRows(reader, partTable, span, func(_, value []byte) error {
+		if len(response.Parts) >= int(request.Limit) {
+			return errStopScan
+		}
+		part := &Part{}
+		err := decodeRecord(value, part)
+		part.Segments = nil
+		response.Parts = append(response.Parts, part.CloneVT())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Upload, err = getRecord[Upload](reader, uploadTable, keys.EncodeUpload(request.Key, request.UploadId))
+	if err != nil || response.Upload != nil {
+		return response, err
+	}
+	completed, err := getCompletedObject(reader, request.Key, request.UploadId)
+	if completed == nil {
+		return &ReadResponse{Status: Status_STATUS_NO_SUCH_UPLOAD}, err
+	}
+	return &ReadResponse{Completed: completed}, nil
+}

@@ -98,7 +98,8 @@ func (c *Cache[Record]) Store(validation *Validation[Record], encoded []byte, st
 		entry.requiredReadCount, entry.rapidChangeCount = previous.requiredReadCount, previous.rapidChangeCount
 		entry.readCount.Store(previous.readCount.Load())
 	} else {
-		entry.Key = Key{BucketID: validation.Key.BucketID, Name: strings.Clone(validation.Key.Name)}
+		entry.Key = validation.Key
+		entry.Key.Name = strings.Clone(validation.Key.Name)
 		entry.encoded = bytes.Clone(encoded)
 		var err error
 		if entry.Record, err = c.decode(entry.encoded); err != nil {

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	testShardID       = 7
 	testLeaseDuration = 800 * time.Millisecond
 	manifestHash      = 100
 	otherHash         = 200
@@ -53,7 +52,7 @@ func newFixture(t *testing.T, limits Limits) *fixture {
 }
 
 func (f *fixture) addGateway() *Holder {
-	holder := NewHolder(uint64(len(f.gateways)+1), testShardID)
+	holder := NewHolder(uint64(len(f.gateways) + 1))
 	f.gateways[formatAddress(holder)] = holder
 	return holder
 }

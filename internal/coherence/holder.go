@@ -12,7 +12,6 @@ import (
 // Holder is a gateway's side of the lease protocol for one shard. It is safe for concurrent use.
 type Holder struct {
 	gatewayID uint64
-	shardID   uint64
 
 	mutex sync.Mutex
 	// session is the newest session that any message has named. Older ones never become valid again.
@@ -40,8 +39,8 @@ type Lease struct {
 
 // NewHolder returns the state of a gateway that has no session with the shard yet. A Holder must not
 // be replaced while its gatewayID is in use.
-func NewHolder(gatewayID, shardID uint64) *Holder {
-	holder := &Holder{gatewayID: gatewayID, shardID: shardID}
+func NewHolder(gatewayID uint64) *Holder {
+	holder := &Holder{gatewayID: gatewayID}
 	holder.session = &session{holder: holder}
 	return holder
 }
@@ -138,22 +137,19 @@ func (s *session) revokeAll() {
 }
 
 // Check reports whether the lease proves the record current at now, which must be read after the
-// request arrived. It returns a nonzero shardID to the one caller that should renew that shard's session.
-func (l *Lease) Check(now clock.Instant) (isValid bool, shardID uint64) {
+// request arrived. isRenewalDue is true for the one caller that should renew the session.
+func (l *Lease) Check(now clock.Instant) (isValid, isRenewalDue bool) {
 	current := l.session.Load()
 	if current == nil {
-		return false, 0
+		return false, false
 	}
 	// The expiry may come from a renewal that also revoked this lease, so the lease is read again (I8).
 	expiry := current.expiry.Load()
 	if int64(now) >= expiry || l.session.Load() != current {
-		return false, 0
+		return false, false
 	}
 	renewalTime := current.renewalTime.Load()
-	if int64(now) >= renewalTime && current.renewalTime.CompareAndSwap(renewalTime, expiry) {
-		return true, current.holder.shardID
-	}
-	return true, 0
+	return true, int64(now) >= renewalTime && current.renewalTime.CompareAndSwap(renewalTime, expiry)
 }
 
 // release gives the lease up for good. The leader is not told, and finds out at its next invalidation.

@@ -100,11 +100,11 @@ func TestUpdateForAnotherGatewayIsIgnored(t *testing.T) {
 func TestOneHitTriggersTheRenewal(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
 	lease := f.acquireLease(f.addGateway(), manifestHash)
-	var actual []uint64
+	var actual []bool
 	for range 4 {
-		_, shardID := lease.Check(f.clock.now)
-		actual = append(actual, shardID)
+		_, isRenewalDue := lease.Check(f.clock.now)
+		actual = append(actual, isRenewalDue)
 		f.advance(testLeaseDuration / 4)
 	}
-	require.Equal(t, []uint64{0, 0, testShardID, 0}, actual)
+	require.Equal(t, []bool{false, false, true, false}, actual)
 }

@@ -11,8 +11,8 @@ const allKeys = 0
 
 // Key names an object.
 type Key struct {
-	BucketID uint64
-	Name     string
+	BucketID, BucketGeneration uint64
+	Name                       string
 }
 
 // HashKey returns the hash by which leases and invalidations name an object key. It is part of the

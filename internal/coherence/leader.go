@@ -180,10 +180,3 @@ func (l *Leader) TakeReady() []func() {
 	l.holders.ready = nil
 	return ready
 }
-
-// IsLeased reports whether a write to the key would probably have to wait for invalidations.
-func (l *Leader) IsLeased(hash uint64) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.holders.hasHolders(hash) || l.holders.revocations[hash] != nil
-}

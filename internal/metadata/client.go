@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -17,10 +18,14 @@ import (
 
 // ClientConfig configures a Client. Logger and Registerer may be nil.
 type ClientConfig struct {
-	Transport  *rpc.Transport
-	View       *topology.View
-	Clock      clock.Clock
-	Coherence  coherence.Mode
+	Transport *rpc.Transport
+	View      *topology.View
+	Clock     clock.Clock
+	Coherence coherence.Mode
+	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
+	RecordCacheBytes uint64
+	// BlockCache receives the bodies of hot objects that arrive with their records. It may be nil.
+	BlockCache *extent.Cache
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

@@ -40,7 +40,7 @@ const (
 	Operation_OPERATION_COMPLETE_UPLOAD Operation = 6
 	// Uses upload_id and idle_since.
 	Operation_OPERATION_ABORT_UPLOAD Operation = 7
-	// value: the row. Also uses expected_version and new_version.
+	// value: the row. Also uses expected_version, new_version and attachment.
 	Operation_OPERATION_SWAP_ROW Operation = 8
 	// Makes the shard refuse the bucket's requests up to bucket_generation.
 	Operation_OPERATION_CLOSE_BUCKET Operation = 9
@@ -311,7 +311,9 @@ type Command struct {
 	OldestActiveEpoch uint32         `protobuf:"varint,13,opt,name=oldest_active_epoch,json=oldestActiveEpoch,proto3" json:"oldest_active_epoch,omitempty"`
 	Moves             []*SegmentMove `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
 	// If not 0, the upload is aborted only if it has no activity after this Unix time in milliseconds.
-	IdleSince     int64 `protobuf:"varint,15,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	IdleSince int64 `protobuf:"varint,15,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	// If not empty, it is stored beside the row until the row is deleted.
+	Attachment    []byte `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +453,13 @@ func (x *Command) GetIdleSince() int64 {
 	return 0
 }
 
+func (x *Command) GetAttachment() []byte {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
+}
+
 // SegmentMove replaces the location of one frame, wherever the key's records reference it.
 type SegmentMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -523,7 +532,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x122\n" +
-	"\bcommands\x18\x05 \x03(\v2\x16.tyto.metadata.CommandR\bcommands\"\xc2\x04\n" +
+	"\bcommands\x18\x05 \x03(\v2\x16.tyto.metadata.CommandR\bcommands\"\xe2\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -546,7 +555,10 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x13oldest_active_epoch\x18\r \x01(\rR\x11oldestActiveEpoch\x120\n" +
 	"\x05moves\x18\x0e \x03(\v2\x1a.tyto.metadata.SegmentMoveR\x05moves\x12\x1d\n" +
 	"\n" +
-	"idle_since\x18\x0f \x01(\x03R\tidleSince\"\x80\x01\n" +
+	"idle_since\x18\x0f \x01(\x03R\tidleSince\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x10 \x01(\fR\n" +
+	"attachment\"\x80\x01\n" +
 	"\vSegmentMove\x12\"\n" +
 	"\rold_extent_id\x18\x01 \x01(\x06R\voldExtentId\x12\x1d\n" +
 	"\n" +

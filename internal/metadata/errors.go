@@ -54,7 +54,7 @@ var statusErrors = map[Status]error{
 	Status_STATUS_EXTENT_NOT_FENCED:   errExtentNotFenced,
 	Status_STATUS_OBJECT_REPLACED:     ErrObjectReplaced,
 	Status_STATUS_OVERLOADED:          ErrOverloaded,
-	Status_STATUS_INVALID_REQUEST: errInvalidRequest,
+	Status_STATUS_INVALID_REQUEST:     errInvalidRequest,
 }
 
 // toError returns the error of a final status, or nil for STATUS_OK.

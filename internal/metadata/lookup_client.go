@@ -1,15 +1,115 @@
 package metadata
 
-import "context"
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
 
-// lookupClient caches no records, so every lookup goes to the leader.
-type lookupClient struct{}
+	"github.com/prometheus/client_golang/prometheus"
 
-func newLookupClient(*Client, ClientConfig) *lookupClient { return &lookupClient{} }
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
 
-func (*lookupClient) close() {}
+const defaultRecordCacheBytes = 64 << 20
 
-// GetObject returns the current version of key, which must not be modified.
-func (c *Client) GetObject(ctx context.Context, bucketName, key string) (*Object, error) {
-	return c.ReadObject(ctx, bucketName, key)
+// lookupClient is a gateway's record cache and its proofs.
+type lookupClient struct {
+	client       *Client
+	usesLeases   bool
+	gatewayID    uint64
+	records      *coherence.Cache[*Object]
+	blocks       *extent.Cache
+	recentWrites recentWrites
+	// holders maps a topology.ShardID to its *coherence.Holder. Entries are never removed, because a
+	// Holder remembers which sessions have ended.
+	holders sync.Map
+
+	hitCount, validationCount, bodyCount prometheus.Counter
+}
+
+func newLookupClient(client *Client, config ClientConfig) *lookupClient {
+	c := &lookupClient{
+		client:     client,
+		usesLeases: config.Coherence == coherence.ModeLease,
+		gatewayID:  rand.Uint64(),
+		records: coherence.NewCache(cmp.Or(config.RecordCacheBytes, defaultRecordCacheBytes), func(encoded []byte) (*Object, error) {
+			object := &Object{}
+			return object, decodeRecord(encoded, object)
+		}),
+		blocks:          config.BlockCache,
+		hitCount:        newCoherenceCounter(config.Registerer, "lease_hits_total", "Reads that this gateway answered under a key lease."),
+		validationCount: newCoherenceCounter(config.Registerer, "validated_reads_total", "Reads that waited for a validation."),
+		bodyCount:       newCoherenceCounter(config.Registerer, "delivered_bodies_total", "Object bodies that arrived with a validation."),
+	}
+	invalidateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *InvalidateRequest, reply func(*coherence.SessionState, error)) {
+		holder := c.getHolder(request.ShardId)
+		holder.Invalidate(request.Update)
+		reply(holder.GetState(), nil)
+	})
+	return c
+}
+
+func (c *lookupClient) close() { invalidateMethod.RemoveHandler(c.client.transport) }
+
+func (c *lookupClient) getHolder(shard topology.ShardID) *coherence.Holder {
+	holder, isFound := c.holders.Load(shard)
+	if !isFound {
+		holder, _ = c.holders.LoadOrStore(shard, coherence.NewHolder(c.gatewayID))
+	}
+	return holder.(*coherence.Holder)
+}
+
+// GetObject returns the current version of key, which is shared and must not be modified. Under a key
+// lease it sends no message, takes no lock and allocates nothing.
+func (c *Client) GetObject(ctx context.Context, bucketName, key string) (object *Object, err error) {
+	err = c.runInBucket(ctx, bucketName, func(bucket *Bucket) (err error) {
+		object, err = c.lookups.getObject(ctx, coherence.Key{BucketID: bucket.Id, BucketGeneration: bucket.Generation, Name: key})
+		return err
+	})
+	return object, err
+}
+
+func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Object, error) {
+	hash := coherence.HashKey(key.BucketID, key.Name)
+	entry, now := c.records.Find(hash, key), c.client.clock.Now()
+	if entry != nil {
+		entry.CountRead()
+		if isValid, isRenewalDue := entry.Lease.Check(now); isValid {
+			if isRenewalDue {
+				lane := c.findLane(key)
+				lane.perform(lane.queue.AddRenewal(now))
+			}
+			c.hitCount.Inc()
+			return entry.Record, nil
+		}
+	}
+	c.validationCount.Inc()
+	for {
+		lane := c.findLane(key)
+		object, err := lane.validate(ctx, recordValidation{Key: key, Hash: hash, Cached: entry}, now)
+		switch {
+		case !errors.Is(err, errLookupFailed):
+			return object, err
+		case c.client.router.IsClosed():
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, routing.ErrClosed)
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("%w: node %d: %w: %w", ErrUnavailable, lane.leader.Node, err, ctx.Err())
+		}
+		now = c.client.clock.Now()
+	}
+}
+
+// findLane returns the lane to the presumed leader of key.
+func (c *lookupClient) findLane(key coherence.Key) *lookupLane {
+	var buffer [256]byte
+	leader := c.client.router.Find(keys.AppendObject(buffer[:0], key.BucketID, key.Name))
+	return leader.GetAttachment(func() any { return &lookupLane{lookupClient: c, leader: leader} }).(*lookupLane)
 }

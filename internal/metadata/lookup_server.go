@@ -2,19 +2,191 @@ package metadata
 
 import (
 	"context"
+	"errors"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// lookupServer admits writes to the journal. It grants no key leases, so no write waits.
-type lookupServer struct{}
+// maxBlockingLookups bounds the requests that wait for storage or for a proof of leadership.
+const maxBlockingLookups = 8192
 
-func newLookupServer(ServerConfig, func() *journal.Store) *lookupServer { return &lookupServer{} }
+var lookupMethod = rpc.NewMethod[LookupRequest, LookupResponse](0x0380, rpc.ClassMetadata)
 
-func (*lookupServer) close() {}
+// lookupServer validates cached records and grants key leases for the shards that the node leads.
+type lookupServer struct {
+	server        *Server
+	grantsLeases  bool
+	bodies        bodyTable
+	blockingSlots *semaphore.Weighted
+	ctx           context.Context
+	cancel        context.CancelFunc
 
-func (*lookupServer) propose(replica *journal.Replica, _ []uint64, command []byte, done func(any, error)) {
-	replica.Propose(0, command, done)
+	requestCount, keyCount, storageReadCount, grantCount prometheus.Counter
 }
 
-func (*lookupServer) revokeLeases(context.Context, *journal.Replica) error { return nil }
+// lookup is one request in progress.
+type lookup struct {
+	*lookupServer
+	peer      rpc.Peer
+	request   *LookupRequest
+	state     *shardState
+	term      *leaderTerm
+	questions []coherence.Question
+	// stamp was taken before the request's first read from storage.
+	stamp       coherence.Stamp
+	results     []LookupResult
+	leaseExpiry clock.Instant
+}
+
+func newLookupServer(server *Server, config ServerConfig) *lookupServer {
+	s := &lookupServer{
+		server:           server,
+		grantsLeases:     config.Coherence == coherence.ModeLease,
+		blockingSlots:    semaphore.NewWeighted(maxBlockingLookups),
+		requestCount:     newCoherenceCounter(config.Registerer, "requests_total", "Validation and renewal messages that this node received."),
+		keyCount:         newCoherenceCounter(config.Registerer, "validated_keys_total", "Keys in those messages."),
+		storageReadCount: newCoherenceCounter(config.Registerer, "storage_reads_total", "Validated keys that this node read from storage."),
+		grantCount:       newCoherenceCounter(config.Registerer, "grants_total", "Key leases that this node granted."),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	lookupMethod.HandleInline(config.Transport, s.serve)
+	offerBodyMethod.HandleInline(config.Transport, func(_ rpc.Peer, offer *BodyOffer, _ func(*rpc.Empty, error)) { s.bodies.add(offer) })
+	return s
+}
+
+func (s *lookupServer) close() {
+	lookupMethod.RemoveHandler(s.server.transport)
+	offerBodyMethod.RemoveHandler(s.server.transport)
+	s.cancel()
+}
+
+// serve answers on the connection's reader if it needs neither storage nor a quorum.
+//
+// It compares the stamps before it proves its leadership. That is sufficient: a replica that leads
+// the term now has led it since the stamps were issued, so no other leader has served a write.
+func (s *lookupServer) serve(peer rpc.Peer, request *LookupRequest, reply func(*LookupResponse, error)) {
+	s.requestCount.Inc()
+	s.keyCount.Add(float64(len(request.Items)))
+	call := &lookup{lookupServer: s, peer: peer, request: request, state: s.server.findShard(request.RouteKey)}
+	if call.state != nil && call.state.replica.ShardID() == request.ShardId {
+		call.term = s.server.gate.findTerm(call.state.replica)
+	}
+	if call.term == nil {
+		reply(call.finish(&journal.NotLeaderError{}))
+		return
+	}
+	if call.validate() && s.server.readMode == journal.ReadLease {
+		if err := call.state.replica.TryRead(call.read); !errors.Is(err, journal.ErrWouldBlock) {
+			reply(call.finish(err))
+			return
+		}
+	}
+	if !s.blockingSlots.TryAcquire(1) {
+		reply(nil, rpc.ErrOverloaded)
+		return
+	}
+	go func() {
+		defer s.blockingSlots.Release(1)
+		reply(call.finish(call.readBlocking()))
+	}()
+}
+
+// validate reports whether every cached record is current.
+func (l *lookup) validate() bool {
+	l.questions = make([]coherence.Question, len(l.request.Items))
+	l.results = make([]LookupResult, len(l.request.Items))
+	for index, item := range l.request.Items {
+		l.questions[index] = coherence.Question{
+			Hash:             coherence.HashKey(item.BucketId, item.Key),
+			Stamp:            coherence.Stamp{Epoch: item.StampEpoch, Time: clock.Instant(item.StampTime)},
+			IsLeaseRequested: item.NeedsLease,
+		}
+	}
+	return l.term.Validate(l.questions)
+}
+
+func (l *lookup) readBlocking() error {
+	l.stamp = l.term.GetStamp()
+	if l.server.readMode == journal.ReadLease {
+		// The usual case needs no timer.
+		if err := l.state.replica.TryRead(l.read); !errors.Is(err, journal.ErrWouldBlock) {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, routing.AttemptTimeout)
+	defer cancel()
+	return l.state.replica.Read(ctx, l.server.readMode, l.read)
+}
+
+// read fetches the records whose cached copies are not known to be current.
+func (l *lookup) read(view journal.ReadView) error {
+	if view.Term != l.term.Term() {
+		return &journal.NotLeaderError{}
+	}
+	l.leaseExpiry = view.LeaseExpiry
+	var key []byte
+	for index, item := range l.request.Items {
+		// A current stamp also shows that the key is in the range, because a split ends all stamps.
+		// And a bucket that has an object exists, so its ID is the current one (I13).
+		if l.questions[index].IsCurrent {
+			continue
+		}
+		if key = keys.AppendObject(key[:0], item.BucketId, item.Key); !view.Shard().Contains(key) {
+			return &journal.NotLeaderError{}
+		}
+		l.storageReadCount.Inc()
+		record, isFound, err := view.Get(mainTable, key)
+		if err != nil {
+			return err
+		}
+		status := Status_STATUS_OK
+		switch {
+		case isFound:
+		case l.state.isBucketOpen(item.BucketId, item.BucketGeneration):
+			status = Status_STATUS_NO_SUCH_KEY
+		default:
+			status = Status_STATUS_BUCKET_CLOSED
+		}
+		l.results[index].Status, l.results[index].Record = status, record
+		l.questions[index].Stamp = l.stamp
+		l.questions[index].IsLeaseRequested = item.NeedsLease && isFound
+	}
+	return nil
+}
+
+// finish builds the reply from the outcome of the proven read.
+func (l *lookup) finish(err error) (*LookupResponse, error) {
+	if err != nil {
+		if classifyJournalError(err) == Status_STATUS_NOT_LEADER {
+			return &LookupResponse{Hint: l.server.getHint(l.request.RouteKey)}, nil
+		}
+		return nil, err
+	}
+	response := &LookupResponse{Results: make([]*LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time)}
+	if l.grantsLeases && l.request.Session != nil {
+		var evictions []coherence.Invalidation
+		if response.Session, evictions = l.term.Renew(l.peer.Address, l.request.Session, l.questions, l.leaseExpiry); len(evictions) > 0 {
+			l.term.sendInvalidations(evictions)
+		}
+		l.term.resumeWaiters()
+	}
+	for index, item := range l.request.Items {
+		result := &l.results[index]
+		response.Results[index] = result
+		if result.IsLeased = l.questions[index].IsLeased; result.IsLeased {
+			l.grantCount.Inc()
+		}
+		if item.NeedsBody && len(result.Record) > 0 {
+			result.Body = l.bodies.find(result.Record)
+		}
+	}
+	return response, nil
+}

@@ -47,6 +47,7 @@ type Server struct {
 	transport *rpc.Transport
 	readMode  journal.ReadMode
 	lookups   *lookupServer
+	gate      *writeGate
 	store     atomic.Pointer[journal.Store]
 
 	// shardsMutex serializes changes of shards, an immutable list in the order of the keys.
@@ -71,7 +72,8 @@ func NewServer(config ServerConfig) *Server {
 		server.readMode = journal.ReadQuorum
 	}
 	server.shards.Store(new([]*shardState))
-	server.lookups = newLookupServer(config, server.store.Load)
+	server.gate = newWriteGate(config, server.store.Load)
+	server.lookups = newLookupServer(server, config)
 	commitMethod.HandleInline(config.Transport, server.serveCommit)
 	readMethod.Handle(config.Transport, server.serveRead)
 	routing.LocateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *routing.LocateRequest, reply func(*routing.Hint, error)) {
@@ -95,6 +97,7 @@ func (s *Server) Close() {
 	readMethod.RemoveHandler(s.transport)
 	routing.LocateMethod.RemoveHandler(s.transport)
 	s.lookups.close()
+	s.gate.close()
 }
 
 // OpenShard implements journal.Application.
@@ -186,7 +189,7 @@ func (s *Server) serveCommit(_ rpc.Peer, request *CommitRequest, reply func(*Com
 			keyHashes = append(keyHashes, hash)
 		}
 	}
-	s.lookups.propose(state.replica, keyHashes, request.Batch, finish)
+	s.gate.propose(state.replica, keyHashes, request.Batch, finish)
 }
 
 func classifyJournalError(err error) Status {

@@ -26,7 +26,7 @@ type Query int32
 
 const (
 	Query_QUERY_UNSPECIFIED Query = 0
-	// Returns value: a versioned row, or nothing.
+	// Uses table. Returns value: a versioned row or its attachment, or nothing.
 	Query_QUERY_ROW Query = 1
 	// Uses table, end_key and limit. Returns rows and resume_key.
 	Query_QUERY_ROW_PAGE Query = 2

@@ -213,7 +213,7 @@ func (s *shardState) Committed() {}
 
 // RevokeLeases implements journal.StateMachine.
 func (s *shardState) RevokeLeases(ctx context.Context) error {
-	return s.server.lookups.revokeLeases(ctx, s.replica)
+	return s.server.gate.revokeLeases(ctx, s.replica)
 }
 
 // Close implements journal.StateMachine.

@@ -32,8 +32,7 @@ type Route struct {
 	// term is that of the latest hint that named a leader, or 0. Router.mutex guards it.
 	term uint64
 
-	attachmentOnce sync.Once
-	attachment     any
+	attachment
 
 	waitingCalls atomic.Int64
 	hasSucceeded atomic.Bool
@@ -48,6 +47,13 @@ type Leader struct {
 
 	ctx    context.Context
 	cancel context.CancelFunc
+	attachment
+}
+
+// attachment holds state that lives as long as a Route or a Leader.
+type attachment struct {
+	once  sync.Once
+	value any
 }
 
 // newRoute presumes that the controller's hint leads, or else fallback, or else any voter.
@@ -77,10 +83,10 @@ func (r *Route) narrowTo(span keys.Span) *Route {
 // Shard returns the latest descriptor. Just after a split it may be that of the parent.
 func (r *Route) Shard() *topology.Shard { return r.shard.Load() }
 
-// GetAttachment returns the caller's state for this route, which the first call creates.
-func (r *Route) GetAttachment(create func() any) any {
-	r.attachmentOnce.Do(func() { r.attachment = create() })
-	return r.attachment
+// GetAttachment returns the caller's state for this Route or Leader, which the first call creates.
+func (a *attachment) GetAttachment(create func() any) any {
+	a.once.Do(func() { a.value = create() })
+	return a.value
 }
 
 func (r *Route) setShardLocked(shard *topology.Shard) {

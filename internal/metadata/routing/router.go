@@ -64,6 +64,9 @@ func New(transport *rpc.Transport, view *topology.View) *Router {
 // Close ends all calls.
 func (r *Router) Close() { r.cancel() }
 
+// IsClosed reports whether Close has been called.
+func (r *Router) IsClosed() bool { return r.ctx.Err() != nil }
+
 // Find returns the presumed leader for key without blocking.
 func (r *Router) Find(key []byte) *Leader {
 	table := r.table.Load()

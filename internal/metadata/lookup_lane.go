@@ -1,0 +1,146 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+)
+
+// lookupBackoff is how long a failed request stays in flight before its reads try again. Retries join
+// ordinary batches, so a failover costs the same messages however many reads wait.
+const lookupBackoff = 10 * time.Millisecond
+
+// errLookupFailed means that a validation gave no answer and may be repeated.
+var errLookupFailed = errors.New("validation failed")
+
+type (
+	recordValidation = coherence.Validation[*Object]
+	recordBatch      = coherence.Batch[*Object]
+)
+
+// lookupLane sends validations to one presumed leader. It has no goroutine: a reader sends the first
+// request, and the callback of each reply sends the next.
+type lookupLane struct {
+	*lookupClient
+	leader *routing.Leader
+	queue  coherence.Queue[*Object]
+}
+
+func (l *lookupLane) validate(ctx context.Context, validation recordValidation, now clock.Instant) (*Object, error) {
+	batch, index, action := l.queue.Add(validation, now)
+	l.perform(action)
+	select {
+	case <-batch.Done:
+	case <-l.leader.Replaced():
+		return nil, errLookupFailed
+	case <-ctx.Done():
+		return nil, errLookupFailed
+	}
+	shared := &batch.Validations[index]
+	if shared.Err != nil {
+		return nil, shared.Err
+	}
+	return shared.Result.Record, nil
+}
+
+func (l *lookupLane) perform(action coherence.Action[*Object]) {
+	if action.Send != nil {
+		l.send(action.Send)
+	}
+	if action.FlushDelay > 0 {
+		time.AfterFunc(action.FlushDelay, func() { l.perform(l.queue.Flush(l.client.clock.Now())) })
+	}
+}
+
+func (l *lookupLane) send(batch *recordBatch) {
+	route := l.leader.Route
+	request := l.buildRequest(batch)
+	shard := request.ShardId
+	route.BeginCall()
+	lookupMethod.Go(l.client.transport, l.leader.GetAddress(), request, routing.AttemptTimeout, func(response *LookupResponse, err error) {
+		now := l.client.clock.Now()
+		switch {
+		case err != nil:
+		case response.Hint != nil:
+			l.client.router.Observe(response.Hint)
+			err = ErrNotLeader
+		case len(response.Results) != len(batch.Validations):
+			err = fmt.Errorf("reply has %d results for %d keys", len(response.Results), len(batch.Validations))
+		default:
+			l.applyResponse(batch, response, shard, now)
+			route.EndCall(true)
+			l.finish(batch, now)
+			return
+		}
+		err = fmt.Errorf("%w: shard %d: %w", errLookupFailed, shard, err)
+		for index := range batch.Validations {
+			batch.Validations[index].Err = err
+		}
+		time.AfterFunc(lookupBackoff, func() {
+			route.EndCall(false)
+			l.finish(batch, l.client.clock.Now())
+		})
+	})
+}
+
+func (l *lookupLane) finish(batch *recordBatch, now clock.Instant) {
+	action := l.queue.Finish(now)
+	close(batch.Done)
+	l.perform(action)
+}
+
+func (l *lookupLane) buildRequest(batch *recordBatch) *LookupRequest {
+	route := l.leader.Route
+	request := &LookupRequest{ShardId: route.Shard().Id, RouteKey: route.Span.Start, Items: make([]*LookupItem, len(batch.Validations))}
+	if l.usesLeases {
+		request.Session = l.getHolder(request.ShardId).GetState()
+	}
+	items := make([]LookupItem, len(batch.Validations))
+	for index := range items {
+		item, validation := &items[index], &batch.Validations[index]
+		request.Items[index] = item
+		item.BucketId, item.BucketGeneration, item.Key = validation.Key.BucketID, validation.Key.BucketGeneration, validation.Key.Name
+		if cached := validation.Cached; cached != nil {
+			item.StampEpoch, item.StampTime = cached.Stamp.Epoch, uint64(cached.Stamp.Time)
+			item.NeedsLease = l.usesLeases && cached.NeedsLease()
+			item.NeedsBody = l.blocks != nil && cached.IsHot(batch.SendTime)
+		}
+	}
+	return request
+}
+
+func (l *lookupLane) applyResponse(batch *recordBatch, response *LookupResponse, shard uint64, now clock.Instant) {
+	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
+	var granted []*coherence.Lease
+	for index, result := range response.Results {
+		validation := &batch.Validations[index]
+		switch {
+		case result.Status != Status_STATUS_OK:
+			validation.Err = result.Status.toError()
+			if validation.Cached != nil {
+				l.records.Remove(validation.Hash)
+			}
+		case len(result.Record) == 0 && validation.Cached != nil:
+			validation.Result = validation.Cached
+		default:
+			validation.Result, validation.Err = l.records.Store(validation, result.Record, stamp, now)
+		}
+		if validation.Err != nil {
+			continue
+		}
+		if result.IsLeased {
+			granted = append(granted, &validation.Result.Lease)
+		}
+		if len(result.Body) > 0 {
+			l.cacheBody(validation.Result.Record, result.Body)
+		}
+	}
+	if response.Session != nil {
+		l.getHolder(shard).Renew(response.Session, batch.SendTime, granted)
+	}
+}

@@ -26,6 +26,8 @@ type body struct {
 	size, readCount int64
 	// chunks is the source of an aws-chunked body.
 	chunks *sigv4.ChunkReader
+	// trailer is the name of the one trailer that the request declares, or "".
+	trailer string
 	// digest is set if the signature covers the SHA-256 of the body.
 	digest         hash.Hash
 	expectedDigest []byte
@@ -34,6 +36,7 @@ type body struct {
 // openBody checks what the headers declare about the body, and reads none of it.
 func (c *call) openBody() (*body, error) {
 	opened := &body{source: c.exchange, size: max(c.exchange.ContentLength, 0)}
+	opened.trailer = strings.ToLower(c.getHeader("x-amz-trailer"))
 	if c.exchange.ContentLength == httpserver.LengthChunked {
 		opened.size = object.UnknownSize
 	}
@@ -72,6 +75,8 @@ func (b *body) Read(buffer []byte) (int, error) {
 		return 0, object.ErrIncompleteBody
 	case err == io.EOF && b.digest != nil && !bytes.Equal(b.digest.Sum(nil), b.expectedDigest):
 		return 0, newError("XAmzContentSHA256Mismatch", "The SHA-256 of the body does not match x-amz-content-sha256.")
+	case err == io.EOF && b.chunks != nil && !b.hasDeclaredTrailers():
+		return 0, newError("MalformedTrailerError", "The trailers differ from x-amz-trailer, which is %q.", b.trailer)
 	case err == nil || err == io.EOF:
 		return count, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -80,6 +85,11 @@ func (b *body) Read(buffer []byte) (int, error) {
 		return 0, classifyError(err)
 	}
 	return 0, object.ErrIncompleteBody
+}
+
+func (b *body) hasDeclaredTrailers() bool {
+	trailers := b.chunks.Trailers()
+	return (len(trailers) == 0 && b.trailer == "") || (len(trailers) == 1 && b.trailer != "" && trailers[0].Name == b.trailer)
 }
 
 // Buffers for whole bodies come in sizes that are powers of two.

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"crypto/md5"
 	"encoding/xml"
-	"strings"
 
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
@@ -30,7 +29,7 @@ func (c *call) describePayload(source *body) (payload object.Payload, err error)
 	if payload.Checksum, err = c.parseChecksumHeader(); err != nil {
 		return payload, err
 	}
-	if trailer := strings.ToLower(c.getHeader("x-amz-trailer")); trailer != "" {
+	if trailer := source.trailer; trailer != "" {
 		algorithm, isChecksum := findChecksumAlgorithm(trailer)
 		switch {
 		case !isChecksum:
@@ -42,10 +41,7 @@ func (c *call) describePayload(source *body) (payload object.Payload, err error)
 		}
 		payload.Checksum.Algorithm = algorithm
 		payload.GetTrailingChecksum = func() (object.Checksum, error) {
-			value, found := sigv4.FindField(source.chunks.Trailers(), trailer)
-			if !found {
-				return object.Checksum{}, newError("MalformedTrailerError", "The declared trailer %s is missing.", trailer)
-			}
+			value, _ := sigv4.FindField(source.chunks.Trailers(), trailer)
 			return object.ParseChecksum(algorithm, value)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // serves the whole object.
 func parseRange(text string) object.Range {
 	unit, specifier, _ := strings.Cut(text, "=")
-	firstText, lastText, hasDash := strings.Cut(strings.TrimSpace(specifier), "-")
+	firstText, lastText, hasDash := strings.Cut(strings.Trim(specifier, " \t"), "-")
 	first, hasFirst := parseOffset(firstText)
 	last, hasLast := parseOffset(lastText)
 	switch {

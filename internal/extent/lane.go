@@ -200,11 +200,17 @@ func (l *lane) replicateBatch() error {
 			return err
 		}
 		if len(pending) == 0 && time.Now().After(giveUpAt) {
+			if HasStatus(lastError, Status_STATUS_DISK_FULL) {
+				return ErrClusterFull
+			}
 			return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", len(l.batch), attemptCount, ErrUnavailable), lastError)
 		}
 		l.timer.Reset(delay)
 		select {
 		case result := <-l.results:
+			if result.err != nil {
+				l.recordError(result)
+			}
 			index := slices.Index(pending, result.attempt)
 			if index < 0 {
 				continue
@@ -271,13 +277,16 @@ func (l *lane) startAttempt(extent *openExtent) *attempt {
 	return started
 }
 
+func (l *lane) recordError(result appendResult) {
+	l.writer.health.recordError(result.disk, result.err)
+	if HasStatus(result.err, Status_STATUS_FENCED) {
+		l.writer.allocator.dropStandbys()
+	}
+}
+
 func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	attempt, health := result.attempt, l.writer.health
 	if result.err != nil {
-		health.recordError(result.disk, result.err)
-		if HasStatus(result.err, Status_STATUS_FENCED) {
-			l.writer.allocator.dropStandbys()
-		}
 		return false, result.err
 	}
 	latency := time.Since(attempt.startedAt)

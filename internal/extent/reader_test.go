@@ -1,0 +1,175 @@
+package extent_test
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// writeFiveCopies waits for the fifth copy too.
+func writeFiveCopies(gateway *extenttest.Node, size int) *extenttest.Object {
+	object := gateway.Write(size)
+	time.Sleep(time.Second)
+	return object
+}
+
+// flipPayloadBit damages one block of the object's first segment.
+func flipPayloadBit(t *testing.T, cluster *extenttest.Cluster, object *extenttest.Object, disk topology.DiskID, blockIndex int) {
+	offset := int64(object.Segments[0].Offset) + int64(blockIndex)*extent.BlockSize + 1000
+	require.NoError(t, cluster.GetDisk(disk).FlipBits(cluster.GetPath(disk, object.GetExtent()), offset))
+}
+
+func TestReadReturnsEveryRange(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object, node := gateway.Write(5<<20+100), cluster.Nodes[4]
+		cached := extent.NewReader(extent.ReaderConfig{Transport: node.Transport, View: node.View, Table: cluster.Table, Cache: extent.NewCache(1 << 20)})
+		boundaries := []int{0, 1, extent.BlockSize - 1, extent.BlockSize, 1 << 20, 1<<20 + 1, len(object.Data) - 1, len(object.Data)}
+		for index, start := range boundaries {
+			for _, end := range boundaries[index:] {
+				for _, reader := range []*extent.Reader{node.Reader, cached} {
+					actual, err := extenttest.ReadStream(reader.Open(t.Context(), object.Owner.WriteID, object.Segments, int64(start), int64(end-start)))
+					require.NoError(t, err)
+					require.True(t, bytes.Equal(object.Data[start:end], actual), "range %d to %d", start, end)
+				}
+			}
+		}
+		_, err := extenttest.ReadStream(node.Reader.Open(t.Context(), object.Owner.WriteID, object.Segments, 5<<20, 101))
+		require.ErrorContains(t, err, "ends before")
+	})
+}
+
+func TestReadTakesEachBlockFromAnyIntactReplica(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object := writeFiveCopies(gateway, 4*extent.BlockSize)
+		disks := object.Segments[0].Disks
+		for index, disk := range disks {
+			flipPayloadBit(t, cluster, object, disk, index%4)
+		}
+		gateway.RequireReadable(object)
+		require.Contains(t, gateway.ListDamagedDisks(), disks[4])
+	})
+}
+
+func TestReadFailsWithoutAnIntactReplica(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object := writeFiveCopies(gateway, 5000)
+		for _, disk := range object.Segments[0].Disks {
+			flipPayloadBit(t, cluster, object, disk, 0)
+		}
+		// The range excludes the flipped bit, but shares its block (I11).
+		actual, err := extenttest.ReadStream(gateway.Reader.Open(t.Context(), object.Owner.WriteID, object.Segments, 0, 10))
+		require.ErrorIs(t, err, extent.ErrCorrupt)
+		require.Empty(t, actual)
+	})
+}
+
+func TestReadRejectsIntactBlocksOfAnotherWriteOrOffset(t *testing.T) {
+	runCluster(t, func(t *testing.T, _ *extenttest.Cluster, gateway *extenttest.Node) {
+		object := gateway.Write(extent.BlockSize)
+		_, err := extenttest.ReadStream(gateway.Reader.Open(t.Context(), extent.NewWriteID(), object.Segments, 0, 10))
+		require.ErrorIs(t, err, extent.ErrCorrupt)
+		object.Segments[0].Start = extent.BlockSize
+		_, err = extenttest.ReadStream(gateway.Reader.Open(t.Context(), object.Owner.WriteID, object.Segments, extent.BlockSize, 10))
+		require.ErrorIs(t, err, extent.ErrCorrupt)
+	})
+}
+
+func TestReadPrefersItsZoneAndHedges(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object, node := writeFiveCopies(gateway, 5000), cluster.Nodes[1]
+		for _, remote := range cluster.Nodes[3:] {
+			cluster.Network.SetConditions(remote.Name, node.Name, rpc.Conditions{Delay: 2 * time.Millisecond})
+		}
+		startedAt := time.Now()
+		node.RequireReadable(object)
+		require.Zero(t, time.Since(startedAt))
+
+		cluster.Network.SetPaused(gateway.Name, true)
+		node.RequireReadable(object)
+		require.Less(t, time.Since(startedAt), 20*time.Millisecond)
+	})
+}
+
+func TestReadReportsATruncatedWriteReplica(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object := gateway.Write(5000)
+		disk := object.Segments[0].Disks[0]
+		cluster.TruncateReplica(disk, object.GetExtent(), 100)
+		cluster.GetOwner(disk).RequireReadable(object)
+		require.Equal(t, []topology.DiskID{disk}, cluster.GetOwner(disk).ListDamagedDisks())
+	})
+}
+
+func TestReadFollowsTheTableWhenTheHintIsStale(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object := writeFiveCopies(gateway, 5000)
+		row := cluster.GetRow(object.GetExtent())
+		object.Segments[0].Disks = []topology.DiskID{3, 99}
+		gateway.RequireReadable(object)
+
+		require.NoError(t, cluster.Table.UpdateExtent(t.Context(), object.GetExtent(), func(*extent.Row) (*extent.Row, error) { return nil, nil }))
+		require.NoError(t, gateway.Client.DeleteReplicas(t.Context(), row))
+		_, err := gateway.Read(object)
+		require.ErrorIs(t, err, extent.ErrLocationGone)
+	})
+}
+
+func TestConcurrentMissesShareOneFetch(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object, node, registry := writeFiveCopies(gateway, 5000), cluster.Nodes[1], prometheus.NewRegistry()
+		cluster.Network.SetDefaultConditions(rpc.Conditions{Delay: time.Millisecond})
+		node.Reader = extent.NewReader(extent.ReaderConfig{
+			Transport: node.Transport, View: node.View, Table: cluster.Table, Cache: extent.NewCache(1 << 20), Registerer: registry,
+		})
+		var group sync.WaitGroup
+		for range 20 {
+			group.Go(func() { node.RequireReadable(object) })
+		}
+		group.Wait()
+		families, err := registry.Gather()
+		require.NoError(t, err)
+		counters := make(map[string]float64)
+		for _, family := range families {
+			counters[family.GetName()] = family.Metric[0].GetCounter().GetValue()
+		}
+		require.Equal(t, 1.0, counters["tyto_extent_fetches_total"])
+		actual, found := node.Reader.ReadCached(object.Owner.WriteID, 10, 20)
+		require.True(t, found)
+		require.Equal(t, object.Data[10:30], actual)
+	})
+}
+
+func TestStoreAnswersFromMemory(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		cache := extent.NewCache(1 << 20)
+		for _, node := range cluster.Nodes {
+			config := extent.StoreConfig{Transport: node.Transport, View: node.View, Table: cluster.Table, RecentBytes: 16 << 10}
+			if node == gateway {
+				config.Cache = cache
+			}
+			node.Store = extent.NewStore(config)
+			for id, device := range node.Disks {
+				require.NoError(t, node.Store.AddDisk(id, device))
+			}
+		}
+		gateway.StartWriter(extent.WriterConfig{Cache: cache})
+		evicted, objects := gateway.Write(5000), []*extenttest.Object{gateway.Write(5000), gateway.Write(5000)}
+		for _, disk := range evicted.Segments[0].Disks {
+			cluster.GetDisk(disk).Fail()
+		}
+		cluster.Nodes[1].RequireReadable(evicted)
+		gateway.Kill()
+		cluster.Nodes[1].RequireReadable(objects...)
+		_, err := cluster.Nodes[1].Read(evicted)
+		require.ErrorIs(t, err, extent.ErrUnavailable)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
@@ -65,8 +66,12 @@ func (b *Bucket) isBeingDeleted() bool { return b.Generation%2 == 1 }
 // CreateBucket returns ErrBucketExists if the name is taken. Like every *Bucket that the client
 // returns, the result must not be modified.
 func (c *Client) CreateBucket(ctx context.Context, name string) (*Bucket, error) {
-	bucket := &Bucket{Name: strings.Clone(name), Id: rand.Uint64(), CreatedTime: c.clock.Wall().UnixMilli()}
-	switch _, err := c.replaceRow(ctx, keys.EncodeBucket(name), 0, bucket); {
+	return c.createBucket(ctx, name, rand.Uint64())
+}
+
+func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*Bucket, error) {
+	bucket := &Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli()}
+	switch err := c.commit(ctx, newRowSwap(keys.EncodeBucket(name), 0, bucket)); {
 	case errors.Is(err, ErrConflict):
 		return nil, ErrBucketExists
 	case err != nil:
@@ -119,7 +124,7 @@ func (b *Bucket) newCommand(operation Operation, key string) *Command {
 }
 
 func (c *Client) readBucketRow(ctx context.Context, name string) (*Bucket, uint64, error) {
-	payload, version, err := c.getRow(ctx, keys.EncodeBucket(name))
+	payload, version, err := c.getRow(ctx, mainTable, keys.EncodeBucket(name))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -134,7 +139,8 @@ func (c *Client) readBucketRow(ctx context.Context, name string) (*Bucket, uint6
 // advanceGeneration starts or cancels an attempt to delete bucket, and updates it.
 func (c *Client) advanceGeneration(ctx context.Context, bucket *Bucket, version uint64) (newVersion uint64, err error) {
 	bucket.Generation++
-	return c.replaceRow(ctx, keys.EncodeBucket(bucket.Name), version, bucket)
+	command := newRowSwap(keys.EncodeBucket(bucket.Name), version, bucket)
+	return command.NewVersion, c.commit(ctx, command)
 }
 
 // refreshBucket reads the bucket from the root shard, once no attempt to delete it is in progress.
@@ -149,10 +155,7 @@ func (c *Client) refreshBucket(ctx context.Context, name string) (*Bucket, error
 			return bucket, nil
 		}
 		if pollCount < deletionPollCount {
-			select {
-			case <-time.After(deletionPollInterval):
-			case <-ctx.Done():
-			}
+			clock.Sleep(ctx, deletionPollInterval)
 		} else if _, err := c.advanceGeneration(ctx, bucket, version); err != nil && !errors.Is(err, ErrConflict) {
 			return nil, fmt.Errorf("%w: cancel the deletion of bucket %q: %s", ErrUnavailable, name, err.Error())
 		}
@@ -229,7 +232,7 @@ func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	c.buckets.set(name, nil)
-	return c.deleteRow(ctx, keys.EncodeBucket(name), version)
+	return c.commit(ctx, newRowDeletion(keys.EncodeBucket(name), version))
 }
 
 func (c *Client) drainBucket(ctx context.Context, bucket *Bucket) error {

@@ -17,8 +17,8 @@ const rowsPerPage = 1000
 var _ extent.Table = (*Client)(nil)
 
 // getRow returns version 0 if the row is absent.
-func (c *Client) getRow(ctx context.Context, key []byte) (payload []byte, version uint64, err error) {
-	response, err := c.read(ctx, &ReadRequest{Query: Query_QUERY_ROW, Key: key})
+func (c *Client) getRow(ctx context.Context, table journal.Table, key []byte) (payload []byte, version uint64, err error) {
+	response, err := c.read(ctx, &ReadRequest{Query: Query_QUERY_ROW, Table: uint32(table), Key: key})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -26,21 +26,17 @@ func (c *Client) getRow(ctx context.Context, key []byte) (payload []byte, versio
 	return payload, version, err
 }
 
-func (c *Client) swapRow(ctx context.Context, key []byte, expectedVersion, newVersion uint64, payload []byte) error {
-	return c.commit(ctx, &Command{
-		Operation: Operation_OPERATION_SWAP_ROW, Key: key, ExpectedVersion: expectedVersion, NewVersion: newVersion, Value: payload,
-	})
+// newRowDeletion returns a command that deletes a row, unless its NewVersion is set afterwards.
+func newRowDeletion(key []byte, expectedVersion uint64) *Command {
+	return &Command{Operation: Operation_OPERATION_SWAP_ROW, Key: key, ExpectedVersion: expectedVersion}
 }
 
-// replaceRow stores record under a random version, because a counter would repeat after the row is
+// newRowSwap stores record under a random version, because a counter would repeat after the row is
 // deleted and created again.
-func (c *Client) replaceRow(ctx context.Context, key []byte, expectedVersion uint64, record message) (newVersion uint64, err error) {
-	newVersion = rand.Uint64() | 1
-	return newVersion, c.swapRow(ctx, key, expectedVersion, newVersion, appendMessage(nil, record, record.SizeVT()))
-}
-
-func (c *Client) deleteRow(ctx context.Context, key []byte, expectedVersion uint64) error {
-	return c.swapRow(ctx, key, expectedVersion, 0, nil)
+func newRowSwap(key []byte, expectedVersion uint64, record message) *Command {
+	command := newRowDeletion(key, expectedVersion)
+	command.NewVersion, command.Value = rand.Uint64()|1, encodeMessage(record)
+	return command
 }
 
 func newRowPageRequest(table journal.Table, span keys.Span) *ReadRequest {
@@ -64,15 +60,17 @@ func (c *Client) scanVersionedRows(ctx context.Context, span keys.Span, visit fu
 
 // GetRootRow returns a row of the root shard. Version 0 means that it is absent.
 func (c *Client) GetRootRow(ctx context.Context, name string) (value []byte, version uint64, err error) {
-	return c.getRow(ctx, keys.EncodeRootRow(name))
+	return c.getRow(ctx, mainTable, keys.EncodeRootRow(name))
 }
 
 // SwapRootRow stores value if the row has expectedVersion, and otherwise returns ErrConflict.
 func (c *Client) SwapRootRow(ctx context.Context, name string, expectedVersion uint64, value []byte) (newVersion uint64, err error) {
-	if err := c.swapRow(ctx, keys.EncodeRootRow(name), expectedVersion, expectedVersion+1, value); err != nil {
+	command := newRowDeletion(keys.EncodeRootRow(name), expectedVersion)
+	command.NewVersion, command.Value = expectedVersion+1, value
+	if err := c.commit(ctx, command); err != nil {
 		return 0, err
 	}
-	return expectedVersion + 1, nil
+	return command.NewVersion, nil
 }
 
 func decodeExtentRow(payload []byte, version uint64) (*extent.Row, error) {
@@ -84,7 +82,7 @@ func decodeExtentRow(payload []byte, version uint64) (*extent.Row, error) {
 
 // CreateExtent implements extent.Table.
 func (c *Client) CreateExtent(ctx context.Context, row *extent.Row) error {
-	_, err := c.replaceRow(ctx, keys.EncodeExtent(row.Id), 0, row)
+	err := c.commit(ctx, newExtentSwap(extent.ID(row.Id), 0, row))
 	if errors.Is(err, ErrConflict) {
 		return extent.ErrExists
 	}
@@ -93,7 +91,7 @@ func (c *Client) CreateExtent(ctx context.Context, row *extent.Row) error {
 
 // GetExtent implements extent.Table.
 func (c *Client) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, error) {
-	payload, version, err := c.getRow(ctx, keys.EncodeExtent(uint64(id)))
+	payload, version, err := c.getRow(ctx, mainTable, keys.EncodeExtent(uint64(id)))
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +103,6 @@ func (c *Client) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, erro
 
 // UpdateExtent implements extent.Table.
 func (c *Client) UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error {
-	key := keys.EncodeExtent(uint64(id))
 	for {
 		row, err := c.GetExtent(ctx, id)
 		if err != nil {
@@ -115,15 +112,34 @@ func (c *Client) UpdateExtent(ctx context.Context, id extent.ID, update func(*ex
 		if row, err = update(row); err != nil {
 			return err
 		}
-		if row == nil {
-			err = c.deleteRow(ctx, key, version)
-		} else {
-			_, err = c.replaceRow(ctx, key, version, row)
-		}
-		if !errors.Is(err, ErrConflict) {
+		if err := c.commit(ctx, newExtentSwap(id, version, row)); !errors.Is(err, ErrConflict) {
 			return err
 		}
 	}
+}
+
+// newExtentSwap deletes the row if row is nil. It keeps the sample out of the row, because repair
+// scans the rows often.
+func newExtentSwap(id extent.ID, expectedVersion uint64, row *extent.Row) *Command {
+	key := keys.EncodeExtent(uint64(id))
+	if row == nil {
+		return newRowDeletion(key, expectedVersion)
+	}
+	stored := row.CloneVT()
+	stored.Version, stored.Sample = 0, nil
+	command := newRowSwap(key, expectedVersion, stored)
+	command.Attachment = encodeMessage(row.Sample)
+	return command
+}
+
+// GetExtentSample returns the last sample that was stored with an extent's row, or an empty one.
+func (c *Client) GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error) {
+	payload, _, err := c.getRow(ctx, attachmentTable, keys.EncodeExtent(uint64(id)))
+	if err != nil {
+		return nil, err
+	}
+	sample := &extent.Sample{}
+	return sample, sample.UnmarshalVTUnsafe(payload)
 }
 
 // ScanExtents visits the extent rows in the range of shard, or all of them if shard is nil. It reads

@@ -62,6 +62,8 @@ func appendMessage(buffer []byte, m message, size int) []byte {
 	return buffer
 }
 
+func encodeMessage(m message) []byte { return appendMessage(nil, m, m.SizeVT()) }
+
 func encodeRecord(record message) []byte {
 	size := record.SizeVT()
 	return appendMessage(append(make([]byte, 0, 1+size), formatVersion), record, size)

@@ -1,0 +1,97 @@
+// Package metadatatest runs metadata servers on the in-memory cluster of package journaltest.
+package metadatatest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Config describes a cluster. Its zero value gives the shards of a new cluster.
+type Config struct {
+	SplitKeys      [][]byte
+	SpareNodeCount int
+	Coherence      coherence.Mode
+	// ConfigureServer and ConfigureClient, if not nil, may change each configuration.
+	ConfigureServer func(*journaltest.Node, *metadata.ServerConfig)
+	ConfigureClient func(*metadata.ClientConfig)
+}
+
+// Cluster is used by one goroutine. It stops when the test ends.
+type Cluster struct {
+	*journaltest.Cluster
+	test         testing.TB
+	config       Config
+	gatewayCount int
+}
+
+// Gateway is a client on a host of its own. Name is the host and its address.
+type Gateway struct {
+	*metadata.Client
+	Name      string
+	Transport *rpc.Transport
+	View      *topology.View
+	Clock     *clock.Simulated
+}
+
+// Start starts the nodes, without waiting for leaders.
+func Start(test testing.TB, config Config) *Cluster {
+	if config.SplitKeys == nil {
+		config.SplitKeys = metadata.InitialSplitKeys()
+	}
+	servers := make(map[*journaltest.Node]*metadata.Server)
+	return &Cluster{test: test, config: config, Cluster: journaltest.Start(test, journaltest.Config{
+		SplitKeys:      config.SplitKeys,
+		SpareNodeCount: config.SpareNodeCount,
+		NewApplication: func(node *journaltest.Node) journal.Application {
+			serverConfig := metadata.ServerConfig{Transport: node.Transport, View: node.View, Clock: node.Clock, Coherence: config.Coherence}
+			if config.ConfigureServer != nil {
+				config.ConfigureServer(node, &serverConfig)
+			}
+			servers[node] = metadata.NewServer(serverConfig)
+			return servers[node]
+		},
+		OnOpen: func(node *journaltest.Node) { servers[node].SetStore(node.Store) },
+		OnStop: func(node *journaltest.Node) { servers[node].Close() },
+	})}
+}
+
+// AddGateway starts a gateway, whose view has the node ID of the first node and the initial map.
+func (c *Cluster) AddGateway() *Gateway {
+	c.gatewayCount++
+	gateway := &Gateway{Name: fmt.Sprint("gateway", c.gatewayCount), View: topology.NewView(c.Nodes[0].ID, c.Map), Clock: clock.NewSimulated()}
+	gateway.Transport = c.NewTransport(gateway.Name)
+	config := metadata.ClientConfig{Transport: gateway.Transport, View: gateway.View, Clock: gateway.Clock, Coherence: c.config.Coherence}
+	if c.config.ConfigureClient != nil {
+		c.config.ConfigureClient(&config)
+	}
+	gateway.Client = metadata.NewClient(config)
+	c.test.Cleanup(gateway.Close)
+	return gateway
+}
+
+// WaitForKeyLeader returns the node that serves key and its replica.
+func (c *Cluster) WaitForKeyLeader(key []byte) (leader *journaltest.Node, replica *journal.Replica) {
+	c.test.Helper()
+	c.WaitUntil(fmt.Sprintf("key %q has a leader", key), func() bool {
+		for _, leader = range c.Nodes {
+			if leader.Store == nil {
+				continue
+			}
+			for _, replica = range leader.Store.Replicas() {
+				if status := replica.Status(); status.IsServing && status.Shard.Contains(key) {
+					return true
+				}
+			}
+		}
+		return false
+	})
+	return leader, replica
+}

@@ -1,0 +1,119 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const nodeCount = 9
+
+func makeShard(id, generation uint64, start, end string) *topology.Shard {
+	shard := &topology.Shard{Id: id, Generation: generation, StartKey: []byte(start), EndKey: []byte(end)}
+	for node := range topology.NodeID(nodeCount) {
+		shard.Voters = append(shard.Voters, topology.MakeStoreID(node+1, 1))
+	}
+	return shard
+}
+
+func makeView(shards ...*topology.Shard) *topology.View {
+	clusterMap := &topology.Map{Version: 1, Shards: shards}
+	for node := range topology.NodeID(nodeCount) {
+		clusterMap.Nodes = append(clusterMap.Nodes, &topology.Node{Id: node + 1, Address: fmt.Sprint("node", node+1)})
+	}
+	return topology.NewView(1, clusterMap)
+}
+
+func TestHintsInAnyOrderGiveTheNewestShards(t *testing.T) {
+	// Shard 1 splits at m, shard 2 splits at t, and shard 1 absorbs what is left of shard 2.
+	history := []*topology.Shard{
+		makeShard(1, 1, "", ""), makeShard(1, 2, "", "m"), makeShard(2, 2, "m", ""),
+		makeShard(2, 3, "m", "t"), makeShard(3, 3, "t", ""), makeShard(1, 4, "", "t"),
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		router := New(nil, makeView(history[0]))
+		defer router.Close()
+		for _, shard := range rapid.Permutation(history).Draw(t, "order") {
+			router.Observe(&Hint{Shard: shard, Leader: topology.NodeID(shard.Id), Term: shard.Generation})
+			for _, key := range []string{"", "a", "m", "s", "t", "z"} {
+				require.True(t, router.Find([]byte(key)).Route.Span.Contains([]byte(key)))
+				require.False(t, router.Find([]byte(key)).IsReplaced())
+			}
+		}
+		for key, expected := range map[string]topology.NodeID{"": 1, "s": 1, "t": 3, "z": 3} {
+			require.EqualValues(t, expected, router.Find([]byte(key)).Route.Shard().Id)
+			require.Equal(t, expected, router.Find([]byte(key)).Node)
+		}
+	})
+}
+
+func TestHintOfAnOlderTermIsIgnored(t *testing.T) {
+	shard := makeShard(1, 1, "", "")
+	router := New(nil, makeView(shard))
+	defer router.Close()
+	router.Observe(&Hint{Shard: shard, Leader: 2, Term: 5})
+	leader := router.Find(nil)
+	router.Observe(&Hint{Shard: shard, Leader: 3, Term: 4})
+	router.Observe(&Hint{Shard: shard, Term: 6})
+	require.Same(t, leader, router.Find(nil))
+	router.Observe(&Hint{Shard: shard, Leader: 3, Term: 6})
+	require.True(t, leader.IsReplaced())
+	require.EqualValues(t, 3, router.Find(nil).Node)
+}
+
+// startVoters returns a router whose voters all answer with the current value of hint.
+func startVoters(t *testing.T, hint *atomic.Pointer[Hint]) *Router {
+	network, view := rpc.NewMemoryNetwork(), makeView(hint.Load().Shard)
+	var transport *rpc.Transport
+	for _, node := range view.Snapshot().Nodes {
+		var err error
+		transport, err = rpc.NewTransport(rpc.Config{Network: network.Host(node.Address), ListenAddress: node.Address, Token: "token"})
+		require.NoError(t, err)
+		LocateMethod.HandleInline(transport, func(_ rpc.Peer, _ *LocateRequest, reply func(*Hint, error)) { reply(hint.Load(), nil) })
+		transport.Start()
+		t.Cleanup(transport.Close)
+	}
+	router := New(transport, view)
+	t.Cleanup(router.Close)
+	router.Observe(hint.Load())
+	return router
+}
+
+func TestCallLeavesASilentLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const electionTime = 700 * time.Millisecond
+		shard, hint := makeShard(1, 1, "", ""), &atomic.Pointer[Hint]{}
+		hint.Store(&Hint{Shard: shard, Leader: 1, Term: 1})
+		router, start := startVoters(t, hint), time.Now()
+		time.AfterFunc(electionTime, func() { hint.Store(&Hint{Shard: shard, Leader: 2, Term: 2}) })
+		require.NoError(t, router.Call(t.Context(), nil, func(ctx context.Context, leader *Leader) error {
+			if leader.Node == 1 {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}))
+		require.LessOrEqual(t, time.Since(start), electionTime+probeInterval)
+	})
+}
+
+func TestCallEndsAtItsDeadlineWithTheLastError(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hint, expected := &atomic.Pointer[Hint]{}, errors.New("refused")
+		hint.Store(&Hint{Shard: makeShard(1, 1, "", "")})
+		router, start := startVoters(t, hint), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		require.ErrorIs(t, router.Call(ctx, nil, func(context.Context, *Leader) error { return expected }), expected)
+		require.Equal(t, 3*time.Second, time.Since(start))
+	})
+}

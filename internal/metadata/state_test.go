@@ -1,0 +1,239 @@
+package metadata
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+const testBucketID = 7
+
+func encodeTestKey(key string) []byte { return keys.EncodeObject(testBucketID, key) }
+
+func makeTestPart(extentID extent.ID) *Part {
+	return &Part{WriteId: []byte("write"), Number: 1, Size: 10, Segments: []*extent.Segment{{ExtentId: uint64(extentID), Offset: 4096, Length: 10}}}
+}
+
+// makePut returns a command whose object has content as its MD5.
+func makePut(sequence uint64, key, content string, parts ...*Part) *Command {
+	return &Command{
+		Sequence: sequence, Operation: Operation_OPERATION_PUT_OBJECT, Key: encodeTestKey(key),
+		Value: encodeRecord(&Object{Md5: []byte(content), Parts: parts}), ExtentIds: getExtentIDs(parts...),
+	}
+}
+
+func makeFence(sequence uint64, id extent.ID, oldestActiveEpoch uint32) *Command {
+	return &Command{
+		Sequence: sequence, Operation: Operation_OPERATION_FENCE_EXTENTS, Key: encodeTestKey("a"),
+		ExtentIds: []uint64{uint64(id)}, OldestActiveEpoch: oldestActiveEpoch,
+	}
+}
+
+// makeUploadCommands returns the creation, the only part and the completion of an upload.
+func makeUploadCommands(firstSequence uint64, key string, part *Part) []*Command {
+	commands := []*Command{
+		{Operation: Operation_OPERATION_CREATE_UPLOAD, Value: encodeRecord(&Upload{Id: []byte("id")})},
+		{Operation: Operation_OPERATION_PUT_PART, Value: encodeRecord(part), PartNumber: 1, ExtentIds: getExtentIDs(part)},
+		{Operation: Operation_OPERATION_COMPLETE_UPLOAD, Value: encodeRecord(&Object{}), Parts: []*Part{{Number: 1, WriteId: part.WriteId}}},
+	}
+	for index, command := range commands {
+		command.Sequence, command.Key, command.UploadId = firstSequence+uint64(index), encodeTestKey(key), []byte("id")
+	}
+	return commands
+}
+
+func (m *memoryShard) requireStatus(expected Status, commands ...*Command) {
+	m.t.Helper()
+	for _, command := range commands {
+		require.Equal(m.t, expected, m.apply(command))
+	}
+}
+
+func (m *memoryShard) getObject(key string) *Object {
+	object, err := getRecord[Object](m, mainTable, encodeTestKey(key))
+	require.NoError(m.t, err)
+	return object
+}
+
+func (m *memoryShard) checkLiveness(key string, id extent.ID, requiresFence bool) *ReadResponse {
+	return m.read(&ReadRequest{
+		Query: Query_QUERY_LIVENESS, Key: encodeTestKey(key), ExtentId: uint64(id), RequiresFence: requiresFence,
+		Frames: []*FrameQuery{{Key: encodeTestKey(key), Offset: 4096}},
+	})
+}
+
+// runAcrossHandovers runs test once for each way in which key "z" can reach another state machine.
+func runAcrossHandovers(t *testing.T, test func(shard *memoryShard, handOver func() *memoryShard)) {
+	for name, handOver := range map[string]func(*memoryShard) *memoryShard{
+		"none":    func(shard *memoryShard) *memoryShard { return shard },
+		"restart": func(shard *memoryShard) *memoryShard { shard.reopen(); return shard },
+		"split":   func(shard *memoryShard) *memoryShard { return shard.split(encodeTestKey("m")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			shard := newMemoryShard(t)
+			test(shard, func() *memoryShard { return handOver(shard) })
+		})
+	}
+}
+
+func TestI2RetryDoesNotResurrectAnOverwrittenVersion(t *testing.T) {
+	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
+		shard.requireStatus(Status_STATUS_OK, makePut(0, "z", "first"), makePut(1, "z", "second"))
+		shard = handOver()
+		shard.requireStatus(Status_STATUS_OK, makePut(0, "z", "first"))
+		require.Equal(shard.t, "second", string(shard.getObject("z").Md5))
+	})
+}
+
+func TestI2RetryOfAConditionalPutReturnsItsFirstResult(t *testing.T) {
+	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
+		winner, loser := makePut(0, "z", "winner"), makePut(1, "z", "loser")
+		winner.Conditions = &Conditions{IfNoneMatch: []*ETag{{Any: true}}}
+		loser.Conditions = winner.Conditions
+		shard.requireStatus(Status_STATUS_OK, winner)
+		shard.requireStatus(Status_STATUS_PRECONDITION_FAILED, loser)
+		shard = handOver()
+		shard.requireStatus(Status_STATUS_OK, winner, &Command{Sequence: 2, Operation: Operation_OPERATION_DELETE_OBJECT, Key: winner.Key})
+		shard.requireStatus(Status_STATUS_PRECONDITION_FAILED, loser)
+		require.Nil(shard.t, shard.getObject("z"))
+	})
+}
+
+func TestI2CommandBelowTheWatermarkIsRefused(t *testing.T) {
+	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
+		shard.applyBatch(&CommandBatch{SessionId: 1, Watermark: 200, Commands: []*Command{makePut(200, "z", "new")}})
+		shard = handOver()
+		shard.requireStatus(Status_STATUS_SEQUENCE_EXPIRED, makePut(0, "z", "old"))
+		require.Equal(shard.t, "new", string(shard.getObject("z").Md5))
+	})
+}
+
+func TestI2EvictedSessionIsRefused(t *testing.T) {
+	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
+		shard.requireStatus(Status_STATUS_OK, makePut(0, "z", "old"))
+		for id := range uint64(maxSessionsPerShard) {
+			shard.applyBatch(&CommandBatch{SessionId: 2 + id, Commands: []*Command{makePut(0, "z", "new")}})
+		}
+		shard = handOver()
+		shard.requireStatus(Status_STATUS_SESSION_EXPIRED, makePut(0, "z", "old"))
+		require.Equal(shard.t, "new", string(shard.getObject("z").Md5))
+		require.Len(shard.t, shard.tables[localTable], maxSessionsPerShard+1)
+	})
+}
+
+func TestCommandForTheOtherHalfOfASplitIsNotRecorded(t *testing.T) {
+	left := newMemoryShard(t)
+	right := left.split(encodeTestKey("m"))
+	batch := &CommandBatch{SessionId: 1, Commands: []*Command{makePut(0, "a", "left"), makePut(1, "z", "right")}}
+	require.Equal(t, []Status{Status_STATUS_OK, Status_STATUS_WRONG_SHARD}, left.applyBatch(batch).Statuses)
+	require.Equal(t, []Status{Status_STATUS_WRONG_SHARD, Status_STATUS_OK}, right.applyBatch(batch).Statuses)
+	require.Equal(t, "right", string(right.getObject("z").Md5))
+}
+
+func TestBatchOfPlainPutsReadsNothingAndWritesOneSessionRow(t *testing.T) {
+	shard, batch := newMemoryShard(t), &CommandBatch{SessionId: 1}
+	for sequence := range uint64(100) {
+		batch.Commands = append(batch.Commands, makePut(sequence, "key", "content", makeTestPart(1)))
+	}
+	shard.readCount, shard.writeCount = 0, 0
+	shard.applyBatch(batch)
+	require.Zero(t, shard.readCount)
+	require.Equal(t, 101, shard.writeCount)
+}
+
+func TestI12FenceRefusesLateCommitsAndMoves(t *testing.T) {
+	fenced, sameEpoch, olderEpoch := extent.NewID(5), extent.NewID(5), extent.NewID(3)
+	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
+		require.Equal(shard.t, Status_STATUS_EXTENT_NOT_FENCED, shard.checkLiveness("z", fenced, true).Status)
+		shard.requireStatus(Status_STATUS_OK, makeFence(0, fenced, 4))
+		shard = handOver()
+		require.Equal(shard.t, []bool{false}, shard.checkLiveness("z", fenced, true).IsLive)
+		require.Equal(shard.t, []bool{false}, shard.checkLiveness("z", olderEpoch, true).IsLive)
+
+		upload := makeUploadCommands(1, "z", makeTestPart(fenced))
+		shard.requireStatus(Status_STATUS_OK, upload[0])
+		shard.requireStatus(Status_STATUS_EXTENT_FENCED, upload[1],
+			makePut(4, "z", "late", makeTestPart(fenced)), makePut(5, "z", "late", makeTestPart(olderEpoch)),
+			&Command{Sequence: 6, Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: encodeTestKey("z"), ExtentIds: []uint64{uint64(fenced)}})
+		shard.requireStatus(Status_STATUS_OK, makePut(7, "z", "active", makeTestPart(sameEpoch)))
+	})
+}
+
+func TestI12WatermarkReplacesIndividualFences(t *testing.T) {
+	shard, old := newMemoryShard(t), extent.NewID(1)
+	shard.requireStatus(Status_STATUS_OK, makeFence(0, old, 1), makeFence(1, extent.NewID(1), 2), makeFence(2, extent.NewID(1), 0))
+	shard.reopen()
+	require.Empty(t, shard.state.fences.extents)
+	shard.requireStatus(Status_STATUS_EXTENT_FENCED, makePut(3, "a", "late", makeTestPart(old)))
+}
+
+func TestI12CompletionDuringALivenessCheckHidesNoFrame(t *testing.T) {
+	for readsBeforeCompletion := range 2 {
+		shard, id := newMemoryShard(t), extent.NewID(1)
+		upload := makeUploadCommands(0, "a", makeTestPart(id))
+		shard.requireStatus(Status_STATUS_OK, upload[:2]...)
+		shard.onRead, shard.onReadAt = func() { shard.requireStatus(Status_STATUS_OK, upload[2]) }, shard.readCount+1+readsBeforeCompletion
+		require.Equal(t, []bool{true}, shard.checkLiveness("a", id, false).IsLive)
+		require.Nil(t, shard.onRead)
+	}
+}
+
+func TestI12CompletionUsesTheMovedLocation(t *testing.T) {
+	shard, source, destination := newMemoryShard(t), extent.NewID(1), extent.NewID(1)
+	upload := makeUploadCommands(0, "a", makeTestPart(source))
+	shard.requireStatus(Status_STATUS_OK, upload[0], upload[1], makeFence(3, source, 0), &Command{
+		Sequence: 4, Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: encodeTestKey("a"),
+		Moves: []*SegmentMove{{OldExtentId: uint64(source), OldOffset: 4096, Segment: makeTestPart(destination).Segments[0]}},
+	}, upload[2])
+	require.Equal(t, []uint64{uint64(destination)}, getExtentIDs(shard.getObject("a").Parts...))
+}
+
+func TestMoveChangesOnlyTheRecordThatReferencesTheFrame(t *testing.T) {
+	shard := newMemoryShard(t)
+	makeMove := func(sequence uint64, source, destination extent.ID) *Command {
+		return &Command{
+			Sequence: sequence, Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: encodeTestKey("a"),
+			Moves: []*SegmentMove{{OldExtentId: uint64(source), OldOffset: 4096, Segment: makeTestPart(destination).Segments[0]}},
+		}
+	}
+	shard.requireStatus(Status_STATUS_OK, makePut(0, "a", "content", makeTestPart(1)), makeMove(1, 1, 2), makeMove(2, 1, 3))
+	expected := &Object{Md5: []byte("content"), Revision: 1, Parts: []*Part{makeTestPart(2)}}
+	require.True(t, expected.EqualVT(shard.getObject("a")))
+
+	shard.requireStatus(Status_STATUS_OK, &Command{Sequence: 3, Operation: Operation_OPERATION_DELETE_OBJECT, Key: encodeTestKey("a")}, makeMove(4, 2, 3))
+	require.Nil(t, shard.getObject("a"))
+}
+
+func TestI13ClosedShardServesOnlyLaterGenerations(t *testing.T) {
+	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
+		makeClose := func(sequence, generation uint64) *Command {
+			return &Command{Sequence: sequence, Operation: Operation_OPERATION_CLOSE_BUCKET, Key: encodeTestKey(""), BucketGeneration: generation}
+		}
+		drained := &ReadRequest{Query: Query_QUERY_BUCKET_IS_DRAINED, Key: encodeTestKey("z"), BucketGeneration: 3}
+		require.Equal(shard.t, Status_STATUS_CONFLICT, shard.read(drained).Status)
+		shard.requireStatus(Status_STATUS_OK, makeClose(0, 3), makeClose(1, 1))
+		shard = handOver()
+		require.Equal(shard.t, Status_STATUS_OK, shard.read(drained).Status)
+
+		stale, current := makePut(2, "z", "stale"), makePut(3, "z", "current")
+		stale.BucketGeneration, current.BucketGeneration = 2, 4
+		shard.requireStatus(Status_STATUS_BUCKET_CLOSED, stale)
+		shard.requireStatus(Status_STATUS_OK, current)
+		require.Equal(shard.t, Status_STATUS_BUCKET_CLOSED, shard.read(&ReadRequest{Query: Query_QUERY_OBJECT, Key: stale.Key, BucketGeneration: 2}).Status)
+		require.Equal(shard.t, Status_STATUS_BUCKET_NOT_EMPTY, shard.read(drained).Status)
+	})
+}
+
+func TestMalformedCommandsChangeNothing(t *testing.T) {
+	shard := newMemoryShard(t)
+	shard.requireStatus(Status_STATUS_INVALID_REQUEST,
+		&Command{Sequence: 0, Operation: Operation_OPERATION_PUT_OBJECT, Key: keys.EncodeBucket("name")},
+		&Command{Sequence: 1, Operation: 99, Key: encodeTestKey("a")},
+		&Command{Sequence: 2, Operation: Operation_OPERATION_COMPLETE_UPLOAD, Key: encodeTestKey("a"), Value: []byte{formatVersion, 0xff}})
+	require.Empty(t, shard.tables[mainTable])
+	_, err := decodeCommandBatch(appendCommand([]byte{0x08, formatVersion + 1}, makePut(0, "a", "content")))
+	require.ErrorContains(t, err, "format version 2")
+}

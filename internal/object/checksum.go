@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"crypto/sha1"
 	"crypto/sha256"
 	"encoding/base64"
@@ -61,10 +62,12 @@ func (a ChecksumAlgorithm) Size() int { return algorithms[a].size }
 // NewHash returns a hash for any algorithm other than ChecksumNone.
 func (a ChecksumAlgorithm) NewHash() hash.Hash { return algorithms[a].newHash() }
 
+func (a ChecksumAlgorithm) isCRC() bool { return algorithms[a].polynomial != 0 }
+
 // ChecksumType says how the checksum of a multipart object derives from those of its parts.
 type ChecksumType uint8
 
-// The checksum types. The values are stored in upload IDs.
+// The checksum types. The values are stored in records and upload IDs.
 const (
 	// ChecksumTypeDefault selects the algorithm's default in an input.
 	ChecksumTypeDefault ChecksumType = iota
@@ -127,3 +130,13 @@ func (c Checksum) AppendBase64(buffer []byte) []byte {
 
 // String returns the form that AppendBase64 appends.
 func (c Checksum) String() string { return string(c.AppendBase64(nil)) }
+
+// verify compares c, computed from the stored bytes, with what the client declared. A client may omit
+// the suffix of a composite checksum.
+func (c Checksum) verify(expected Checksum) error {
+	if c.Algorithm != expected.Algorithm || !bytes.Equal(c.Digest, expected.Digest) ||
+		expected.PartCount != 0 && expected.PartCount != c.PartCount {
+		return ErrBadDigest.withMessage("The %s checksum %s does not match the received bytes.", expected.Algorithm, expected)
+	}
+	return nil
+}

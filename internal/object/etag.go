@@ -32,7 +32,7 @@ func appendPartCount(buffer []byte, partCount int) []byte {
 
 // parseETag accepts the quoted and the unquoted form. Text that it rejects matches no object.
 func parseETag(text string) (ETag, bool) {
-	digest, suffix, isMultipart := strings.Cut(strings.Trim(text, "\" \t\r\n"), "-")
+	digest, suffix, isMultipart := strings.Cut(trimETag(text), "-")
 	var etag ETag
 	if len(digest) != hex.EncodedLen(md5.Size) {
 		return ETag{}, false
@@ -49,3 +49,5 @@ func parseETag(text string) (ETag, bool) {
 	}
 	return etag, true
 }
+
+func trimETag(text string) string { return strings.Trim(text, "\" \t\r\n") }

@@ -40,7 +40,7 @@ type Info struct {
 
 // Conditions holds the preconditions of a request; a zero field is absent. IfMatch and IfNoneMatch are
 // the header values as sent: "*", or ETags, quoted or not, separated by commas. A write uses only
-// those two, and takes one ETag in each.
+// those two.
 type Conditions struct {
 	IfMatch           string
 	IfNoneMatch       string
@@ -149,7 +149,7 @@ type CopyInput struct {
 	ChecksumAlgorithm ChecksumAlgorithm
 }
 
-// Deletion names one key to delete. IfMatch is "", "*" or one ETag; an absent key always succeeds.
+// Deletion names one key to delete. IfMatch is as in Conditions; an absent key always succeeds.
 type Deletion struct {
 	Key     string
 	IfMatch string

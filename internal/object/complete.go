@@ -1,0 +1,158 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"crypto/md5"
+	"errors"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// CompleteUpload makes the listed parts the key's new version, in one journal entry and without moving a
+// byte. Repeating it succeeds for as long as that version is current, so a client can retry safely.
+func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput) (WriteOutput, error) {
+	id, err := input.parse()
+	if err != nil {
+		return WriteOutput{}, err
+	}
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		page, err := s.metadata.ListParts(ctx, input.Bucket, input.Key, id, 0, MaxPartCount)
+		if err != nil {
+			return WriteOutput{}, translateError(err)
+		}
+		etag, err := computeMultipartETag(input.Parts)
+		if err != nil {
+			return WriteOutput{}, err
+		}
+		if page.Completed != nil {
+			if output := toWriteOutput(page.Completed); output.ETag == etag {
+				return output, nil
+			}
+			return WriteOutput{}, ErrNoSuchUpload
+		}
+		record, parts, err := assembleObject(&input, page, etag)
+		if err != nil {
+			return WriteOutput{}, err
+		}
+		record.ModifiedTime = s.getTimestamp()
+		err = s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, input.Conditions.toRecordConditions())
+		if err == nil {
+			return toWriteOutput(record), nil
+		}
+		// A concurrent request replaced a part or ended the upload; the next listing tells which.
+		hasRaced := errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrNoSuchUpload)
+		if !hasRaced || attempt == maxAttempts {
+			return WriteOutput{}, translateError(err)
+		}
+	}
+}
+
+// computeMultipartETag also checks the form of the part list.
+func computeMultipartETag(parts []CompletedPart) (ETag, error) {
+	if len(parts) == 0 {
+		return ETag{}, ErrInvalidRequest.withMessage("The part list is empty.")
+	}
+	digests := make([]byte, 0, md5.Size*len(parts))
+	for index, part := range parts {
+		if index > 0 && part.PartNumber <= parts[index-1].PartNumber {
+			return ETag{}, ErrInvalidPartOrder
+		}
+		etag, ok := parseETag(part.ETag)
+		if !ok {
+			return ETag{}, newInvalidPartError(part.PartNumber)
+		}
+		digests = append(digests, etag.MD5[:]...)
+	}
+	return ETag{MD5: md5.Sum(digests), PartCount: len(parts)}, nil
+}
+
+func newInvalidPartError(partNumber int) error {
+	return ErrInvalidPart.withMessage("Part %d was not uploaded, or its ETag or checksum does not match.", partNumber)
+}
+
+// assembleObject checks the request against the uploaded parts, and returns the new record and its parts.
+func assembleObject(input *CompleteUploadInput, page *metadata.PartPage, etag ETag) (*metadata.Object, []*metadata.Part, error) {
+	records := make([]*metadata.Part, len(input.Parts))
+	parts := make([]Part, len(input.Parts))
+	var size int64
+	for index, requested := range input.Parts {
+		position, found := slices.BinarySearchFunc(page.Parts, requested.PartNumber, func(part *metadata.Part, number int) int {
+			return cmp.Compare(int(part.Number), number)
+		})
+		if !found {
+			return nil, nil, newInvalidPartError(requested.PartNumber)
+		}
+		part := toPart(page.Parts[position])
+		requestedETag, _ := parseETag(requested.ETag)
+		if requestedETag != part.ETag || requested.Checksum.Digest != nil && part.Checksum.verify(requested.Checksum) != nil {
+			return nil, nil, newInvalidPartError(requested.PartNumber)
+		}
+		records[index], parts[index] = page.Parts[position], part
+		size += part.Size
+	}
+	for _, part := range parts[:len(parts)-1] {
+		if part.Size < MinPartSize {
+			return nil, nil, ErrEntityTooSmall.withMessage("Part %d has %d bytes, but each part except the last needs 5 MiB.", part.PartNumber, part.Size)
+		}
+	}
+	if input.ObjectSize != nil && *input.ObjectSize != size {
+		return nil, nil, ErrInvalidRequest.withMessage("The object size is declared as %d, but the parts have %d bytes.", *input.ObjectSize, size)
+	}
+	checksum, err := computeObjectChecksum(input, page.Upload.Id, parts)
+	if err != nil {
+		return nil, nil, err
+	}
+	writeID := extent.NewWriteID()
+	return &metadata.Object{
+		Size:      uint64(size),
+		Md5:       etag.MD5[:],
+		PartCount: uint32(etag.PartCount),
+		WriteId:   writeID[:],
+		Headers:   page.Upload.Headers,
+		Tags:      page.Upload.Tags,
+		Checksum:  encodeChecksum(checksum),
+	}, records, nil
+}
+
+// computeObjectChecksum derives the object's checksum from those of its parts, and verifies the declared
+// one. If the upload was created without an algorithm, the declared checksum selects it.
+func computeObjectChecksum(input *CompleteUploadInput, id uploadID, parts []Part) (Checksum, error) {
+	algorithm, checksumType := id.getAlgorithm(), id.getChecksumType()
+	if algorithm == ChecksumNone {
+		if algorithm = input.Checksum.Algorithm; algorithm == ChecksumNone {
+			return Checksum{}, nil
+		}
+		var err error
+		if checksumType, err = resolveChecksumType(algorithm, input.ChecksumType); err != nil {
+			return Checksum{}, err
+		}
+	}
+	if input.ChecksumType != ChecksumTypeDefault && input.ChecksumType != checksumType {
+		return Checksum{}, ErrBadDigest.withMessage("The upload was created with the checksum type %s, not %s.", checksumType, input.ChecksumType)
+	}
+	for _, part := range parts {
+		if part.Checksum.Algorithm != algorithm {
+			return Checksum{}, ErrInvalidRequest.withMessage("Part %d was uploaded without a %s checksum.", part.PartNumber, algorithm)
+		}
+	}
+
+	checksum := Checksum{Algorithm: algorithm}
+	if checksumType == ChecksumTypeFullObject {
+		checksum.Digest = combineCRCs(algorithm, parts)
+	} else {
+		composite := algorithm.NewHash()
+		for _, part := range parts {
+			composite.Write(part.Checksum.Digest)
+		}
+		checksum.Digest, checksum.PartCount = composite.Sum(nil), len(parts)
+	}
+	if input.Checksum.Digest != nil {
+		return checksum, checksum.verify(input.Checksum)
+	}
+	return checksum, nil
+}

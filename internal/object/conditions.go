@@ -1,0 +1,68 @@
+package object
+
+import (
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// checkRead evaluates the conditions in the order of RFC 9110, section 13.2.2: an ETag condition
+// overrides the date condition of the same polarity. HTTP dates have a resolution of one second.
+func (c *Conditions) checkRead(info *Info) error {
+	modified := info.ModificationTime.Unix()
+	if c.IfMatch != "" {
+		if !matchesETag(c.IfMatch, info.ETag) {
+			return ErrPreconditionFailed
+		}
+	} else if !c.IfUnmodifiedSince.IsZero() && modified > c.IfUnmodifiedSince.Unix() {
+		return ErrPreconditionFailed
+	}
+	if c.IfNoneMatch != "" {
+		// If-None-Match uses the weak comparison, which ignores the W/ prefix.
+		if matchesETag(strings.ReplaceAll(c.IfNoneMatch, "W/", ""), info.ETag) {
+			return ErrNotModified
+		}
+	} else if !c.IfModifiedSince.IsZero() && modified <= c.IfModifiedSince.Unix() {
+		return ErrNotModified
+	}
+	return nil
+}
+
+func matchesETag(list string, actual ETag) bool {
+	for text := range strings.SplitSeq(list, ",") {
+		if etag, ok := parseETag(text); ok && etag == actual || isWildcard(text) {
+			return true
+		}
+	}
+	return false
+}
+
+func isWildcard(text string) bool { return trimETag(text) == "*" }
+
+// toRecordConditions returns the conditions that the journal decides for a write, or nil for none.
+func (c *Conditions) toRecordConditions() *metadata.Conditions {
+	if c.IfMatch == "" && c.IfNoneMatch == "" {
+		return nil
+	}
+	return &metadata.Conditions{IfMatch: toRecordETags(c.IfMatch), IfNoneMatch: toRecordETags(c.IfNoneMatch)}
+}
+
+func toRecordETags(list string) []*metadata.ETag {
+	if list == "" {
+		return nil
+	}
+	var etags []*metadata.ETag
+	for text := range strings.SplitSeq(list, ",") {
+		if isWildcard(text) {
+			return []*metadata.ETag{{Any: true}}
+		}
+		if etag, ok := parseETag(text); ok {
+			etags = append(etags, &metadata.ETag{Md5: etag.MD5[:], PartCount: uint32(etag.PartCount)})
+		}
+	}
+	if len(etags) == 0 {
+		// An empty list would be no condition; an ETag without an MD5 matches nothing.
+		return []*metadata.ETag{{}}
+	}
+	return etags
+}

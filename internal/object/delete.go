@@ -1,0 +1,57 @@
+package object
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// DeleteObject deletes a key. Deleting an absent key succeeds, with or without a condition.
+func (s *Service) DeleteObject(ctx context.Context, bucket string, deletion Deletion) error {
+	if err := validateKey(deletion.Key); err != nil {
+		return err
+	}
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	return translateDeleteError(s.metadata.DeleteObject(ctx, bucket, deletion.Key, deletion.toRecordConditions()))
+}
+
+// DeleteObjects deletes up to MaxPageSize keys, with one journal command for each shard. It returns one
+// result per deletion, nil for success, unless the whole request fails.
+func (s *Service) DeleteObjects(ctx context.Context, bucket string, deletions []Deletion) ([]error, error) {
+	if len(deletions) > MaxPageSize {
+		return nil, ErrInvalidRequest.withMessage("One request can delete at most %d keys.", MaxPageSize)
+	}
+	results := make([]error, len(deletions))
+	valid := make([]metadata.Deletion, 0, len(deletions))
+	for index, deletion := range deletions {
+		if results[index] = validateKey(deletion.Key); results[index] == nil {
+			valid = append(valid, metadata.Deletion{Key: deletion.Key, Conditions: deletion.toRecordConditions()})
+		}
+	}
+
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	outcomes, err := s.metadata.DeleteObjects(ctx, bucket, valid)
+	if err != nil {
+		return nil, translateError(err)
+	}
+	for index := range results {
+		if results[index] == nil {
+			results[index], outcomes = translateDeleteError(outcomes[0]), outcomes[1:]
+		}
+	}
+	return results, nil
+}
+
+func (d Deletion) toRecordConditions() *metadata.Conditions {
+	return (&Conditions{IfMatch: d.IfMatch}).toRecordConditions()
+}
+
+func translateDeleteError(err error) error {
+	if err = translateError(err); errors.Is(err, ErrNoSuchKey) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,142 @@
+package object
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// GetObject returns the selected bytes of the current version.
+func (s *Service) GetObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
+	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(stepContext context.Context, record *metadata.Object) error {
+		if err := s.selectBytes(stepContext, &input, record, &output); err != nil || output.Length == 0 {
+			return err
+		}
+		if len(record.Parts) == 1 {
+			writeID := extent.WriteID(record.Parts[0].WriteId)
+			if data, isCached := s.reader.ReadCached(writeID, output.Offset, output.Length); isCached {
+				output.Data = data
+				return nil
+			}
+		}
+		var err error
+		output.Body, err = s.openBody(ctx, input.Bucket, input.Key, record, output.Offset, output.Length)
+		return err
+	})
+	return output, err
+}
+
+// HeadObject is GetObject without the body.
+func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
+	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(ctx context.Context, record *metadata.Object) error {
+		return s.selectBytes(ctx, &input, record, &output)
+	})
+	return output, err
+}
+
+// GetObjectAttributes describes the current version and one page of its parts. As in GetInput, the parts
+// are numbered from 1 without gaps, whatever their numbers in the upload were.
+func (s *Service) GetObjectAttributes(ctx context.Context, bucket, key string, conditions Conditions, page PartPage) (output AttributesOutput, err error) {
+	err = s.readCurrentVersion(ctx, bucket, key, func(ctx context.Context, record *metadata.Object) error {
+		output = AttributesOutput{Info: toInfo(record)}
+		first := max(page.PartNumberMarker, 0)
+		count := min(clampPageSize(page.MaxParts), output.ETag.PartCount-first)
+		if err := conditions.checkRead(&output.Info); err != nil || count <= 0 {
+			return err
+		}
+		parts, err := s.metadata.ReadPartsByIndex(ctx, bucket, key, record, first, count)
+		for index, part := range parts {
+			output.Parts = append(output.Parts, Part{
+				PartNumber:  first + index + 1,
+				WriteOutput: WriteOutput{Size: int64(part.Size), Checksum: decodeChecksum(part.Checksum, 0)},
+			})
+		}
+		output.NextPartNumberMarker = first + count
+		output.IsTruncated = first+count < output.ETag.PartCount
+		return err
+	})
+	return output, err
+}
+
+// readCurrentVersion calls read with the key's record, and again with the newer record if that version is
+// replaced and its layout or bytes are reclaimed before read has used them.
+func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, read func(context.Context, *metadata.Object) error) error {
+	if err := validateKey(key); err != nil {
+		return err
+	}
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		record, err := s.metadata.GetObject(ctx, bucket, key)
+		if err == nil {
+			err = read(ctx, record)
+		}
+		if !errors.Is(err, metadata.ErrObjectReplaced) || attempt == maxAttempts {
+			return translateError(err)
+		}
+	}
+}
+
+// selectBytes applies the conditions, and then the range or the part number, to record.
+func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *metadata.Object, output *GetOutput) error {
+	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size)}
+	if output.Checksum.Algorithm != ChecksumNone {
+		output.ChecksumType = output.Checksum.Type()
+	}
+	if err := input.Conditions.checkRead(&output.Info); err != nil {
+		return err
+	}
+	switch {
+	case input.PartNumber != 0 && input.Range.Kind != RangeNone:
+		return ErrInvalidRequest.withMessage("A request cannot have both a Range header and a partNumber.")
+	case input.PartNumber != 0:
+		return s.selectPart(ctx, input, record, output)
+	case input.Range.Kind != RangeNone:
+		var isSatisfiable bool
+		if output.Offset, output.Length, isSatisfiable = input.Range.resolve(output.Size); !isSatisfiable {
+			return ErrInvalidRange
+		}
+		output.IsPartial, output.Checksum = output.Length > 0, Checksum{}
+	}
+	return nil
+}
+
+func (s *Service) selectPart(ctx context.Context, input *GetInput, record *metadata.Object, output *GetOutput) error {
+	if err := validatePartNumber(input.PartNumber); err != nil {
+		return err
+	}
+	if partCount := max(output.ETag.PartCount, 1); input.PartNumber > partCount {
+		return ErrInvalidPart.withMessage("The partNumber %d exceeds the object's %d parts.", input.PartNumber, partCount)
+	}
+	if record.PartCount > 0 {
+		parts, err := s.metadata.ReadPartsByIndex(ctx, input.Bucket, input.Key, record, input.PartNumber-1, 1)
+		if err != nil {
+			return err
+		}
+		// An empty object stores no parts.
+		if len(parts) > 0 {
+			output.Offset, output.Length = int64(parts[0].Offset), int64(parts[0].Size)
+			output.Checksum = decodeChecksum(parts[0].Checksum, 0)
+		}
+	}
+	// Content-Range cannot express an empty range.
+	output.IsPartial = output.Length > 0
+	return nil
+}
+
+// resolve clamps the range to an object of the given size (RFC 9110, section 14.1.2).
+func (r Range) resolve(size int64) (offset, length int64, isSatisfiable bool) {
+	switch r.Kind {
+	case RangeBounded:
+		return r.First, min(r.Last, size-1) - r.First + 1, r.First < size
+	case RangeFrom:
+		return r.First, size - r.First, r.First < size
+	case RangeSuffix:
+		length = min(r.SuffixLength, size)
+		return size - length, length, r.SuffixLength > 0
+	default:
+		return 0, size, true
+	}
+}

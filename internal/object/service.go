@@ -1,0 +1,92 @@
+package object
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// maxAttempts bounds how often a request starts again because a concurrent change, such as compaction,
+// invalidated what it had read.
+const maxAttempts = 8
+
+// Config holds the dependencies of a Service, which does not close them.
+type Config struct {
+	Metadata *metadata.Client
+	Writer   *extent.Writer
+	Reader   *extent.Reader
+	Clock    clock.Clock
+}
+
+// Service implements Operations. It starts no goroutine.
+type Service struct {
+	metadata  *metadata.Client
+	writer    *extent.Writer
+	reader    *extent.Reader
+	clock     clock.Clock
+	deadlines deadlines
+}
+
+var _ Operations = (*Service)(nil)
+
+// NewService returns a Service that is ready for use.
+func NewService(config Config) *Service {
+	return &Service{
+		metadata: config.Metadata,
+		writer:   config.Writer,
+		reader:   config.Reader,
+		clock:    config.Clock,
+	}
+}
+
+func (s *Service) getTimestamp() int64 { return s.clock.Wall().UnixMilli() }
+
+func toTime(timestamp int64) time.Time { return time.UnixMilli(timestamp).UTC() }
+
+// clientErrors lists the only storage errors that may become a 4xx: each is a proven outcome.
+var clientErrors = []struct {
+	cause  error
+	result *Error
+}{
+	{metadata.ErrNoSuchKey, ErrNoSuchKey},
+	{metadata.ErrPreconditionFailed, ErrPreconditionFailed},
+	{metadata.ErrNoSuchBucket, ErrNoSuchBucket},
+	{metadata.ErrNoSuchUpload, ErrNoSuchUpload},
+	{metadata.ErrBucketExists, ErrBucketExists},
+	{metadata.ErrBucketNotEmpty, ErrBucketNotEmpty},
+}
+
+// translateError converts an error of the metadata or extent layer to an *Error, and nil to nil.
+func translateError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if translated, ok := err.(*Error); ok { //nolint:errorlint // An *Error that is only a cause is not the outcome.
+		return translated
+	}
+	if errors.Is(err, metadata.ErrOutcomeUnknown) {
+		return ErrUnavailable.withCause(err)
+	}
+	for _, candidate := range clientErrors {
+		if errors.Is(err, candidate.cause) {
+			return candidate.result
+		}
+	}
+	return toStorageFailure(err)
+}
+
+// toStorageFailure returns a server-side *Error, whatever err wraps.
+func toStorageFailure(err error) error {
+	switch {
+	case errors.Is(err, metadata.ErrOverloaded), errors.Is(err, extent.ErrOverloaded):
+		return ErrOverloaded.withCause(err)
+	case errors.Is(err, extent.ErrClusterFull):
+		return ErrClusterFull.withCause(err)
+	case errors.Is(err, extent.ErrCorrupt):
+		return ErrInternal.withCause(err)
+	}
+	return ErrUnavailable.withCause(err)
+}

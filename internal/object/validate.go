@@ -1,0 +1,76 @@
+package object
+
+import (
+	"cmp"
+	"net/netip"
+	"strings"
+	"unicode/utf8"
+)
+
+const (
+	minBucketNameLength = 3
+	maxBucketNameLength = 63
+	maxTagNameLength    = 128
+	maxTagValueLength   = 256
+)
+
+// isValidBucketName applies the S3 rules, which make every name usable as DNS labels.
+func isValidBucketName(name string) bool {
+	if len(name) < minBucketNameLength || len(name) > maxBucketNameLength {
+		return false
+	}
+	for label := range strings.SplitSeq(name, ".") {
+		if label == "" || label[0] == '-' || label[len(label)-1] == '-' ||
+			strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+			return false
+		}
+	}
+	_, err := netip.ParseAddr(name)
+	return err != nil
+}
+
+func validateKey(key string) error {
+	switch {
+	case len(key) > MaxKeyLength:
+		return ErrKeyTooLong
+	case key == "":
+		return ErrInvalidArgument.withMessage("The key is empty.")
+	case !utf8.ValidString(key):
+		return ErrInvalidArgument.withMessage("The key is not valid UTF-8.")
+	}
+	return nil
+}
+
+func validateObject(key string, tags Pairs) error {
+	return cmp.Or(validateKey(key), validateTags(tags))
+}
+
+func validatePartNumber(partNumber int) error {
+	if partNumber < 1 || partNumber > MaxPartCount {
+		return ErrInvalidArgument.withMessage("The part number %d is not between 1 and %d.", partNumber, MaxPartCount)
+	}
+	return nil
+}
+
+func validateTags(tags Pairs) error {
+	if len(tags) == 0 {
+		return nil
+	}
+	names := make(map[string]bool, MaxTagCount)
+	for name, value := range tags.All() {
+		switch {
+		case len(names) == MaxTagCount:
+			return ErrInvalidTag.withMessage("An object can have at most %d tags.", MaxTagCount)
+		case len(name) == 0 || utf8.RuneCount(name) > maxTagNameLength || !utf8.Valid(name):
+			return ErrInvalidTag.withMessage("A tag key must have 1 to %d characters of UTF-8.", maxTagNameLength)
+		case utf8.RuneCount(value) > maxTagValueLength || !utf8.Valid(value):
+			return ErrInvalidTag.withMessage("The value of tag %q must have at most %d characters of UTF-8.", name, maxTagValueLength)
+		case names[string(name)]:
+			return ErrInvalidTag.withMessage("The tag key %q is repeated.", name)
+		}
+		names[string(name)] = true
+	}
+	return nil
+}
+
+func clampPageSize(requested int) int { return min(max(requested, 0), MaxPageSize) }

@@ -1,0 +1,190 @@
+package object
+
+import (
+	"context"
+	"crypto/md5"
+	"errors"
+	"io"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// destination is the record that a payload is written for: an object, or a part if uploadID is set.
+type destination struct {
+	bucket, key string
+
+	headers, tags Pairs
+	conditions    *metadata.Conditions
+
+	uploadID   uploadID
+	partNumber int
+}
+
+// PutObject stores a new version of a key.
+func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, error) {
+	if err := validateObject(input.Key, input.Tags); err != nil {
+		return WriteOutput{}, err
+	}
+	return s.writePayload(ctx, &input.Payload, &destination{
+		bucket:     input.Bucket,
+		key:        input.Key,
+		headers:    input.Headers,
+		tags:       input.Tags,
+		conditions: input.Conditions.toRecordConditions(),
+	})
+}
+
+func (s *Service) writePayload(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
+	switch {
+	case payload.Reader == nil:
+		return s.writeBuffered(ctx, payload, target)
+	case payload.Size > MaxPayloadSize:
+		return WriteOutput{}, ErrEntityTooLarge
+	}
+	// The reader of a streamed payload keeps a pointer to it; the copy keeps buffered ones off the heap.
+	streamed := *payload
+	return s.writeStreamed(ctx, &streamed, target)
+}
+
+// writeBuffered verifies the payload before it stores a byte, and can write it more than once. All of its
+// steps share one deadline.
+func (s *Service) writeBuffered(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
+	digest := md5.Sum(payload.Data)
+	digester := newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())
+	digester.write(payload.Data)
+	checksum, err := digester.verify(payload, digest[:])
+	if err != nil {
+		return WriteOutput{}, err
+	}
+
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		part := &metadata.Part{Size: uint64(len(payload.Data)), Md5: digest[:], Checksum: checksum}
+		output, err := s.storeAndCommit(ctx, payload.Data, part, target)
+		isRefused := errors.Is(err, metadata.ErrBucketReplaced) || errors.Is(err, metadata.ErrExtentFenced)
+		if !isRefused || attempt == maxAttempts {
+			return output, translateError(err)
+		}
+	}
+}
+
+func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadata.Part, target *destination) (WriteOutput, error) {
+	bucket, err := s.metadata.ResolveBucket(ctx, target.bucket)
+	if err != nil {
+		return WriteOutput{}, err
+	}
+	writeID := extent.NewWriteID()
+	part.WriteId = writeID[:]
+	if len(data) > 0 {
+		written, err := s.writer.WriteBytes(ctx, extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: writeID}, data)
+		if err != nil {
+			return WriteOutput{}, toStorageFailure(err)
+		}
+		defer written.Release()
+		part.Segments = written.Segments
+		if target.uploadID == nil {
+			s.metadata.OfferBody(bucket, target.key, part.WriteId, data)
+		}
+	}
+	return s.commit(ctx, bucket, part, target)
+}
+
+// writeStreamed stores the payload as it arrives, and verifies it before the commit.
+func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
+	bucket, err := s.proveDestination(ctx, target)
+	if err != nil {
+		return WriteOutput{}, translateError(err)
+	}
+
+	transferContext, stall := startStallTimer(ctx)
+	defer stall.stop()
+	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
+	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}
+	// MD5 is the slowest stage and cannot be split, so it runs beside receiving and replication.
+	digest := md5.New()
+	written, err := s.writer.WriteObserved(transferContext, owner, payload.Size, reader, func(chunk []byte) { digest.Write(chunk) })
+	stall.pause()
+	part := &metadata.Part{WriteId: owner.WriteID[:], Size: uint64(reader.size), Md5: digest.Sum(nil)}
+	if err == nil {
+		defer written.Release()
+		part.Segments = written.Segments
+	}
+	switch {
+	case reader.err != nil && reader.err != io.EOF:
+		return WriteOutput{}, reader.err
+	case err != nil:
+		return WriteOutput{}, toStorageFailure(err)
+	case reader.err == nil:
+		return WriteOutput{}, ErrInternal.withCause(errors.New("extent writer returned before the end of the body"))
+	}
+	if part.Checksum, err = reader.digester.verify(payload, part.Md5); err != nil {
+		return WriteOutput{}, err
+	}
+
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	output, err := s.commit(ctx, bucket, part, target)
+	if errors.Is(err, metadata.ErrBucketReplaced) {
+		// The ID was current when the request began, so the bucket was absent at some moment since.
+		return WriteOutput{}, ErrNoSuchBucket
+	}
+	return output, translateError(err)
+}
+
+// proveDestination returns the bucket's current ID, because a streamed payload cannot be written again
+// under another. It asks the key's shard and not the root, which a write must not depend on, and refuses
+// an absent bucket or upload before the transfer.
+func (s *Service) proveDestination(ctx context.Context, target *destination) (*metadata.Bucket, error) {
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	var err error
+	if target.uploadID != nil {
+		_, err = s.listUploadedParts(ctx, target.bucket, target.key, target.uploadID, 0, 0)
+	} else {
+		_, err = s.metadata.ReadObject(ctx, target.bucket, target.key)
+	}
+	if err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
+		return nil, err
+	}
+	return s.metadata.ResolveBucket(ctx, target.bucket)
+}
+
+// commit proposes the record of part, whose bytes are durable (I9).
+func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *metadata.Part, target *destination) (WriteOutput, error) {
+	if target.uploadID != nil {
+		part.Number, part.ModifiedTime = uint32(target.partNumber), s.getTimestamp()
+		if err := s.metadata.PutPart(ctx, bucket, target.key, target.uploadID, part); err != nil {
+			return WriteOutput{}, err
+		}
+		return toPart(part).WriteOutput, nil
+	}
+	record := &metadata.Object{
+		Size:         part.Size,
+		Md5:          part.Md5,
+		ModifiedTime: s.getTimestamp(),
+		WriteId:      part.WriteId,
+		Headers:      target.headers,
+		Tags:         target.tags,
+		Checksum:     part.Checksum,
+	}
+	if part.Size > 0 {
+		part.Md5, part.Checksum = nil, nil
+		record.Parts = []*metadata.Part{part}
+	}
+	if err := s.metadata.PutObject(ctx, bucket, target.key, record, target.conditions); err != nil {
+		return WriteOutput{}, err
+	}
+	return toWriteOutput(record), nil
+}
+
+// SetObjectTags replaces the tags of the current version; an empty list deletes them.
+func (s *Service) SetObjectTags(ctx context.Context, bucket, key string, tags Pairs) error {
+	if err := validateObject(key, tags); err != nil {
+		return err
+	}
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	return translateError(s.metadata.SetTags(ctx, bucket, key, tags))
+}

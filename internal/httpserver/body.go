@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http/httputil"
 )
@@ -51,18 +52,18 @@ func (e *Exchange) Read(buffer []byte) (count int, err error) {
 		return 0, e.bodyErr
 	}
 	if e.chunks != nil {
-		if count, err = e.chunks.Read(buffer); err == io.EOF {
+		if count, err = e.chunks.Read(buffer); errors.Is(err, io.EOF) {
 			err = e.skipTrailers()
 		}
 	} else {
 		count, err = e.connection.input.Read(buffer[:min(int64(len(buffer)), e.unreadLength)])
 		if e.unreadLength -= int64(count); e.unreadLength == 0 {
 			err = io.EOF
-		} else if err == io.EOF {
+		} else if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
 	}
-	if e.bodyErr = err; err == io.EOF {
+	if e.bodyErr = err; errors.Is(err, io.EOF) {
 		e.endBody()
 	}
 	return count, err
@@ -89,7 +90,7 @@ func (e *Exchange) skipTrailers() error {
 // canSkipBody reports whether the start of the next request can be found cheaply. A client that waits
 // for 100 Continue may or may not send its body after an error, so its connection is not reusable.
 func (e *Exchange) canSkipBody() bool {
-	return e.bodyErr == io.EOF || (e.bodyErr == nil && e.chunks == nil && !e.owesContinue && e.unreadLength <= maxDiscardedSize)
+	return errors.Is(e.bodyErr, io.EOF) || (e.bodyErr == nil && e.chunks == nil && !e.owesContinue && e.unreadLength <= maxDiscardedSize)
 }
 
 // finishBody discards what the handler left unread, or else ends the connection.
@@ -97,7 +98,7 @@ func (e *Exchange) finishBody() {
 	if e.bodyErr == nil && !e.connection.isFinished && e.hasResponded {
 		_, _ = io.Copy(io.Discard, e)
 	}
-	if e.bodyErr != io.EOF {
+	if !errors.Is(e.bodyErr, io.EOF) {
 		e.connection.isFinished, e.connection.hasUnreadInput = true, true
 	}
 }

@@ -131,7 +131,7 @@ func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte,
 		switch length += count; {
 		case length > maxSize:
 			return nil, tooLarge
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return (*c.bodyBuffer)[:length], nil
 		case err != nil:
 			return nil, err

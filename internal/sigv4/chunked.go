@@ -131,7 +131,7 @@ func (r *ChunkReader) readTrailers() error {
 	var claimed string
 	for range maxTrailerLines {
 		line, err := r.readLine()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return r.verifyTrailers(claimed)
 		}
 		if err != nil {
@@ -181,7 +181,7 @@ func (r *ChunkReader) readLine() ([]byte, error) {
 }
 
 func rejectEOF(err error) error {
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	}
 	return err

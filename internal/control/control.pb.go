@@ -685,7 +685,6 @@ type ChangeRequest struct {
 	//
 	//	*ChangeRequest_AddAccessKey
 	//	*ChangeRequest_RevokeAccessKey
-	//	*ChangeRequest_DrainNode
 	Change        isChangeRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -746,15 +745,6 @@ func (x *ChangeRequest) GetRevokeAccessKey() string {
 	return ""
 }
 
-func (x *ChangeRequest) GetDrainNode() string {
-	if x != nil {
-		if x, ok := x.Change.(*ChangeRequest_DrainNode); ok {
-			return x.DrainNode
-		}
-	}
-	return ""
-}
-
 type isChangeRequest_Change interface {
 	isChangeRequest_Change()
 }
@@ -767,16 +757,9 @@ type ChangeRequest_RevokeAccessKey struct {
 	RevokeAccessKey string `protobuf:"bytes,2,opt,name=revoke_access_key,json=revokeAccessKey,proto3,oneof"`
 }
 
-type ChangeRequest_DrainNode struct {
-	// The name of a node.
-	DrainNode string `protobuf:"bytes,3,opt,name=drain_node,json=drainNode,proto3,oneof"`
-}
-
 func (*ChangeRequest_AddAccessKey) isChangeRequest_Change() {}
 
 func (*ChangeRequest_RevokeAccessKey) isChangeRequest_Change() {}
-
-func (*ChangeRequest_DrainNode) isChangeRequest_Change() {}
 
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -989,12 +972,10 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xaa\x01\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x89\x01\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
-	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
-	"\n" +
-	"drain_node\x18\x03 \x01(\tH\x00R\tdrainNodeB\b\n" +
+	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKeyB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\"\x10\n" +
@@ -1077,7 +1058,6 @@ func file_internal_control_control_proto_init() {
 	file_internal_control_control_proto_msgTypes[9].OneofWrappers = []any{
 		(*ChangeRequest_AddAccessKey)(nil),
 		(*ChangeRequest_RevokeAccessKey)(nil),
-		(*ChangeRequest_DrainNode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -297,15 +297,6 @@ func (m *ChangeRequest_RevokeAccessKey) CloneVT() isChangeRequest_Change {
 	return r
 }
 
-func (m *ChangeRequest_DrainNode) CloneVT() isChangeRequest_Change {
-	if m == nil {
-		return (*ChangeRequest_DrainNode)(nil)
-	}
-	r := new(ChangeRequest_DrainNode)
-	r.DrainNode = m.DrainNode
-	return r
-}
-
 func (m *ChangeResponse) CloneVT() *ChangeResponse {
 	if m == nil {
 		return (*ChangeResponse)(nil)
@@ -773,23 +764,6 @@ func (this *ChangeRequest_RevokeAccessKey) EqualVT(thatIface isChangeRequest_Cha
 		return false
 	}
 	if this.RevokeAccessKey != that.RevokeAccessKey {
-		return false
-	}
-	return true
-}
-
-func (this *ChangeRequest_DrainNode) EqualVT(thatIface isChangeRequest_Change) bool {
-	that, ok := thatIface.(*ChangeRequest_DrainNode)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if this.DrainNode != that.DrainNode {
 		return false
 	}
 	return true
@@ -1614,20 +1588,6 @@ func (m *ChangeRequest_RevokeAccessKey) MarshalToSizedBufferVT(dAtA []byte) (int
 	dAtA[i] = 0x12
 	return len(dAtA) - i, nil
 }
-func (m *ChangeRequest_DrainNode) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ChangeRequest_DrainNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	i -= len(m.DrainNode)
-	copy(dAtA[i:], m.DrainNode)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DrainNode)))
-	i--
-	dAtA[i] = 0x1a
-	return len(dAtA) - i, nil
-}
 func (m *ChangeResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2095,16 +2055,6 @@ func (m *ChangeRequest_RevokeAccessKey) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.RevokeAccessKey)
-	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	return n
-}
-func (m *ChangeRequest_DrainNode) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.DrainNode)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -3875,38 +3825,6 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Change = &ChangeRequest_RevokeAccessKey{RevokeAccessKey: string(dAtA[iNdEx:postIndex])}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DrainNode", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Change = &ChangeRequest_DrainNode{DrainNode: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6080,42 +5998,6 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Change = &ChangeRequest_RevokeAccessKey{RevokeAccessKey: stringValue}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DrainNode", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.Change = &ChangeRequest_DrainNode{DrainNode: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -15,17 +15,17 @@ type nodeCondition struct {
 	isStable bool
 }
 
-// ledShard is a shard and the node that leads it.
-type ledShard struct {
-	report *ShardReport
-	leader topology.NodeID
+// LedShard is a shard and the node that leads it.
+type LedShard struct {
+	Report *ShardReport
+	Leader topology.NodeID
 }
 
 // planner decides which voters and leaders move. It does no I/O.
 type planner struct {
 	snapshot   *topology.Snapshot
 	conditions map[topology.NodeID]nodeCondition
-	shards     []ledShard
+	shards     []LedShard
 	// voterGracePeriod is how long a node may be down before its voters move to other nodes.
 	voterGracePeriod time.Duration
 
@@ -39,19 +39,19 @@ type planner struct {
 func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 	p.voterCounts, p.leaderCounts = map[topology.NodeID]int{}, map[topology.NodeID]int{}
 	for _, shard := range p.shards {
-		p.leaderCounts[shard.leader]++
-		for _, voter := range shard.report.Shard.Voters {
+		p.leaderCounts[shard.Leader]++
+		for _, voter := range shard.Report.Shard.Voters {
 			p.voterCounts[topology.GetStoreNode(voter)]++
 		}
 	}
 	actions := map[topology.NodeID][]*ShardAction{}
-	addAction := func(shard ledShard, action *ShardAction) {
-		action.ShardId, action.Generation = shard.report.Shard.Id, shard.report.Shard.Generation
-		actions[shard.leader] = append(actions[shard.leader], action)
+	addAction := func(shard LedShard, action *ShardAction) {
+		action.ShardId, action.Generation = shard.Report.Shard.Id, shard.Report.Shard.Generation
+		actions[shard.Leader] = append(actions[shard.Leader], action)
 	}
 	isIdle := true
 	for _, shard := range p.shards {
-		if shard.report.IsBusy {
+		if shard.Report.IsBusy {
 			isIdle = false
 		} else if action := p.planReplacement(shard); action != nil {
 			addAction(shard, action)
@@ -61,7 +61,7 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 	if !isIdle {
 		return actions
 	}
-	for _, planMove := range []func(ledShard) *ShardAction{p.planLeaderMove, p.planVoterMove} {
+	for _, planMove := range []func(LedShard) *ShardAction{p.planLeaderMove, p.planVoterMove} {
 		for _, shard := range p.shards {
 			if action := planMove(shard); action != nil {
 				addAction(shard, action)
@@ -73,8 +73,8 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 }
 
 // planReplacement replaces a voter whose store is gone or whose node is leaving.
-func (p *planner) planReplacement(shard ledShard) *ShardAction {
-	for _, voter := range shard.report.Shard.Voters {
+func (p *planner) planReplacement(shard LedShard) *ShardAction {
+	for _, voter := range shard.Report.Shard.Voters {
 		node := p.snapshot.FindNode(topology.GetStoreNode(voter))
 		isLost := node.GetStoreId() != voter || p.conditions[node.GetId()].downtime > p.voterGracePeriod
 		if !isLost && !node.GetDraining() {
@@ -88,8 +88,8 @@ func (p *planner) planReplacement(shard ledShard) *ShardAction {
 }
 
 // buildReplacement moves leadership first if the voter to replace is the leader.
-func (p *planner) buildReplacement(shard ledShard, voter topology.StoreID, target *topology.Node) *ShardAction {
-	if topology.GetStoreNode(voter) != shard.leader {
+func (p *planner) buildReplacement(shard LedShard, voter topology.StoreID, target *topology.Node) *ShardAction {
+	if topology.GetStoreNode(voter) != shard.Leader {
 		p.voterCounts[target.Id]++
 		return &ShardAction{ReplacedStore: voter, TargetStore: target.StoreId}
 	}
@@ -101,8 +101,8 @@ func (p *planner) buildReplacement(shard ledShard, voter topology.StoreID, targe
 
 // chooseTarget returns the node that should take over from voter, or nil. It is in the voter's
 // zone and holds no other voter of the shard (I1).
-func (p *planner) chooseTarget(shard ledShard, voter topology.StoreID) *topology.Node {
-	descriptor := shard.report.Shard
+func (p *planner) chooseTarget(shard LedShard, voter topology.StoreID) *topology.Node {
+	descriptor := shard.Report.Shard
 	zone := p.snapshot.FindNode(topology.GetStoreNode(voter)).GetZone()
 	var best *topology.Node
 	for _, node := range p.snapshot.Nodes {
@@ -124,11 +124,11 @@ func (p *planner) chooseTarget(shard ledShard, voter topology.StoreID) *topology
 }
 
 // chooseLeader returns the node of the live voter that leads the fewest shards, or nil.
-func (p *planner) chooseLeader(shard ledShard) *topology.Node {
+func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 	var best *topology.Node
-	for _, voter := range shard.report.LiveVoters {
+	for _, voter := range shard.Report.LiveVoters {
 		node := p.snapshot.FindNode(topology.GetStoreNode(voter))
-		if node.GetStoreId() != voter || node.Id == shard.leader || node.Draining || !p.conditions[node.Id].isStable {
+		if node.GetStoreId() != voter || node.Id == shard.Leader || node.Draining || !p.conditions[node.Id].isStable {
 			continue
 		}
 		if best == nil || p.leaderCounts[node.Id] < p.leaderCounts[best.Id] {
@@ -138,22 +138,22 @@ func (p *planner) chooseLeader(shard ledShard) *topology.Node {
 	return best
 }
 
-func (p *planner) planLeaderMove(shard ledShard) *ShardAction {
+func (p *planner) planLeaderMove(shard LedShard) *ShardAction {
 	target := p.chooseLeader(shard)
-	if target == nil || p.leaderCounts[shard.leader]-p.leaderCounts[target.Id] < 2 {
+	if target == nil || p.leaderCounts[shard.Leader]-p.leaderCounts[target.Id] < 2 {
 		return nil
 	}
 	return &ShardAction{TargetStore: target.StoreId}
 }
 
-func (p *planner) planVoterMove(shard ledShard) *ShardAction {
-	if len(shard.report.LiveVoters) < len(shard.report.Shard.Voters) {
+func (p *planner) planVoterMove(shard LedShard) *ShardAction {
+	if len(shard.Report.LiveVoters) < len(shard.Report.Shard.Voters) {
 		return nil
 	}
-	for _, voter := range shard.report.Shard.Voters {
+	for _, voter := range shard.Report.Shard.Voters {
 		source := topology.GetStoreNode(voter)
 		target := p.chooseTarget(shard, voter)
-		if source != shard.leader && target != nil && p.conditions[target.Id].isStable &&
+		if source != shard.Leader && target != nil && p.conditions[target.Id].isStable &&
 			p.voterCounts[source]-p.voterCounts[target.Id] >= 2 {
 			return p.buildReplacement(shard, voter, target)
 		}

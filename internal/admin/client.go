@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+// Client calls the admin API of one node.
+type Client struct {
+	// Endpoint is the URL of the node's admin port.
+	Endpoint string
+	// Token is the cluster's join token.
+	Token string
+}
+
+// callJSON sends input as JSON and decodes the response.
+func callJSON[Output any](ctx context.Context, client Client, method, path string, input any) (Output, error) {
+	var output Output
+	body, err := json.Marshal(input)
+	if err != nil {
+		return output, err
+	}
+	response, err := client.Fetch(ctx, method, path, body)
+	if err != nil {
+		return output, err
+	}
+	return output, json.Unmarshal(response, &output)
+}
+
+// Fetch sends an authenticated request, and returns the body of a successful response.
+func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.Endpoint, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.SetBasicAuth(userName, DerivePassword(c.Token))
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	responseBody, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %s (HTTP %d)", c.Endpoint, bytes.TrimSpace(responseBody), response.StatusCode)
+	}
+	return responseBody, err
+}
+
+// CheckLive returns nil if the node's process answers.
+func (c Client) CheckLive(ctx context.Context) error {
+	_, err := c.Fetch(ctx, http.MethodGet, "/livez", nil)
+	return err
+}
+
+// CheckReady returns nil if the node can serve S3 requests.
+func (c Client) CheckReady(ctx context.Context) error {
+	_, err := c.Fetch(ctx, http.MethodGet, "/readyz", nil)
+	return err
+}
+
+// GetStatus returns the status of the cluster.
+func (c Client) GetStatus(ctx context.Context) (*Status, error) {
+	return callJSON[*Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// CreateKey creates an access key, which every node that is up accepts when the call returns.
+func (c Client) CreateKey(ctx context.Context, options KeyOptions) (Key, error) {
+	return callJSON[Key](ctx, c, http.MethodPost, "/v1/keys", options)
+}
+
+// ListKeys returns the access keys without their secrets.
+func (c Client) ListKeys(ctx context.Context) ([]Key, error) {
+	return callJSON[[]Key](ctx, c, http.MethodGet, "/v1/keys", nil)
+}
+
+// RevokeKey deletes an access key, which every node that is up refuses when the call returns.
+func (c Client) RevokeKey(ctx context.Context, accessKey string) error {
+	_, err := c.Fetch(ctx, http.MethodDelete, "/v1/keys/"+url.PathEscape(accessKey), nil)
+	return err
+}
+
+// InjectFault injects a fault into the node, which must run with --fault-injection.
+func (c Client) InjectFault(ctx context.Context, fault Fault) error {
+	_, err := callJSON[struct{}](ctx, c, http.MethodPost, "/v1/fault", fault)
+	return err
+}

@@ -1,0 +1,142 @@
+// Package admin is a node's HTTP interface for operators, and its client: cluster status, access
+// keys, metrics, health probes and fault injection.
+package admin
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tyto-store/tyto/internal/control"
+)
+
+const (
+	userName        = "admin"
+	maxRequestBytes = 1 << 20
+)
+
+// Backend is the part of a running node that the API calls.
+type Backend interface {
+	// GetControlClient fails until the node has joined a cluster.
+	GetControlClient() (*control.Client, error)
+	// CheckReady returns nil if the node can serve S3 requests.
+	CheckReady() error
+	InjectFault(fault Fault) error
+}
+
+// Config configures NewHandler.
+type Config struct {
+	Backend  Backend
+	Token    string
+	Gatherer prometheus.Gatherer
+	// FaultInjection adds the fault route. Without it, the route does not exist.
+	FaultInjection bool
+}
+
+// DerivePassword returns the admin password of the cluster with the given join token. It is a
+// one-way function of the token, so that an intercepted password cannot be used to join.
+func DerivePassword(token string) string {
+	mac := hmac.New(sha256.New, []byte(token))
+	mac.Write([]byte("tyto admin password"))
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+type server struct{ Config }
+
+// NewHandler returns the handler of the admin port. Only the probes and the metrics are public.
+func NewHandler(config Config) http.Handler {
+	s := &server{config}
+	private := http.NewServeMux()
+	private.Handle("GET /v1/status", handleJSON(s.getStatus))
+	private.Handle("GET /v1/keys", handleJSON(s.listKeys))
+	private.Handle("POST /v1/keys", handleJSON(s.createKey))
+	private.Handle("DELETE /v1/keys/{id}", handleJSON(s.revokeKey))
+	private.HandleFunc("GET /debug/pprof/", pprof.Index)
+	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	if config.FaultInjection {
+		private.Handle("POST /v1/fault", handleJSON(s.injectFault))
+	}
+
+	public := http.NewServeMux()
+	public.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	public.HandleFunc("GET /readyz", s.serveReadiness)
+	public.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
+	public.Handle("/", requirePassword(DerivePassword(config.Token), private))
+	return http.NewCrossOriginProtection().Handler(public)
+}
+
+func requirePassword(expected string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		user, password, _ := request.BasicAuth()
+		if user != userName || !hmac.Equal([]byte(password), []byte(expected)) {
+			writer.Header().Set("WWW-Authenticate", `Basic realm="tyto"`)
+			http.Error(writer, "the admin password is missing or belongs to another join token", http.StatusUnauthorized)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// handleJSON adapts a function with a JSON request body, which may be absent, and a JSON response.
+func handleJSON[Input, Output any](handle func(*http.Request, Input) (Output, error)) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var input Input
+		decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+		decoder.DisallowUnknownFields()
+		if err := decoder.Decode(&input); err != nil && !errors.Is(err, io.EOF) {
+			http.Error(writer, "invalid request body: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		output, err := handle(request, input)
+		if _, isRefusal := errors.AsType[*control.RefusalError](err); isRefusal {
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+		} else if err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			writer.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(writer).Encode(output) // The client has gone if this fails.
+		}
+	})
+}
+
+func (s *server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	if err := s.Backend.CheckReady(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
+func (s *server) getReports(request *http.Request) (*control.ReportsResponse, error) {
+	client, err := s.Backend.GetControlClient()
+	if err != nil {
+		return nil, err
+	}
+	return client.GetReports(request.Context())
+}
+
+func (s *server) changeMap(request *http.Request, change *control.ChangeRequest) error {
+	client, err := s.Backend.GetControlClient()
+	if err != nil {
+		return err
+	}
+	return client.ChangeMap(request.Context(), change)
+}
+
+func (s *server) getStatus(request *http.Request, _ struct{}) (*Status, error) {
+	reports, err := s.getReports(request)
+	if err != nil {
+		return nil, err
+	}
+	return BuildStatus(reports), nil
+}

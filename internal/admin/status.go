@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Status is the state of the whole cluster, as `tyto status --json` prints it.
+type Status struct {
+	ClusterID string `json:"cluster_id"`
+	// Healthy is true if Problems is empty: every shard has nine live voters and every extent its copies.
+	Healthy              bool          `json:"healthy"`
+	Problems             []string      `json:"problems"`
+	UnderReplicatedBytes uint64        `json:"under_replicated_bytes"`
+	MapVersion           uint64        `json:"map_version"`
+	Nodes                []NodeStatus  `json:"nodes"`
+	Shards               []ShardStatus `json:"shards"`
+}
+
+// NodeStatus is one node of a Status.
+type NodeStatus struct {
+	Name       string       `json:"name"`
+	Zone       string       `json:"zone"`
+	Address    string       `json:"address"`
+	Up         bool         `json:"up"`
+	Draining   bool         `json:"draining"`
+	HasJournal bool         `json:"has_journal"`
+	Disks      []DiskStatus `json:"disks"`
+}
+
+// DiskStatus is one data disk of a node. The sizes are those of its file system.
+type DiskStatus struct {
+	ID             topology.DiskID `json:"id"`
+	Path           string          `json:"path"`
+	State          string          `json:"state"`
+	TotalBytes     uint64          `json:"total_bytes"`
+	AvailableBytes uint64          `json:"available_bytes"`
+}
+
+// ShardStatus is one shard of a Status. Nodes are given by name; Leader is empty if there is none.
+type ShardStatus struct {
+	ID         topology.ShardID `json:"id"`
+	StartKey   string           `json:"start_key"`
+	EndKey     string           `json:"end_key"`
+	Leader     string           `json:"leader"`
+	Term       uint64           `json:"term"`
+	Voters     []string         `json:"voters"`
+	LiveVoters int              `json:"live_voters"`
+	SizeBytes  uint64           `json:"size_bytes"`
+}
+
+// BuildStatus summarizes the controller's reports.
+func BuildStatus(reports *control.ReportsResponse) *Status {
+	snapshot := topology.NewSnapshot(reports.Map)
+	status := &Status{ClusterID: snapshot.ClusterId, MapVersion: snapshot.Version, Problems: []string{}}
+	for _, node := range snapshot.Nodes {
+		status.addNode(node, reports.Heartbeats[node.Id])
+	}
+	ledShards := control.FindLedShards(reports.Heartbeats)
+	for _, shard := range snapshot.Shards {
+		status.addShard(snapshot, shard, ledShards[shard.Id], reports)
+	}
+	status.Healthy = len(status.Problems) == 0
+	return status
+}
+
+func (s *Status) addProblem(format string, arguments ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatRequest) {
+	nodeStatus := NodeStatus{
+		Name: node.Name, Zone: node.Zone, Address: node.Address,
+		Up: heartbeat != nil, Draining: node.Draining, HasJournal: node.StoreId != 0, Disks: []DiskStatus{},
+	}
+	for _, disk := range node.Disks {
+		diskStatus := DiskStatus{
+			ID: disk.Id, Path: disk.Path, State: strings.ToLower(strings.TrimPrefix(disk.State.String(), "DISK_STATE_")),
+		}
+		isReplaced := false
+		for _, report := range heartbeat.GetRegistration().GetDisks() {
+			if report.Label == disk.Label {
+				diskStatus.TotalBytes, diskStatus.AvailableBytes = report.TotalBytes, report.AvailableBytes
+			} else if report.Path == disk.Path {
+				isReplaced = true
+			}
+		}
+		if !isReplaced {
+			nodeStatus.Disks = append(nodeStatus.Disks, diskStatus)
+		}
+	}
+	s.Nodes = append(s.Nodes, nodeStatus)
+}
+
+func (s *Status) addShard(snapshot *topology.Snapshot, shard *topology.Shard, led control.LedShard, reports *control.ReportsResponse) {
+	shardStatus := ShardStatus{
+		ID: shard.Id, StartKey: fmt.Sprintf("%x", shard.StartKey), EndKey: fmt.Sprintf("%x", shard.EndKey),
+		Leader: snapshot.FindNode(led.Leader).GetName(), Term: led.Report.GetTerm(), SizeBytes: led.Report.GetSizeBytes(),
+	}
+	for _, voter := range shard.Voters {
+		node := snapshot.FindNode(topology.GetStoreNode(voter))
+		shardStatus.Voters = append(shardStatus.Voters, node.GetName())
+		if slices.Contains(led.Report.GetLiveVoters(), voter) && node.GetStoreId() == voter && reports.Heartbeats[node.Id] != nil {
+			shardStatus.LiveVoters++
+		}
+	}
+	slices.Sort(shardStatus.Voters)
+	const expectedVoters = topology.ZoneCount * topology.VotersPerZone
+	if led.Report == nil {
+		s.addProblem("shard %d has no leader", shard.Id)
+	} else if shardStatus.LiveVoters < expectedVoters {
+		s.addProblem("shard %d has %d of %d live voters", shard.Id, shardStatus.LiveVoters, expectedVoters)
+	}
+	s.Shards = append(s.Shards, shardStatus)
+}

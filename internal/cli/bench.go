@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/internal/workload"
+)
+
+func newBenchCommand() *cobra.Command {
+	var config workload.Config
+	var clusterFile string
+	var rates []string
+	var warmup, duration time.Duration
+	var readBack, isJSON, isQuiet bool
+	command := &cobra.Command{
+		Use:   "bench (--cluster FILE | --endpoints URL,...)",
+		Short: "Measure any S3 service and check every answer",
+		Long: "Writes new data to a new bucket, applies a workload, and checks the bytes and the freshness of every answer.\n" +
+			"The exit code is 1 after a wrong answer. The objects are not deleted afterwards.\n" +
+			"With --endpoints, credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.",
+		Example: "  tyto bench --cluster tyto-dev/cluster.json --rate max,70%\n" +
+			"  tyto bench --endpoints http://node1:9000,http://node2:9000 --workload hot-key --rate 100000 --json",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			steps, err := workload.ParseSteps(rates, warmup, duration)
+			if err != nil {
+				return err
+			}
+			if err := loadBenchTarget(&config, clusterFile); err != nil {
+				return err
+			}
+			if !isQuiet {
+				config.Progress = command.ErrOrStderr()
+			}
+			report, err := workload.Run(command.Context(), config, steps, readBack)
+			if report == nil {
+				return err
+			}
+			if isJSON {
+				err = errors.Join(err, printJSON(command.OutOrStdout(), report))
+			} else {
+				report.WriteText(command.OutOrStdout())
+			}
+			return errors.Join(report.Err(), err)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&clusterFile, "cluster", "", "cluster.json with the endpoints, credentials and server PIDs")
+	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "S3 endpoints; they replace those of --cluster")
+	flags.StringVar(&config.Bucket, "bucket", "", "bucket to use, created if absent (default: a new one)")
+	flags.StringVar(&config.Workload, "workload", "mixed", "one of "+strings.Join(workload.ListWorkloads(), ", "))
+	flags.StringVar(&config.Sizes, "sizes", "", "small (4 to 16 KiB), full (log-normal, to 64 MiB) or one size such as 1MiB (default by workload)")
+	flags.StringVar((*string)(&config.Payload), "payload", string(workload.PayloadUnsigned), "unsigned, sha256 or trailer")
+	flags.StringVar(&config.Mix, "mix", "", "ratio GET:PUT:LIST (default by workload)")
+	flags.BoolVar(&config.Multipart, "multipart", false, "send each PUT as a multipart upload of one part")
+	flags.IntVar(&config.Objects, "objects", 0, "objects written before the measurement (default by workload)")
+	flags.IntVar(&config.Connections, "connections", 0, "connections, spread over the endpoints (default by workload)")
+	flags.IntVar(&config.Writers, "writers", 0, "hot-key: additional connections that overwrite the key (default 64)")
+	flags.Float64Var(&config.WriteRate, "write-rate", 0, "hot-key: overwrites per second (default 5000)")
+	flags.IntVar(&config.Probes, "probes", 8, "keys whose availability gaps are measured")
+	flags.DurationVar(&config.Timeout, "timeout", workload.DefaultTimeout, "timeout of one request")
+	flags.StringSliceVar(&rates, "rate", []string{"max"}, "one step per value: max (closed loop), requests per second (open loop), or a percentage of max")
+	flags.DurationVar(&duration, "duration", 10*time.Second, "measured time of each step")
+	flags.DurationVar(&warmup, "warmup", 2*time.Second, "unmeasured time before each step")
+	flags.BoolVar(&readBack, "read-back", true, "read and list every key at the end")
+	flags.StringSliceVar(&config.Clients, "clients", nil, "HOST:PORT of each process that shares the run; start all with the same options")
+	flags.IntVar(&config.ClientIndex, "client-index", 0, "index of this process in --clients")
+	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
+	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")
+	command.MarkFlagsOneRequired("cluster", "endpoints")
+	return command
+}
+
+// loadBenchTarget sets the endpoints, credentials and PIDs from clusterFile, or the credentials from
+// the environment if clusterFile is empty.
+func loadBenchTarget(config *workload.Config, clusterFile string) error {
+	if clusterFile == "" {
+		config.AccessKey, config.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		config.Region = cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
+		if config.AccessKey == "" || config.SecretKey == "" {
+			return errors.New("--endpoints needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+		}
+		return nil
+	}
+	content, err := os.ReadFile(clusterFile)
+	if err != nil {
+		return fmt.Errorf("--cluster: %w", err)
+	}
+	var description devcluster.Description
+	if err := json.Unmarshal(content, &description); err != nil {
+		return fmt.Errorf("--cluster %s: %w", clusterFile, err)
+	}
+	config.AccessKey, config.SecretKey, config.Region = description.AccessKey, description.SecretKey, description.Region
+	hasEndpoints := len(config.Endpoints) > 0
+	for _, node := range description.Nodes {
+		config.ServerPIDs = append(config.ServerPIDs, node.PID)
+		if node.S3Endpoint != "" && !hasEndpoints {
+			config.Endpoints = append(config.Endpoints, node.S3Endpoint)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/devcluster"
+)
+
+const (
+	tokenVariable       = "TYTO_TOKEN"
+	minTokenLength      = 16
+	defaultAdminAddress = "127.0.0.1:9600"
+)
+
+// readToken returns the join token from path, or from the environment if path is empty. It is never
+// taken from a flag, because other users can read a process's arguments.
+func readToken(path string) (string, error) {
+	token := os.Getenv(tokenVariable)
+	if path != "" {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return "", fmt.Errorf("--token-file: %w", err)
+		}
+		token = string(content)
+	} else if token == "" {
+		return "", errors.New("the join token is missing: set --token-file or " + tokenVariable)
+	}
+	token = strings.TrimSpace(strings.TrimPrefix(token, "\uFEFF"))
+	if len(token) < minTokenLength {
+		return "", fmt.Errorf("the join token has %d characters: expected at least %d", len(token), minTokenLength)
+	}
+	return token, nil
+}
+
+// adminConnection holds the flags that select the cluster for an operator's command.
+type adminConnection struct {
+	directory string
+	endpoint  string
+	tokenFile string
+}
+
+func (c *adminConnection) addFlags(command *cobra.Command) {
+	flags := command.PersistentFlags()
+	flags.StringVar(&c.directory, "dir", "", "directory of a 'tyto dev' cluster (default \""+defaultDevDirectory+"\" if no token is given)")
+	flags.StringVar(&c.endpoint, "admin", "", "admin address of any node (default \""+defaultAdminAddress+"\")")
+	flags.StringVar(&c.tokenFile, "token-file", "", "file with the join token; or set "+tokenVariable)
+	command.MarkFlagsMutuallyExclusive("dir", "admin")
+}
+
+func (c *adminConnection) connect(ctx context.Context) (admin.Client, error) {
+	if c.directory == "" && c.endpoint == "" && c.tokenFile == "" && os.Getenv(tokenVariable) == "" {
+		c.directory = defaultDevDirectory
+	}
+	if c.directory != "" {
+		cluster, err := devcluster.Open(c.directory)
+		if err != nil {
+			return admin.Client{}, fmt.Errorf("%w; set --dir, or --token-file for a deployed cluster", err)
+		}
+		return cluster.FindAdminClient(ctx)
+	}
+	token, err := readToken(c.tokenFile)
+	endpoint := c.endpoint
+	if endpoint == "" {
+		endpoint = defaultAdminAddress
+	}
+	if !strings.Contains(endpoint, "://") {
+		endpoint = "http://" + endpoint
+	}
+	return admin.Client{Endpoint: endpoint, Token: token}, err
+}
+
+// run returns a RunE function that calls action with a client of the selected cluster.
+func (c *adminConnection) run(action func(command *cobra.Command, client admin.Client, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		client, err := c.connect(command.Context())
+		if err != nil {
+			return err
+		}
+		return action(command, client, arguments)
+	}
+}

@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/node"
+)
+
+const (
+	shutdownTimeout = 10 * time.Second
+	minCacheBytes   = 8 << 20
+)
+
+// serverOptions are the flags of `tyto server`. Those that need no conversion go straight into config.
+type serverOptions struct {
+	config          node.Config
+	diskPaths       []string
+	journalDiskPath string
+	tokenFile       string
+	s3Address       string
+	adminAddress    string
+	certificateFile string
+	privateKeyFile  string
+	cacheSize       string
+	coherence       string
+	logLevel        slog.Level
+	faultInjection  bool
+}
+
+func newServerCommand() *cobra.Command {
+	var options serverOptions
+	command := &cobra.Command{
+		Use:     "server",
+		Short:   "Run one node",
+		Example: "  tyto server --zone a --disk /mnt/d0 --disk /mnt/d1 --journal-disk /mnt/ssd \\\n    --token-file /etc/tyto/token --join host1:9300,host4:9300,host7:9300",
+		Args:    cobra.NoArgs,
+		RunE:    func(command *cobra.Command, _ []string) error { return options.runServer(command.Context()) },
+	}
+	flags, config := command.Flags(), &options.config
+	flags.StringVar(&config.Zone, "zone", "", "failure zone of this node (required)")
+	flags.StringVar(&config.Name, "name", "", "unique name of this node (default: the name on its disks, or its advertised address)")
+	flags.StringArrayVar(&options.diskPaths, "disk", nil, "directory of a data disk; repeat for each disk. Without disks the node is a gateway only")
+	flags.StringVar(&options.journalDiskPath, "journal-disk", "", "directory of the journal (default: the first data disk)")
+	flags.StringSliceVar(&config.Join, "join", nil, "RPC addresses of the seed nodes, the same on every node (required)")
+	flags.StringVar(&options.tokenFile, "token-file", "", "file with the cluster's join token; or set "+tokenVariable)
+	flags.StringVar(&config.ListenAddress, "listen", ":9300", "address for RPC between nodes")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "RPC address at which other nodes reach this one (default: --listen, with the host name for an empty host)")
+	flags.StringVar(&options.s3Address, "s3-listen", ":9000", "address of the S3 API")
+	flags.StringVar(&options.adminAddress, "admin-listen", defaultAdminAddress, "address of the admin API, the metrics and the health probes")
+	flags.StringVar(&options.certificateFile, "tls-cert", "", "PEM certificate chain; with --tls-key, S3 is served over HTTPS")
+	flags.StringVar(&options.privateKeyFile, "tls-key", "", "PEM private key of --tls-cert")
+	flags.StringVar(&config.Region, "region", node.DefaultRegion, "region that the S3 API reports")
+	flags.StringSliceVar(&config.Domains, "domain", nil, "domain under which BUCKET.DOMAIN names a bucket")
+	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
+	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(), "how a cached record is proven current: lease, validate or quorum")
+	flags.DurationVar(&config.VoterGracePeriod, "voter-grace-period", control.DefaultVoterGracePeriod, "downtime after which a node's voters move to other nodes of its zone")
+	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.BoolVar(&options.faultInjection, "fault-injection", false, "let the admin API inject faults, which can destroy data; for tests only")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	return command
+}
+
+// resolveAdvertiseAddress returns the address that other nodes dial.
+func resolveAdvertiseAddress(listen, advertise string) (string, error) {
+	flag, address := "--advertise", advertise
+	if advertise == "" {
+		flag, address = "--listen", listen
+	}
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", flag, err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, err = os.Hostname()
+	}
+	return net.JoinHostPort(host, port), err
+}
+
+// completeConfig converts the flags that have no side effect.
+func (o *serverOptions) completeConfig() (err error) {
+	config := &o.config
+	if config.Token, err = readToken(o.tokenFile); err != nil {
+		return err
+	}
+	if config.AdvertiseAddress, err = resolveAdvertiseAddress(config.ListenAddress, config.AdvertiseAddress); err != nil {
+		return err
+	}
+	for _, seed := range config.Join {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+	}
+	if config.Coherence, err = coherence.ParseMode(o.coherence); err != nil {
+		return fmt.Errorf("--coherence: %w", err)
+	}
+	cacheBytes, err := humanize.ParseBytes(o.cacheSize)
+	if config.CacheBytes = int64(cacheBytes); err != nil || config.CacheBytes < minCacheBytes {
+		return fmt.Errorf("--cache-size=%q: expected a size of at least %s", o.cacheSize, humanize.IBytes(minCacheBytes))
+	}
+	if o.certificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(o.certificateFile, o.privateKeyFile)
+		if err != nil {
+			return fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		config.S3TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	}
+	return nil
+}
+
+func openDisk(path string) (*disk.Disk, error) {
+	if path == "" {
+		return nil, errors.New("the path of a disk is empty")
+	}
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	return disk.Open(path)
+}
+
+func (o *serverOptions) openDisks() (err error) {
+	for _, path := range o.diskPaths {
+		opened, err := openDisk(path)
+		if err != nil {
+			return fmt.Errorf("--disk=%s: %w", path, err)
+		}
+		o.config.Disks = append(o.config.Disks, opened)
+	}
+	if o.journalDiskPath != "" {
+		if o.config.JournalDisk, err = openDisk(o.journalDiskPath); err != nil {
+			return fmt.Errorf("--journal-disk=%s: %w", o.journalDiskPath, err)
+		}
+	}
+	return nil
+}
+
+func (o *serverOptions) runServer(ctx context.Context) error {
+	// The disks hold objects and secret keys.
+	syscall.Umask(0o077)
+	if err := o.completeConfig(); err != nil {
+		return err
+	}
+	adminListener, err := net.Listen("tcp", o.adminAddress)
+	if err != nil {
+		return fmt.Errorf("--admin-listen: %w", err)
+	}
+	if o.config.S3Listener, err = net.Listen("tcp", o.s3Address); err != nil {
+		return fmt.Errorf("--s3-listen: %w", err)
+	}
+	if err := o.openDisks(); err != nil {
+		return err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	o.config.Registerer = registry
+	o.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.logLevel}))
+	go paceGarbageCollector(ctx)
+
+	server, err := node.Start(o.config)
+	if err != nil {
+		return err
+	}
+	adminServer := &http.Server{
+		Handler:           admin.NewHandler(admin.Config{Backend: server, Token: o.config.Token, Gatherer: registry, FaultInjection: o.faultInjection}),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+	}
+	go adminServer.Serve(adminListener) //nolint:errcheck // It returns only when it is closed.
+	defer adminServer.Close()
+
+	select {
+	case <-server.Done():
+		server.Close()
+		return server.Err()
+	case <-ctx.Done():
+		o.config.Logger.Info("stopping")
+		stopContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		server.Stop(stopContext)
+		return nil
+	}
+}

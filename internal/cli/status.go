@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tyto-store/tyto/internal/admin"
+)
+
+func newStatusCommand() *cobra.Command {
+	var connection adminConnection
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of nodes, disks and shards",
+		Args:  cobra.NoArgs,
+		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
+			status, err := client.GetStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(command.OutOrStdout(), status)
+			}
+			return printStatus(command.OutOrStdout(), status)
+		}),
+	}
+	connection.addFlags(command)
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
+
+func newTable(output io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+}
+
+func printStatus(output io.Writer, status *admin.Status) error {
+	table := newTable(output)
+	if status.Healthy {
+		fmt.Fprintf(table, "Cluster %s is healthy.\n", status.ClusterID)
+	} else {
+		fmt.Fprintf(table, "Cluster %s is degraded:\n  %s\n", status.ClusterID, strings.Join(status.Problems, "\n  "))
+	}
+
+	fmt.Fprintln(table, "\nNODE\tZONE\tADDRESS\tSTATE\tDISKS")
+	for _, node := range status.Nodes {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.Zone, node.Address, describeNodeState(node), describeDisks(node))
+	}
+	fmt.Fprintln(table, "\nSHARD\tLEADER\tTERM\tLIVE VOTERS\tSIZE\tSTART KEY")
+	for _, shard := range status.Shards {
+		fmt.Fprintf(table, "%d\t%s\t%d\t%d/%d\t%s\t%.48s\n", shard.ID, cmp.Or(shard.Leader, "none"), shard.Term,
+			shard.LiveVoters, len(shard.Voters), humanize.IBytes(shard.SizeBytes), shard.StartKey)
+	}
+	return table.Flush()
+}
+
+func describeNodeState(node admin.NodeStatus) string {
+	switch {
+	case !node.Up:
+		return "down"
+	case node.Draining:
+		return "draining"
+	default:
+		return "up"
+	}
+}
+
+func describeDisks(node admin.NodeStatus) string {
+	var descriptions []string
+	for _, disk := range node.Disks {
+		switch {
+		case disk.State != "active":
+			descriptions = append(descriptions, disk.State)
+		case node.Up:
+			descriptions = append(descriptions, humanize.IBytes(disk.AvailableBytes)+" free")
+		default:
+			descriptions = append(descriptions, "unreachable")
+		}
+	}
+	return cmp.Or(strings.Join(descriptions, ", "), "none (gateway)")
+}

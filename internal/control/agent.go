@@ -1,0 +1,188 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	transferTimeout = 3 * time.Second
+	// replacementTimeout covers a snapshot of a large shard. An interrupted replacement is resumed.
+	replacementTimeout = 30 * time.Minute
+)
+
+// Agent is a node's link to the controller. It sends heartbeats, installs the maps that come back,
+// and executes the controller's actions on the shards that the node leads.
+type Agent struct {
+	config Config
+	client *Client
+	// describeNode returns a heartbeat with the fields that other packages know.
+	describeNode func() *HeartbeatRequest
+
+	isStopping atomic.Bool
+	// heartbeatCount counts the heartbeats that the controller has accepted.
+	heartbeatCount atomic.Uint64
+
+	mutex      sync.Mutex
+	busyShards map[topology.ShardID]bool
+	actions    sync.WaitGroup
+}
+
+// NewAgent returns an agent that does nothing until Run is called.
+func NewAgent(config Config, client *Client, describeNode func() *HeartbeatRequest) *Agent {
+	return &Agent{config: config, client: client, describeNode: describeNode, busyShards: map[topology.ShardID]bool{}}
+}
+
+// GetHeartbeatCount returns the number of heartbeats that the controller has accepted.
+func (a *Agent) GetHeartbeatCount() uint64 { return a.heartbeatCount.Load() }
+
+// Run sends heartbeats until ctx ends or the controller refuses the node, which it returns.
+func (a *Agent) Run(ctx context.Context) error {
+	defer a.actions.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var livenessVersion uint64
+	isInContact := true
+	for {
+		request := a.describeNode()
+		request.MapVersion, request.LivenessVersion = a.config.View.Snapshot().Version, livenessVersion
+		request.Shards, request.IsStopping = a.reportShards(), a.isStopping.Load()
+		response, err := a.client.sendHeartbeat(ctx, request)
+		if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
+			return err
+		}
+		if isInContact != (err == nil) && ctx.Err() == nil {
+			isInContact = err == nil
+			a.config.Logger.Info("contact with the controller changed", "in_contact", isInContact, "error", err)
+		}
+		interval := heartbeatInterval
+		if err == nil {
+			// A new map is acknowledged early, since an operator's command may be waiting for that.
+			if a.config.View.Update(response.Map) {
+				interval /= 8
+			}
+			if response.Liveness != nil {
+				a.config.View.SetLiveness(response.Liveness)
+			}
+			livenessVersion = response.LivenessVersion
+			a.heartbeatCount.Add(1)
+			for _, action := range response.Actions {
+				a.startAction(ctx, action)
+			}
+		} else {
+			interval /= 4
+		}
+		if !clock.Sleep(ctx, interval) {
+			return nil
+		}
+	}
+}
+
+func (a *Agent) listReplicas() []*journal.Replica {
+	if store := a.config.GetStore(); store != nil {
+		return store.Replicas()
+	}
+	return nil
+}
+
+func listCaughtUpVoters(status journal.Status) []topology.StoreID {
+	var voters []topology.StoreID
+	for _, follower := range status.Followers {
+		if follower.IsCaughtUp && !follower.IsLearner {
+			voters = append(voters, follower.Store)
+		}
+	}
+	return voters
+}
+
+func (a *Agent) reportShards() []*ShardReport {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	var reports []*ShardReport
+	for _, replica := range a.listReplicas() {
+		if status := replica.Status(); status.IsServing {
+			reports = append(reports, &ShardReport{
+				Shard: status.Shard, Term: status.Term, SizeBytes: status.SizeBytes,
+				LiveVoters: append(listCaughtUpVoters(status), status.Leader),
+				IsBusy:     a.busyShards[status.Shard.Id] || status.IsChangingVoters,
+			})
+		}
+	}
+	return reports
+}
+
+// startAction ignores an action that is outdated or whose shard is busy. The controller repeats
+// whatever is still needed.
+func (a *Agent) startAction(ctx context.Context, action *ShardAction) {
+	replicas := a.listReplicas()
+	index := slices.IndexFunc(replicas, func(replica *journal.Replica) bool {
+		return replica.ShardID() == action.ShardId && replica.Shard().GetGeneration() == action.Generation
+	})
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if index < 0 || a.busyShards[action.ShardId] {
+		return
+	}
+	a.busyShards[action.ShardId] = true
+	a.actions.Go(func() {
+		err := a.executeAction(ctx, replicas[index], action)
+		a.config.Logger.Info("shard action ended", "shard", action.ShardId,
+			"replaced_store", action.ReplacedStore, "target_store", action.TargetStore, "error", err)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		delete(a.busyShards, action.ShardId)
+	})
+}
+
+func (a *Agent) executeAction(ctx context.Context, replica *journal.Replica, action *ShardAction) error {
+	if action.ReplacedStore == 0 {
+		ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+		defer cancel()
+		return replica.TransferLeadership(ctx, action.TargetStore)
+	}
+	snapshot := a.config.View.Snapshot()
+	targetNode := topology.GetStoreNode(action.TargetStore)
+	if from, to := snapshot.FindNode(topology.GetStoreNode(action.ReplacedStore)), snapshot.FindNode(targetNode); from.GetZone() != to.GetZone() {
+		return fmt.Errorf("the replacement is in zone %q, and the voter in zone %q (I1)", to.GetZone(), from.GetZone())
+	}
+	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
+	defer cancel()
+	// A target that fails while it catches up would otherwise block the shard's next replacement.
+	a.actions.Go(func() {
+		for clock.Sleep(ctx, heartbeatInterval) {
+			if a.config.View.GetDowntime(targetNode) > 0 || a.config.View.Snapshot().FindNode(targetNode).GetStoreId() != action.TargetStore {
+				cancel()
+			}
+		}
+	})
+	return replica.ReplaceVoter(ctx, action.ReplacedStore, action.TargetStore)
+}
+
+// HandOverLeadership moves every shard that the node leads to another voter, before a planned stop.
+func (a *Agent) HandOverLeadership(ctx context.Context) {
+	a.isStopping.Store(true)
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	var transfers sync.WaitGroup
+	for _, replica := range a.listReplicas() {
+		status := replica.Status()
+		if voters := listCaughtUpVoters(status); status.IsLeader && len(voters) > 0 {
+			transfers.Go(func() {
+				if err := replica.TransferLeadership(ctx, voters[rand.IntN(len(voters))]); err != nil {
+					a.config.Logger.Warn("cannot hand over leadership", "shard", replica.ShardID(), "error", err)
+				}
+			})
+		}
+	}
+	transfers.Wait()
+}

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	maxAccessKeys    = 1000
+	maxKeyNameLength = 128
+)
+
+// mapChanges are the updates of the map that follow from heartbeats. They are written in one batch.
+type mapChanges struct {
+	registrations []*Registration
+	shards        []*topology.Shard
+	// epoch and oldestActiveEpoch are 0 if they do not change.
+	epoch             uint32
+	oldestActiveEpoch uint32
+}
+
+func (c mapChanges) isEmpty() bool {
+	return len(c.registrations) == 0 && len(c.shards) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0
+}
+
+func (c mapChanges) apply(clusterMap *topology.Map) error {
+	for _, registration := range c.registrations {
+		applyRegistration(clusterMap, registration)
+	}
+	for _, shard := range c.shards {
+		updateDirectory(clusterMap, shard)
+	}
+	clusterMap.Epoch = max(clusterMap.Epoch, c.epoch)
+	clusterMap.OldestActiveEpoch = max(clusterMap.OldestActiveEpoch, c.oldestActiveEpoch)
+	return nil
+}
+
+// applyChange makes an operator's change. A request may arrive twice, after a failover.
+func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
+	findKey := func(id string) int {
+		return slices.IndexFunc(clusterMap.AccessKeys, func(key *topology.AccessKey) bool { return key.Id == id })
+	}
+	switch change := request.Change.(type) {
+	case *ChangeRequest_AddAccessKey:
+		key := change.AddAccessKey
+		switch {
+		case findKey(key.Id) >= 0:
+		case len(key.Name) > maxKeyNameLength:
+			return newRefusal("the key name has %d bytes: expected at most %d", len(key.Name), maxKeyNameLength)
+		case len(clusterMap.AccessKeys) >= maxAccessKeys:
+			return newRefusal("the cluster has %d access keys, which is the limit", maxAccessKeys)
+		default:
+			clusterMap.AccessKeys = append(clusterMap.AccessKeys, key)
+		}
+	case *ChangeRequest_RevokeAccessKey:
+		index := findKey(change.RevokeAccessKey)
+		if index < 0 {
+			return newRefusal("access key %q does not exist", change.RevokeAccessKey)
+		}
+		clusterMap.AccessKeys = slices.Delete(clusterMap.AccessKeys, index, index+1)
+	default:
+		return newRefusal("unknown change %T", change)
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+// Package control manages the cluster map. The leader of the root shard is the controller: it
+// registers nodes and disks, observes liveness, and tells shard leaders which voters and leaders to
+// move. Every node runs an Agent that reports to it. No S3 request waits for the controller.
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+var (
+	heartbeatMethod = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](0x0401, rpc.ClassControl)
+	joinMethod      = rpc.NewMethod[JoinRequest, JoinResponse](0x0402, rpc.ClassControl)
+	changeMethod    = rpc.NewMethod[ChangeRequest, ChangeResponse](0x0403, rpc.ClassMetadata)
+	reportsMethod   = rpc.NewMethod[ReportsRequest, ReportsResponse](0x0404, rpc.ClassMetadata)
+)
+
+const operatorTimeout = 6 * time.Second
+
+// Client calls the controller, wherever it currently runs.
+type Client struct {
+	transport *rpc.Transport
+	metadata  *metadata.Client
+}
+
+// NewClient returns a client that finds the controller through metadataClient.
+func NewClient(transport *rpc.Transport, metadataClient *metadata.Client) *Client {
+	return &Client{transport: transport, metadata: metadataClient}
+}
+
+func callController[Request any, Response interface{ GetOutcome() *Outcome }](
+	ctx context.Context, client *Client, timeout time.Duration, request Request,
+	call func(context.Context, *rpc.Transport, string, Request) (Response, error),
+) (response Response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err = client.metadata.CallLeader(ctx, nil, func(ctx context.Context, address string, _ topology.ShardID) (err error) {
+		if response, err = call(ctx, client.transport, address, request); err == nil && response.GetOutcome().GetNotController() {
+			return metadata.ErrNotLeader
+		}
+		return err
+	})
+	if err != nil {
+		return response, fmt.Errorf("the root shard has no reachable leader: %w", err)
+	}
+	if reason := response.GetOutcome().GetRefusal(); reason != "" {
+		return response, &RefusalError{Reason: reason}
+	}
+	return response, nil
+}
+
+var errNotController = errors.New("this node does not lead the root shard")
+
+// buildOutcome converts the error of a controller's handler. Any failure but a refusal makes the
+// caller look for the controller again.
+func buildOutcome(err error) *Outcome {
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
+		return &Outcome{Refusal: refusal.Reason}
+	}
+	return &Outcome{NotController: err != nil}
+}
+
+// GetReports returns the map and the last heartbeat of every node that is up.
+func (c *Client) GetReports(ctx context.Context) (*ReportsResponse, error) {
+	return callController(ctx, c, operatorTimeout, &ReportsRequest{}, reportsMethod.Call)
+}
+
+// ChangeMap applies change, and waits briefly until the nodes that are up have the new map.
+func (c *Client) ChangeMap(ctx context.Context, change *ChangeRequest) error {
+	_, err := callController(ctx, c, operatorTimeout, change, changeMethod.Call)
+	return err
+}
+
+func (c *Client) sendHeartbeat(ctx context.Context, request *HeartbeatRequest) (*HeartbeatResponse, error) {
+	return callController(ctx, c, heartbeatTimeout, request, heartbeatMethod.Call)
+}

@@ -1,0 +1,252 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	mapRowName = "cluster-map"
+
+	heartbeatInterval = 400 * time.Millisecond
+	heartbeatTimeout  = 2 * time.Second
+	// downThreshold is the silence after which a node is reported down.
+	downThreshold = 2500 * time.Millisecond
+	// stableThreshold is how long a node must be up before balancing gives it work.
+	stableThreshold = 5 * time.Second
+	// settleTime lets the heartbeats reflect an action or a new controller before anything relies on them.
+	settleTime    = 3 * heartbeatInterval
+	roundInterval = 100 * time.Millisecond
+
+	// DefaultVoterGracePeriod is the default of Config.VoterGracePeriod.
+	DefaultVoterGracePeriod = time.Minute
+	// DefaultEpochInterval is the default of Config.EpochInterval.
+	DefaultEpochInterval = 10 * time.Minute
+)
+
+// Config is shared by a node's Controller and Agent.
+type Config struct {
+	Transport *rpc.Transport
+	View      *topology.View
+	Metadata  *metadata.Client
+	Clock     clock.Clock
+	Logger    *slog.Logger
+	// GetStore returns the node's journal store, or nil while it has none.
+	GetStore func() *journal.Store
+	// VoterGracePeriod is how long a node may be down before its voters move to other nodes of its zone.
+	VoterGracePeriod time.Duration
+	// EpochInterval is how often the extent allocation epoch advances.
+	EpochInterval time.Duration
+}
+
+// Controller does nothing unless the local replica leads the root shard. It changes the map only by
+// compare-and-set in the journal, so a deposed controller that is still running does no harm.
+type Controller struct {
+	config Config
+	// writeSlot admits one change of the map at a time, since concurrent ones would only conflict.
+	writeSlot chan struct{}
+
+	mutex sync.Mutex
+	// observations is nil unless this node is the controller.
+	observations *observations
+}
+
+// NewController registers the controller's handlers. Run must be called for them to serve.
+func NewController(config Config) *Controller {
+	controller := &Controller{config: config, writeSlot: make(chan struct{}, 1)}
+	heartbeatMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *HeartbeatRequest) (*HeartbeatResponse, error) {
+		response := &HeartbeatResponse{}
+		response.Outcome = buildOutcome(controller.handleHeartbeat(ctx, request, response))
+		return response, nil
+	})
+	changeMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *ChangeRequest) (*ChangeResponse, error) {
+		return &ChangeResponse{Outcome: buildOutcome(controller.handleChange(ctx, request))}, nil
+	})
+	reportsMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, _ *ReportsRequest) (*ReportsResponse, error) {
+		response := &ReportsResponse{}
+		response.Outcome = buildOutcome(controller.handleReports(ctx, response))
+		return response, nil
+	})
+	return controller
+}
+
+// Run does the controller's periodic work until ctx ends.
+func (c *Controller) Run(ctx context.Context) {
+	isMapCurrent := false
+	for clock.Sleep(ctx, roundInterval) {
+		term := c.getRootTerm()
+		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
+		var changes mapChanges
+		c.mutex.Lock()
+		if term == 0 {
+			c.observations = nil
+		} else {
+			if c.observations == nil || c.observations.term != term {
+				c.observations, isMapCurrent = newObservations(term, c.config.View, now), false
+			}
+			c.observations.refreshLiveness(snapshot, now)
+			c.observations.planActions(snapshot, now, c.config.VoterGracePeriod)
+			changes = c.observations.collectChanges(snapshot, now, c.config.EpochInterval)
+		}
+		c.mutex.Unlock()
+		if term != 0 && (!isMapCurrent || !changes.isEmpty()) {
+			err := c.updateMap(ctx, changes.apply)
+			if isMapCurrent = err == nil; err != nil && ctx.Err() == nil {
+				c.config.Logger.Warn("cannot update the cluster map", "error", err)
+			}
+		}
+	}
+}
+
+// getRootTerm returns the term in which the local replica serves the root shard, or 0.
+func (c *Controller) getRootTerm() uint64 {
+	if store := c.config.GetStore(); store != nil {
+		if replica := store.Replica(topology.RootShardID); replica != nil {
+			if status := replica.Status(); status.IsServing {
+				return status.Term
+			}
+		}
+	}
+	return 0
+}
+
+// updateMap applies change to the stored map, and installs the result in the view.
+func (c *Controller) updateMap(ctx context.Context, change func(*topology.Map) error) error {
+	ctx, cancel := context.WithTimeout(ctx, operatorTimeout)
+	defer cancel()
+	select {
+	case c.writeSlot <- struct{}{}:
+		defer func() { <-c.writeSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		if err := c.tryUpdateMap(ctx, change); !errors.Is(err, metadata.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map) error) error {
+	encoded, rowVersion, err := c.config.Metadata.GetRootRow(ctx, mapRowName)
+	if err != nil {
+		return err
+	}
+	// Until the row is first written, the map is the one that formed the cluster.
+	stored := c.config.View.Snapshot().Map
+	if rowVersion != 0 {
+		stored = &topology.Map{}
+		if err := stored.UnmarshalVT(encoded); err != nil {
+			return fmt.Errorf("decode the cluster map: %w", err)
+		}
+		c.config.View.Update(stored)
+	}
+	changed := stored.CloneVT()
+	if err := change(changed); err != nil || rowVersion != 0 && changed.EqualVT(stored) {
+		return err
+	}
+	changed.Version = max(stored.Version, c.config.View.Snapshot().Version) + 1
+	if encoded, err = changed.MarshalVT(); err != nil {
+		return err
+	}
+	if _, err := c.config.Metadata.SwapRootRow(ctx, mapRowName, rowVersion, encoded); err != nil {
+		return err
+	}
+	c.config.View.Update(changed)
+	return nil
+}
+
+// waitUntil polls isDone, under the mutex, for as long as this node is the controller.
+func (c *Controller) waitUntil(ctx context.Context, isDone func(*observations) (bool, error)) error {
+	for {
+		done, err := false, errNotController
+		c.mutex.Lock()
+		if c.observations != nil {
+			done, err = isDone(c.observations)
+		}
+		c.mutex.Unlock()
+		if done || err != nil {
+			return err
+		}
+		if !clock.Sleep(ctx, roundInterval/4) {
+			return ctx.Err()
+		}
+	}
+}
+
+// handleHeartbeat answers once the map reflects the sender's registration.
+func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequest, response *HeartbeatResponse) error {
+	registration := request.GetRegistration()
+	if registration.GetName() == "" {
+		return newRefusal("the heartbeat has no node name")
+	}
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	isQueued := false
+	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
+		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
+		node := findNodeByName(snapshot.Map, registration.Name)
+		if !isRegistered(node, registration) {
+			if isQueued {
+				return false, nil
+			}
+			isUp := func(id topology.NodeID) bool { return observed.getHeartbeat(id, now) != nil }
+			if err := checkRegistration(snapshot.Map, registration, isUp); err != nil {
+				return false, err
+			}
+			observed.registrations[registration.Name], isQueued = registration, true
+			return false, nil
+		}
+		observed.recordHeartbeat(node.Id, request, now)
+		if snapshot.Version > request.MapVersion {
+			response.Map = snapshot.Map
+		}
+		if response.LivenessVersion = observed.livenessVersion; response.LivenessVersion != request.LivenessVersion {
+			response.Liveness = observed.liveness
+		}
+		response.Actions = observed.actions[node.Id]
+		delete(observed.actions, node.Id)
+		return true, nil
+	})
+}
+
+func (c *Controller) handleReports(ctx context.Context, response *ReportsResponse) error {
+	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
+		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
+		response.Map, response.ControllerNode = snapshot.Map, c.config.View.SelfID()
+		response.Heartbeats = observed.getHeartbeats(now)
+		return observed.isComplete(snapshot, now), nil
+	})
+}
+
+func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) error {
+	if c.getRootTerm() == 0 {
+		return errNotController
+	}
+	if err := c.updateMap(ctx, func(clusterMap *topology.Map) error { return applyChange(clusterMap, request) }); err != nil {
+		return err
+	}
+	version := c.config.View.Snapshot().Version
+	ctx, cancel := context.WithTimeout(ctx, downThreshold)
+	defer cancel()
+	// The change is committed, so neither a slow node nor a lost leadership is a failure.
+	_ = c.waitUntil(ctx, func(observed *observations) (bool, error) {
+		now := c.config.Clock.Now()
+		heartbeats := slices.Collect(maps.Values(observed.getHeartbeats(now)))
+		isComplete := observed.isComplete(c.config.View.Snapshot(), now)
+		return isComplete && !slices.ContainsFunc(heartbeats, func(heartbeat *HeartbeatRequest) bool { return heartbeat.MapVersion < version }), nil
+	})
+	return nil
+}

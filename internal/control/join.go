@@ -1,0 +1,173 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	joinInterval    = 100 * time.Millisecond
+	joinTimeout     = 3 * time.Second
+	joinLogInterval = 5 * time.Second
+	// candidateLifetime is how long an announcement counts, so that a node that was started with a
+	// wrong zone and stopped again does not prevent or enter the cluster.
+	candidateLifetime = 2 * joinTimeout
+)
+
+type candidate struct {
+	registration *Registration
+	announced    time.Time
+}
+
+// Joiner obtains a node's first map, and afterwards helps other nodes to obtain theirs.
+//
+// A node without a map announces itself to every seed. If a seed is in a cluster, it registers the
+// node there. A new cluster is formed only by the seed with the lowest name, only when every seed
+// has answered that it is in no cluster, and only from nodes with unused disks and the same seeds.
+// So nodes that lost their disks cannot form a second cluster while one seed remembers the first.
+type Joiner struct {
+	transport *rpc.Transport
+	name      string
+	seeds     []string
+
+	mutex      sync.Mutex
+	candidates map[string]candidate // Nil if the node has ever been in a cluster.
+	view       *topology.View       // Set, with client, once the node is a member.
+	client     *Client
+}
+
+// NewJoiner starts to answer join requests for the node with the given name. clusterID is that of
+// the node's disks, or empty if they have never been in a cluster.
+func NewJoiner(transport *rpc.Transport, name, clusterID string, seeds []string) *Joiner {
+	joiner := &Joiner{transport: transport, name: name, seeds: slices.Compact(slices.Sorted(slices.Values(seeds)))}
+	if clusterID == "" {
+		joiner.candidates = map[string]candidate{}
+	}
+	joinMethod.Handle(transport, joiner.handleJoin)
+	return joiner
+}
+
+// SetMembership lets the joiner register other nodes in the cluster that this node has joined.
+func (j *Joiner) SetMembership(view *topology.View, client *Client) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.view, j.client, j.candidates = view, client, nil
+}
+
+func (j *Joiner) handleJoin(ctx context.Context, _ rpc.Peer, request *JoinRequest) (*JoinResponse, error) {
+	registration := request.GetRegistration()
+	j.mutex.Lock()
+	view, client := j.view, j.client
+	if j.candidates != nil && registration.GetClusterId() == "" && slices.Equal(request.Seeds, j.seeds) {
+		j.candidates[registration.GetName()] = candidate{registration.CloneVT(), time.Now()}
+	}
+	isUnused := j.candidates != nil
+	j.mutex.Unlock()
+
+	if isUnused {
+		return &JoinResponse{Name: j.name}, nil
+	}
+	if view == nil {
+		return nil, errors.New("the seed has not loaded its cluster's map yet")
+	}
+	// The first members get the map without the controller, which cannot exist before they have it.
+	clusterMap := view.Snapshot().Map
+	if node := findNodeByName(clusterMap, registration.GetName()); node != nil && node.StoreId != 0 &&
+		node.StoreId == getStoreID(node.Id, registration.StoreNonce) {
+		return &JoinResponse{Name: j.name, Map: clusterMap}, nil
+	}
+	response, err := client.sendHeartbeat(ctx, &HeartbeatRequest{Registration: registration})
+	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
+		return &JoinResponse{Name: j.name, Refusal: refusal.Reason}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &JoinResponse{Name: j.name, Map: response.Map}, nil
+}
+
+// Join returns a map that lists the node. It retries until ctx ends or the cluster refuses the node.
+func (j *Joiner) Join(ctx context.Context, registration *Registration, logger *slog.Logger) (*topology.Map, error) {
+	nextLog := time.Now().Add(joinLogInterval)
+	for {
+		clusterMap, err := j.askSeeds(ctx, registration)
+		if _, isRefusal := errors.AsType[*RefusalError](err); err == nil || isRefusal {
+			return clusterMap, err
+		}
+		if time.Now().After(nextLog) {
+			nextLog = time.Now().Add(joinLogInterval)
+			logger.Warn("waiting to join the cluster", "reason", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(joinInterval):
+		}
+	}
+}
+
+func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*topology.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	type answer struct {
+		response *JoinResponse
+		err      error
+	}
+	answers := make(chan answer, len(j.seeds))
+	for _, seed := range j.seeds {
+		calls.Go(func() {
+			response, err := joinMethod.Call(ctx, j.transport, seed, &JoinRequest{Registration: registration, Seeds: j.seeds})
+			if err != nil {
+				err = fmt.Errorf("--join address %s: %w", seed, err)
+			}
+			answers <- answer{response, err}
+		})
+	}
+	var failure error
+	var names []string
+	for range j.seeds {
+		switch answer := <-answers; {
+		case answer.err != nil:
+			failure = answer.err
+		case answer.response.Refusal != "":
+			return nil, &RefusalError{Reason: answer.response.Refusal}
+		case answer.response.Map != nil:
+			return answer.response.Map, nil
+		default:
+			names = append(names, answer.response.Name)
+		}
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	if founder := slices.Min(names); founder != j.name {
+		return nil, fmt.Errorf("no cluster exists yet; node %q forms it, and its log says what is missing", founder)
+	}
+	return j.formCluster()
+}
+
+func (j *Joiner) formCluster() (*topology.Map, error) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	maps.DeleteFunc(j.candidates, func(_ string, entry candidate) bool { return time.Since(entry.announced) > candidateLifetime })
+	var registrations []*Registration
+	for _, entry := range j.candidates {
+		registrations = append(registrations, entry.registration)
+	}
+	clusterMap, err := buildInitialMap(registrations, metadata.InitialSplitKeys())
+	if err != nil {
+		return nil, fmt.Errorf("%w (counting new nodes with the same --join list)", err)
+	}
+	return clusterMap, nil
+}

@@ -1,0 +1,167 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+type observedNode struct {
+	// heartbeat is nil until the node has reported to this controller.
+	heartbeat *HeartbeatRequest
+	lastSeen  clock.Instant
+	upSince   clock.Instant
+}
+
+// observations is the controller's volatile state for one term. It does no I/O.
+type observations struct {
+	term  uint64
+	start clock.Instant
+	nodes map[topology.NodeID]observedNode
+	// registrations are the changes that the next round writes, by node name.
+	registrations map[string]*Registration
+	// actions are delivered with the next heartbeat of each node.
+	actions map[topology.NodeID][]*ShardAction
+
+	liveness *topology.Liveness
+	// livenessVersion is random, so that it differs between controllers.
+	livenessVersion uint64
+
+	lastPlan  clock.Instant
+	lastEpoch clock.Instant
+}
+
+// newObservations takes over the downtimes that view has from the previous controller, so that a
+// failover does not restart grace periods.
+func newObservations(term uint64, view *topology.View, now clock.Instant) *observations {
+	observed := &observations{
+		term: term, start: now, lastPlan: now, lastEpoch: now,
+		nodes: map[topology.NodeID]observedNode{}, registrations: map[string]*Registration{},
+	}
+	for _, node := range view.Snapshot().Nodes {
+		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id))}
+	}
+	return observed
+}
+
+func (o *observations) recordHeartbeat(id topology.NodeID, heartbeat *HeartbeatRequest, now clock.Instant) {
+	node := o.nodes[id]
+	if o.getHeartbeat(id, now).GetRegistration().GetIncarnation() != heartbeat.Registration.Incarnation {
+		node.upSince = now
+	}
+	node.heartbeat, node.lastSeen = heartbeat, now
+	o.nodes[id] = node
+}
+
+// getDowntime returns 0 for a node that is up.
+func (o *observations) getDowntime(id topology.NodeID, now clock.Instant) time.Duration {
+	if node, isKnown := o.nodes[id]; isKnown && now.Sub(node.lastSeen) > downThreshold {
+		return now.Sub(node.lastSeen)
+	}
+	return 0
+}
+
+// getHeartbeat returns the last heartbeat of a node that is up, or nil.
+func (o *observations) getHeartbeat(id topology.NodeID, now clock.Instant) *HeartbeatRequest {
+	if o.getDowntime(id, now) > 0 {
+		return nil
+	}
+	return o.nodes[id].heartbeat
+}
+
+func (o *observations) getHeartbeats(now clock.Instant) map[topology.NodeID]*HeartbeatRequest {
+	heartbeats := make(map[topology.NodeID]*HeartbeatRequest, len(o.nodes))
+	for id := range o.nodes {
+		if heartbeat := o.getHeartbeat(id, now); heartbeat != nil {
+			heartbeats[id] = heartbeat
+		}
+	}
+	return heartbeats
+}
+
+// isComplete reports whether every node has reported to this controller or has had time to.
+func (o *observations) isComplete(snapshot *topology.Snapshot, now clock.Instant) bool {
+	return now.Sub(o.start) > settleTime || len(o.getHeartbeats(now)) == len(snapshot.Nodes)
+}
+
+// FindLedShards returns the shards that the heartbeats report leading. Of two claims to one shard,
+// the higher term counts.
+func FindLedShards(heartbeats map[topology.NodeID]*HeartbeatRequest) map[topology.ShardID]LedShard {
+	shards := map[topology.ShardID]LedShard{}
+	for node, heartbeat := range heartbeats {
+		for _, report := range heartbeat.Shards {
+			if report.Term > shards[report.Shard.Id].Report.GetTerm() {
+				shards[report.Shard.Id] = LedShard{Report: report, Leader: node}
+			}
+		}
+	}
+	return shards
+}
+
+func (o *observations) refreshLiveness(snapshot *topology.Snapshot, now clock.Instant) {
+	liveness := &topology.Liveness{DownMilliseconds: map[uint32]int64{}, Leaders: map[uint64]uint32{}}
+	for _, node := range snapshot.Nodes {
+		if _, isKnown := o.nodes[node.Id]; !isKnown {
+			o.nodes[node.Id] = observedNode{lastSeen: now}
+		}
+		// Whole seconds limit how often the liveness is sent to every node.
+		if downtime := o.getDowntime(node.Id, now); downtime > 0 {
+			liveness.DownMilliseconds[node.Id] = (downtime.Truncate(time.Second) + time.Second).Milliseconds()
+		}
+	}
+	for id, shard := range FindLedShards(o.getHeartbeats(now)) {
+		liveness.Leaders[id] = shard.Leader
+	}
+	if !liveness.EqualVT(o.liveness) {
+		o.liveness, o.livenessVersion = liveness, rand.Uint64()
+	}
+}
+
+func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instant, voterGracePeriod time.Duration) {
+	if now.Sub(o.lastPlan) < settleTime {
+		return
+	}
+	plan := &planner{snapshot: snapshot, voterGracePeriod: voterGracePeriod, conditions: map[topology.NodeID]nodeCondition{}}
+	for id, node := range o.nodes {
+		heartbeat := o.getHeartbeat(id, now)
+		plan.conditions[id] = nodeCondition{
+			downtime: o.getDowntime(id, now),
+			isStable: heartbeat != nil && !heartbeat.IsStopping && now.Sub(node.upSince) > stableThreshold,
+		}
+	}
+	plan.shards = slices.SortedFunc(maps.Values(FindLedShards(o.getHeartbeats(now))), func(left, right LedShard) int {
+		return cmp.Compare(left.Report.Shard.Id, right.Report.Shard.Id)
+	})
+	o.actions, o.lastPlan = plan.planActions(), now
+}
+
+func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Instant, epochInterval time.Duration) mapChanges {
+	changes := mapChanges{registrations: slices.Collect(maps.Values(o.registrations))}
+	clear(o.registrations)
+	heartbeats := o.getHeartbeats(now)
+	for _, shard := range FindLedShards(heartbeats) {
+		if isNewerThanDirectory(snapshot.Shards, shard.Report.Shard) {
+			changes.shards = append(changes.shards, shard.Report.Shard)
+		}
+	}
+	if now.Sub(o.lastEpoch) > epochInterval {
+		changes.epoch, o.lastEpoch = snapshot.Epoch+1, now
+	}
+	// A node that is down for less than an epoch still holds the watermark back, so that a short
+	// pause fails none of its uploads. Safety does not depend on this: shards enforce the fence (I12).
+	oldest := snapshot.Epoch
+	for _, node := range snapshot.Nodes {
+		if o.getDowntime(node.Id, now) < epochInterval {
+			oldest = min(oldest, o.nodes[node.Id].heartbeat.GetOldestEpoch())
+		}
+	}
+	if oldest > snapshot.OldestActiveEpoch {
+		changes.oldestActiveEpoch = oldest
+	}
+	return changes
+}

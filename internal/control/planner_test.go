@@ -1,0 +1,178 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func newRegistration(zone string, number int) *Registration {
+	name := fmt.Sprintf("%s%d", zone, number)
+	return &Registration{
+		Name: name, Zone: zone, Address: name + ":1", Incarnation: 1, StoreNonce: topology.NewStoreNonce(),
+		Disks: []*DiskReport{{Label: name + "-disk"}},
+	}
+}
+
+func newRegistrations(nodesPerZone int, zones ...string) []*Registration {
+	var registrations []*Registration
+	for _, zone := range zones {
+		for number := range nodesPerZone {
+			registrations = append(registrations, newRegistration(zone, number+1))
+		}
+	}
+	return registrations
+}
+
+// plannedCluster executes the planner's actions instantly.
+type plannedCluster struct {
+	t          require.TestingT
+	clusterMap *topology.Map
+	leaders    map[topology.ShardID]topology.NodeID
+	downtimes  map[topology.NodeID]time.Duration
+}
+
+func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *plannedCluster {
+	var splitKeys [][]byte
+	for index := range shardCount - 1 {
+		splitKeys = append(splitKeys, []byte{byte(index + 1)})
+	}
+	clusterMap, err := buildInitialMap(newRegistrations(nodesPerZone, "a", "b", "c"), splitKeys)
+	require.NoError(t, err)
+	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}}
+	for _, shard := range clusterMap.Shards {
+		cluster.leaders[shard.Id] = topology.GetStoreNode(shard.Voters[0])
+	}
+	return cluster
+}
+
+// converge executes actions until none is planned, checking I1 after each, and returns their count.
+func (c *plannedCluster) converge() int {
+	for actionCount := 0; ; {
+		require.Less(c.t, actionCount, 2000, "the planner does not converge")
+		plan := &planner{snapshot: topology.NewSnapshot(c.clusterMap), voterGracePeriod: time.Minute, conditions: map[topology.NodeID]nodeCondition{}}
+		for _, node := range c.clusterMap.Nodes {
+			plan.conditions[node.Id] = nodeCondition{downtime: c.downtimes[node.Id], isStable: c.downtimes[node.Id] == 0}
+		}
+		for _, shard := range c.clusterMap.Shards {
+			live := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
+				node := plan.snapshot.FindNode(topology.GetStoreNode(voter))
+				return c.downtimes[node.Id] > 0 || node.StoreId != voter
+			})
+			plan.shards = append(plan.shards, LedShard{Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id]})
+		}
+		planned := plan.planActions()
+		if len(planned) == 0 {
+			return actionCount
+		}
+		for _, actions := range planned {
+			for _, action := range actions {
+				actionCount++
+				shard := c.clusterMap.Shards[action.ShardId-1]
+				if action.ReplacedStore == 0 {
+					c.leaders[shard.Id] = topology.GetStoreNode(action.TargetStore)
+				} else {
+					shard.Voters[slices.Index(shard.Voters, action.ReplacedStore)] = action.TargetStore
+				}
+				c.requireThreeNodesPerZone(shard)
+			}
+		}
+	}
+}
+
+func (c *plannedCluster) requireThreeNodesPerZone(shard *topology.Shard) {
+	zoneNodes := map[string]map[topology.NodeID]bool{"a": {}, "b": {}, "c": {}}
+	snapshot := topology.NewSnapshot(c.clusterMap)
+	for _, voter := range shard.Voters {
+		node := snapshot.FindNode(topology.GetStoreNode(voter))
+		zoneNodes[node.Zone][node.Id] = true
+	}
+	for zone, nodes := range zoneNodes {
+		require.Len(c.t, nodes, topology.VotersPerZone, "shard %d, zone %s", shard.Id, zone)
+	}
+}
+
+func (c *plannedCluster) countVoters(name string) int {
+	count := 0
+	for _, shard := range c.clusterMap.Shards {
+		if slices.Contains(shard.Voters, findNodeByName(c.clusterMap, name).StoreId) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestPlannerReplacesVotersOfReplacedStore(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 6)
+	applyRegistration(cluster.clusterMap, newRegistration("b", 2))
+	require.Zero(t, cluster.countVoters("b2"))
+	cluster.converge()
+	require.Equal(t, 6, cluster.countVoters("b2"))
+}
+
+func TestPlannerKeepsVotersOfLostZone(t *testing.T) {
+	cluster := newPlannedCluster(t, 4, 8)
+	cluster.converge()
+	expected := cluster.clusterMap.CloneVT()
+	for _, node := range cluster.clusterMap.Nodes {
+		if node.Zone == "c" {
+			cluster.downtimes[node.Id] = time.Hour
+		}
+	}
+	cluster.converge()
+	require.True(t, expected.EqualVT(cluster.clusterMap))
+}
+
+func TestPlannerWaitsForGracePeriod(t *testing.T) {
+	cluster := newPlannedCluster(t, 4, 8)
+	cluster.converge()
+	downNode := findNodeByName(cluster.clusterMap, "c4").Id
+	cluster.downtimes[downNode] = 30 * time.Second
+	cluster.converge()
+	require.Equal(t, 6, cluster.countVoters("c4"))
+	cluster.downtimes[downNode] = 2 * time.Minute
+	cluster.converge()
+	require.Zero(t, cluster.countVoters("c4"))
+}
+
+func TestPlannerSpreadsLeadersAndVoters(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 18)
+	for _, zone := range []string{"a", "b", "c"} {
+		for number := 4; number <= 6; number++ {
+			applyRegistration(cluster.clusterMap, newRegistration(zone, number))
+		}
+	}
+	cluster.converge()
+	leaderCounts := map[topology.NodeID]int{}
+	for _, leader := range cluster.leaders {
+		leaderCounts[leader]++
+	}
+	for _, node := range cluster.clusterMap.Nodes {
+		require.Equal(t, 9, cluster.countVoters(node.Name), node.Name)
+		require.LessOrEqual(t, leaderCounts[node.Id], 2, node.Name)
+	}
+}
+
+func TestPlannerKeepsZoneLayoutUnderAnyChange(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cluster := newPlannedCluster(t, rapid.IntRange(3, 5).Draw(t, "nodes per zone"), rapid.IntRange(1, 12).Draw(t, "shards"))
+		for range 8 {
+			registration := newRegistration(rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "zone"), rapid.IntRange(1, 6).Draw(t, "number"))
+			switch node := findNodeByName(cluster.clusterMap, registration.Name); {
+			case node == nil || rapid.Bool().Draw(t, "new store"):
+				applyRegistration(cluster.clusterMap, registration)
+			case rapid.Bool().Draw(t, "drain"):
+				node.Draining = true
+			default:
+				cluster.downtimes[node.Id] = time.Hour
+			}
+			cluster.converge()
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"regexp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+const (
+	// DefaultCacheBytes is the default of Config.CacheBytes.
+	DefaultCacheBytes = 1 << 30
+	// DefaultRegion is the default of Config.Region.
+	DefaultRegion = "us-east-1"
+
+	// The journal's table cache and the record cache each get this fraction of Config.CacheBytes,
+	// and the byte cache gets the rest.
+	journalCacheDivisor = 8
+	recordCacheDivisor  = 8
+)
+
+// Config configures a Node. Zone, ListenAddress, Join and Token are required.
+type Config struct {
+	// Name identifies the node in the cluster. It defaults to the name on the disks, and for a new
+	// node to its advertised address.
+	Name string
+	Zone string
+	// Disks hold extents. A node without disks is a gateway only.
+	Disks []*disk.Disk
+	// JournalDisk holds the journal store. It defaults to the first of Disks.
+	JournalDisk *disk.Disk
+
+	Network          rpc.Network
+	ListenAddress    string
+	AdvertiseAddress string
+	// Join lists the RPC addresses of the seeds. It is used until the disks hold a cluster map.
+	Join  []string
+	Token string
+
+	// S3Listener may be nil, for a caller that uses Objects directly. The node closes it.
+	S3Listener net.Listener
+	S3TLS      *tls.Config
+	Region     string
+	// Domains are the suffixes of virtual-hosted bucket names.
+	Domains []string
+
+	CacheBytes       int64
+	Coherence        coherence.Mode
+	JournalTiming    journal.Timing
+	VoterGracePeriod time.Duration
+	EpochInterval    time.Duration
+
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9\[][A-Za-z0-9._:\]-]{0,254}$`)
+
+// applyDefaults also checks the settings.
+func (c *Config) applyDefaults() error {
+	const expectedName = "expected letters, digits and the characters . _ : -"
+	switch {
+	case !namePattern.MatchString(c.Zone):
+		return fmt.Errorf("--zone=%q: %s", c.Zone, expectedName)
+	case c.Name != "" && !namePattern.MatchString(c.Name):
+		return fmt.Errorf("--name=%q: %s", c.Name, expectedName)
+	case len(c.Join) == 0:
+		return errors.New("--join is missing: expected the RPC addresses of the seed nodes")
+	case c.JournalDisk != nil && len(c.Disks) == 0:
+		return errors.New("--journal-disk needs at least one --disk")
+	}
+	c.Region = cmp.Or(c.Region, DefaultRegion)
+	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
+	c.VoterGracePeriod = cmp.Or(c.VoterGracePeriod, control.DefaultVoterGracePeriod)
+	c.EpochInterval = cmp.Or(c.EpochInterval, control.DefaultEpochInterval)
+	if c.Clock == nil {
+		c.Clock = clock.System{}
+	}
+	if c.Logger == nil {
+		c.Logger = slog.New(slog.DiscardHandler)
+	}
+	return nil
+}

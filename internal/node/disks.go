@@ -1,0 +1,171 @@
+package node
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+const labelFormatVersion = 1
+
+// The label is stored twice, because a disk without a readable one cannot be used at all.
+var labelFileNames = []string{"label", "label.copy"}
+
+// diskLabel says whom a disk belongs to. It is JSON, so that an operator can read it.
+type diskLabel struct {
+	FormatVersion int    `json:"format_version"`
+	Label         string `json:"label"`
+	// ClusterID is empty until the node has joined.
+	ClusterID string `json:"cluster_id"`
+	NodeName  string `json:"node_name"`
+	Zone      string `json:"zone"`
+}
+
+// nodeDisk is one of the node's directories.
+type nodeDisk struct {
+	*disk.Disk
+	// label.Label is empty for a disk that failed before its label was read.
+	label diskLabel
+	lock  io.Closer
+}
+
+var errChecksumMismatch = errors.New("checksum mismatch")
+
+// writeChecksummedFile atomically writes content followed by its CRC-32.
+func writeChecksummedFile(target *disk.Disk, name string, content []byte) error {
+	return target.WriteFileAtomic(target.Join(name), binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE(content)))
+}
+
+func readChecksummedFile(source *disk.Disk, name string) ([]byte, error) {
+	stored, err := source.ReadFile(source.Join(name))
+	if err != nil {
+		return nil, err
+	}
+	length := len(stored) - crc32.Size
+	if length <= 0 || crc32.ChecksumIEEE(stored[:length]) != binary.BigEndian.Uint32(stored[length:]) {
+		return nil, fmt.Errorf("file %s on disk %s: %w", name, source.Path(), errChecksumMismatch)
+	}
+	return stored[:length], nil
+}
+
+func isDataDirectory(name string) bool {
+	return name == "extents" || strings.HasPrefix(name, storeDirectoryPrefix)
+}
+
+// readLabel leaves the label empty if the disk is new.
+func (d *nodeDisk) readLabel() error {
+	var failure error
+	for _, name := range labelFileNames {
+		content, err := readChecksummedFile(d.Disk, name)
+		if err == nil {
+			return json.Unmarshal(content, &d.label)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failure = err
+		}
+	}
+	if failure != nil {
+		return failure
+	}
+	names, err := d.FS().List(d.Path())
+	if slices.ContainsFunc(names, isDataDirectory) {
+		return errors.New("the disk holds data but no label")
+	}
+	return err
+}
+
+func (d *nodeDisk) writeLabel() error {
+	content, err := json.Marshal(d.label)
+	for _, name := range labelFileNames {
+		err = cmp.Or(err, writeChecksummedFile(d.Disk, name, append(content, '\n')))
+	}
+	return err
+}
+
+// identity is what the disks say about the node.
+type identity struct {
+	name      string
+	clusterID string
+}
+
+// openDisks locks the disks and checks that they all belong to this node, before anything is
+// written to any of them. A disk that cannot be read is marked failed, and the node runs without it.
+func (n *Node) openDisks() error {
+	for _, nodeDisk := range n.disks {
+		if err := nodeDisk.readLabel(); err != nil {
+			n.logger.Error("cannot read the label; the disk is not used", "disk", nodeDisk.Path(), "error", err)
+			nodeDisk.Fail()
+			continue
+		}
+		if err := n.checkLabel(nodeDisk); err != nil {
+			return fmt.Errorf("disk %s %w", nodeDisk.Path(), err)
+		}
+	}
+	for _, nodeDisk := range n.listWorkingDisks() {
+		lock, err := nodeDisk.FS().Lock(nodeDisk.Join("lock"))
+		if err != nil {
+			return fmt.Errorf("disk %s is in use by another process, or is given twice: %w", nodeDisk.Path(), err)
+		}
+		nodeDisk.lock = lock
+	}
+	return nil
+}
+
+func (n *Node) checkLabel(checked *nodeDisk) error {
+	label := checked.label
+	if label.Label == "" {
+		return nil
+	}
+	n.identity.name = cmp.Or(n.identity.name, label.NodeName)
+	n.identity.clusterID = cmp.Or(n.identity.clusterID, label.ClusterID)
+	switch {
+	case label.FormatVersion != labelFormatVersion:
+		return fmt.Errorf("has format version %d: this build supports version %d", label.FormatVersion, labelFormatVersion)
+	case label.ClusterID == "":
+		// The node never joined, so its name and zone may still be corrected.
+	case label.ClusterID != n.identity.clusterID:
+		return fmt.Errorf("belongs to cluster %s, and another disk to cluster %s", label.ClusterID, n.identity.clusterID)
+	case label.NodeName != n.identity.name:
+		return fmt.Errorf("belongs to node %q, not to node %q", label.NodeName, n.identity.name)
+	case label.Zone != n.config.Zone:
+		return fmt.Errorf("belongs to zone %q, but --zone is %q", label.Zone, n.config.Zone)
+	}
+	for _, other := range n.disks {
+		if other != checked && other.label.Label == label.Label {
+			return fmt.Errorf("has the same label as disk %s: it is a copy, or is given twice", other.Path())
+		}
+	}
+	return nil
+}
+
+// writeLabels labels new disks, and brings the other labels up to date, which also repairs a
+// damaged copy. A disk that cannot store its first label is marked failed.
+func (n *Node) writeLabels() {
+	for _, nodeDisk := range n.listWorkingDisks() {
+		isNew := nodeDisk.label.Label == ""
+		nodeDisk.label = diskLabel{
+			FormatVersion: labelFormatVersion, Label: cmp.Or(nodeDisk.label.Label, strings.ToLower(rand.Text())),
+			ClusterID: n.identity.clusterID, NodeName: n.identity.name, Zone: n.config.Zone,
+		}
+		if err := nodeDisk.writeLabel(); err != nil {
+			n.logger.Error("cannot write the label", "disk", nodeDisk.Path(), "error", err)
+			if isNew {
+				nodeDisk.Fail()
+			}
+		}
+	}
+}
+
+func (n *Node) listWorkingDisks() []*nodeDisk {
+	return slices.DeleteFunc(slices.Clone(n.disks), func(candidate *nodeDisk) bool { return candidate.Err() != nil })
+}

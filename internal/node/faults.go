@@ -1,0 +1,73 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/control"
+)
+
+const (
+	defaultDiskDelay = 200 * time.Millisecond
+	// corruptionStride is small enough to damage every block of every object.
+	corruptionStride = 4096
+)
+
+// InjectFault implements admin.Backend.
+func (n *Node) InjectFault(fault admin.Fault) error {
+	n.logger.Warn("injecting a fault", "action", fault.Action, "disk", fault.Disk)
+	switch fault.Action {
+	case admin.FaultIsolate:
+		n.transport.SetIsolated(true)
+		return nil
+	case admin.FaultHeal:
+		n.transport.SetIsolated(false)
+		for _, healed := range n.disks {
+			healed.ClearFaults()
+		}
+		return nil
+	}
+	target, err := n.findDisk(fault.Disk)
+	if err != nil {
+		return err
+	}
+	switch fault.Action {
+	case admin.FaultFailDisk:
+		target.Fail()
+	case admin.FaultSlowDisk:
+		target.SetDelay(cmp.Or(time.Duration(fault.DelayMilliseconds)*time.Millisecond, defaultDiskDelay))
+	case admin.FaultFillDisk:
+		target.SetFull(true)
+	case admin.FaultCorruptDisk:
+		return corruptDirectories(target)
+	default:
+		return &control.RefusalError{Reason: fmt.Sprintf("unknown fault %q", fault.Action)}
+	}
+	return nil
+}
+
+// corruptDirectories damages the extents and journal stores of a disk. It spares the label, without
+// which the disk would simply count as failed.
+func corruptDirectories(target *nodeDisk) error {
+	names, err := target.FS().List(target.Path())
+	for _, name := range names {
+		if isDataDirectory(name) && err == nil {
+			_, err = target.Corrupt(target.Join(name), corruptionStride, rand.Uint64())
+		}
+	}
+	return err
+}
+
+func (n *Node) findDisk(name string) (*nodeDisk, error) {
+	if directory := n.storeDirectory.Load(); name == admin.JournalDisk && directory != nil {
+		return directory.disk, nil
+	}
+	if index, err := strconv.Atoi(name); err == nil && index >= 0 && index < len(n.dataDisks) {
+		return n.dataDisks[index], nil
+	}
+	return nil, &control.RefusalError{Reason: fmt.Sprintf("disk %q: expected an index below %d or %q", name, len(n.dataDisks), admin.JournalDisk)}
+}

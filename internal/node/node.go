@@ -1,0 +1,199 @@
+// Package node wires one server together: it checks the disks, joins the cluster, and runs the
+// journal store, the extent store, the gateway and the background work.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+var errNotJoined = errors.New("the node has not joined a cluster yet")
+
+// Node is a running server.
+type Node struct {
+	config      Config
+	logger      *slog.Logger
+	identity    identity
+	incarnation uint64
+	// disks are the journal disk, if there is one, and then dataDisks.
+	disks     []*nodeDisk
+	dataDisks []*nodeDisk
+	transport *rpc.Transport
+	// storeDirectory is nil while the node has no journal store.
+	storeDirectory atomic.Pointer[storeDirectory]
+	// services is nil until the node has a map.
+	services   atomic.Pointer[services]
+	isStopping atomic.Bool
+
+	// ctx ends with the reason why the node stops.
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	tasks     sync.WaitGroup
+	closeOnce sync.Once
+}
+
+// Start checks the configuration and the disks, and joins the cluster in the background.
+func Start(config Config) (*Node, error) {
+	n := &Node{config: config, incarnation: rand.Uint64(), identity: identity{name: config.Name}}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	if err := n.start(); err != nil {
+		n.Close()
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) start() (err error) {
+	if err := n.config.applyDefaults(); err != nil {
+		return err
+	}
+	n.logger = n.config.Logger
+	if n.config.JournalDisk != nil {
+		n.disks = append(n.disks, &nodeDisk{Disk: n.config.JournalDisk})
+	}
+	for _, dataDisk := range n.config.Disks {
+		n.dataDisks = append(n.dataDisks, &nodeDisk{Disk: dataDisk})
+	}
+	n.disks = append(n.disks, n.dataDisks...)
+	if err := n.openDisks(); err != nil {
+		return err
+	}
+	savedMap, err := n.loadMap()
+	if err != nil {
+		return err
+	}
+	n.transport, err = rpc.NewTransport(rpc.Config{
+		Network: n.config.Network, ListenAddress: n.config.ListenAddress, AdvertiseAddress: n.config.AdvertiseAddress,
+		Token: n.config.Token, Logger: n.logger, Registerer: n.config.Registerer,
+	})
+	if err != nil {
+		return err
+	}
+	n.identity.name = cmp.Or(n.identity.name, n.transport.Address())
+	n.identity.clusterID = cmp.Or(n.identity.clusterID, savedMap.GetClusterId())
+	n.writeLabels()
+	if len(n.disks) > 0 {
+		n.storeDirectory.Store(n.chooseStoreDirectory(n.findSelf(savedMap)))
+	}
+	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.config.Join)
+	n.transport.Start()
+	n.startTask(func(context.Context) error { return n.joinAndServe(joiner, savedMap) })
+	return nil
+}
+
+// startTask runs task until the node closes. An error from task stops the node.
+func (n *Node) startTask(task func(ctx context.Context) error) {
+	n.tasks.Go(func() {
+		if err := task(n.ctx); err != nil {
+			n.cancel(err)
+		}
+	})
+}
+
+// startLoop runs a task that cannot fail until the node closes.
+func (n *Node) startLoop(loop func(ctx context.Context)) { n.tasks.Go(func() { loop(n.ctx) }) }
+
+func (n *Node) findSelf(clusterMap *topology.Map) *topology.Node {
+	index := slices.IndexFunc(clusterMap.GetNodes(), func(node *topology.Node) bool { return node.Name == n.identity.name })
+	if index < 0 {
+		return nil
+	}
+	return clusterMap.Nodes[index]
+}
+
+func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (err error) {
+	if n.findSelf(clusterMap) == nil {
+		if clusterMap, err = joiner.Join(n.ctx, n.buildRegistration(), n.logger); err != nil {
+			return err
+		}
+		// The disks name the cluster before they hold any of its data, so they never enter another.
+		n.identity.clusterID = clusterMap.ClusterId
+		for _, target := range n.listWorkingDisks() {
+			n.saveMap(target, clusterMap)
+		}
+		n.writeLabels()
+	}
+	view := topology.NewView(n.findSelf(clusterMap).Id, clusterMap)
+	n.logger.Info("joined the cluster", "cluster", clusterMap.ClusterId, "name", n.identity.name, "node_id", view.SelfID())
+	started := n.startServices(view)
+	joiner.SetMembership(view, started.controlClient)
+	n.services.Store(started)
+	return nil
+}
+
+// Done is closed when the node has been closed, or has stopped because the cluster refused it.
+func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
+
+// Err returns why Done is closed.
+func (n *Node) Err() error { return context.Cause(n.ctx) }
+
+// Stop finishes the requests in progress and hands over the node's shards, and then closes it.
+func (n *Node) Stop(ctx context.Context) {
+	n.isStopping.Store(true)
+	if started := n.services.Load(); started != nil {
+		started.drain(ctx)
+	}
+	n.Close()
+}
+
+// Close stops the node at once.
+func (n *Node) Close() {
+	n.closeOnce.Do(func() {
+		n.cancel(nil)
+		if n.config.S3Listener != nil {
+			n.config.S3Listener.Close()
+		}
+		n.tasks.Wait()
+		if started := n.services.Load(); started != nil {
+			started.close()
+		}
+		if n.transport != nil {
+			n.transport.Close()
+		}
+		for _, locked := range n.disks {
+			if locked.lock != nil {
+				locked.lock.Close()
+			}
+		}
+	})
+}
+
+// GetObjects returns the node's gateway, without the HTTP layer.
+func (n *Node) GetObjects() (*object.Service, error) {
+	if started := n.services.Load(); started != nil {
+		return started.objects, nil
+	}
+	return nil, errNotJoined
+}
+
+// GetControlClient implements admin.Backend.
+func (n *Node) GetControlClient() (*control.Client, error) {
+	if started := n.services.Load(); started != nil {
+		return started.controlClient, nil
+	}
+	return nil, errNotJoined
+}
+
+// CheckReady implements admin.Backend.
+func (n *Node) CheckReady() error {
+	started := n.services.Load()
+	switch {
+	case n.isStopping.Load():
+		return errors.New("the node is stopping")
+	case started == nil:
+		return errNotJoined
+	default:
+		return started.checkReady()
+	}
+}

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/s3"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// services are the parts of a node that need a cluster map.
+type services struct {
+	node *Node
+	view *topology.View
+	// store is nil while no journal store is open.
+	store atomic.Pointer[journal.Store]
+
+	metadataServer *metadata.Server
+	metadataClient *metadata.Client
+	extentStore    *extent.Store
+	extentWriter   *extent.Writer
+	extentReader   *extent.Reader
+	objects        *object.Service
+	s3Server       *s3.Server
+	controlClient  *control.Client
+	agent          *control.Agent
+
+	hasBeenReady atomic.Bool
+}
+
+func (n *Node) startServices(view *topology.View) *services {
+	s := &services{node: n, view: view}
+	config, logger, registerer := n.config, n.logger, n.config.Registerer
+	byteCache := extent.NewCache(config.CacheBytes - config.CacheBytes/journalCacheDivisor - config.CacheBytes/recordCacheDivisor)
+
+	s.metadataServer = metadata.NewServer(metadata.ServerConfig{
+		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, Logger: logger, Registerer: registerer,
+	})
+	s.metadataClient = metadata.NewClient(metadata.ClientConfig{
+		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence,
+		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache,
+		Logger: logger, Registerer: registerer,
+	})
+	throttle := extent.NewThrottle(config.Clock)
+	s.extentStore = extent.NewStore(extent.StoreConfig{
+		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
+		Logger: logger, Registerer: registerer,
+	})
+	s.extentWriter = extent.NewWriter(extent.WriterConfig{
+		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
+		Clock: config.Clock, Logger: logger, Registerer: registerer,
+	})
+	s.extentReader = extent.NewReader(extent.ReaderConfig{
+		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
+		Logger: logger, Registerer: registerer,
+	})
+	s.objects = object.NewService(object.Config{
+		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock,
+	})
+	s.s3Server = s3.NewServer(s3.Config{
+		Objects: s.objects, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
+		Credentials: func(id string) (*topology.AccessKey, bool) { return view.Snapshot().FindAccessKey(id) },
+		Clock:       config.Clock, Logger: logger, Registerer: registerer,
+	})
+
+	controlConfig := control.Config{
+		Transport: n.transport, View: view, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
+		GetStore: s.store.Load, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
+	}
+	s.controlClient = control.NewClient(n.transport, s.metadataClient)
+	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
+	n.startTask(s.agent.Run)
+	if len(n.disks) > 0 {
+		n.startLoop(control.NewController(controlConfig).Run)
+		n.startLoop(s.keepStoreOpen)
+	}
+	for _, watched := range n.listWorkingDisks() {
+		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, view, watched) })
+		n.startLoop(func(ctx context.Context) { n.watchDisk(ctx, watched) })
+	}
+	for _, dataDisk := range n.dataDisks {
+		n.startLoop(func(ctx context.Context) { s.attachDisk(ctx, dataDisk) })
+	}
+	if config.S3Listener != nil {
+		n.startTask(func(context.Context) error { return s.s3Server.Serve(config.S3Listener) })
+	}
+	return s
+}
+
+func (s *services) setStore(store *journal.Store) {
+	s.store.Store(store)
+	s.metadataServer.SetStore(store)
+}
+
+func (s *services) describeNode() *control.HeartbeatRequest {
+	return &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
+}
+
+// checkReady waits for the first leaders and extents, and then stays ready: the outage of one shard
+// or of the controller affects every node alike, and must not take them all out of a load balancer.
+func (s *services) checkReady() error {
+	if s.hasBeenReady.Load() {
+		return nil
+	}
+	if s.agent.GetHeartbeatCount() == 0 {
+		return errors.New("the node has not reached the controller yet")
+	}
+	for _, shard := range s.view.Snapshot().Shards {
+		if s.view.GetLeaderHint(shard.Id) == 0 {
+			return fmt.Errorf("shard %d has no leader yet", shard.Id)
+		}
+	}
+	s.hasBeenReady.Store(true)
+	return nil
+}
+
+func (s *services) drain(ctx context.Context) {
+	var steps sync.WaitGroup
+	steps.Go(func() { s.agent.HandOverLeadership(ctx) })
+	if err := s.s3Server.Shutdown(ctx); err != nil {
+		s.node.logger.Warn("S3 requests were still in progress at shutdown", "error", err)
+	}
+	steps.Wait()
+}
+
+func (s *services) close() {
+	_ = s.s3Server.Shutdown(s.node.ctx) // The context has ended, so this does not wait for requests.
+	s.extentWriter.Close()
+	s.metadataClient.Close()
+	s.metadataServer.Close()
+	s.extentStore.Close()
+}

@@ -235,14 +235,15 @@ func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) bo
 	return isPossible
 }
 
-// planRow places a new extent on the healthiest disks of zones, and among those on the nodes that
-// peers use least. It returns nil if rules allow no placement.
+// planRow places a new extent on the healthiest disks of zones, and among those on the nodes and
+// disks that peers use least. It returns nil if rules allow no placement.
 func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers []*openExtent, rules planRules) *Row {
-	useCounts := make(map[*topology.Node]int)
+	nodeUses, diskUses := make(map[*topology.Node]int), make(map[topology.DiskID]int)
 	for _, peer := range peers {
 		for _, disk := range peer.row.WriteDisks {
 			_, node := snapshot.FindDisk(disk)
-			useCounts[node]++
+			nodeUses[node]++
+			diskUses[disk]++
 		}
 	}
 	now, self := time.Now(), a.writer.config.View.Self()
@@ -256,7 +257,7 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 			if value == conditionDown || value == conditionFull && !rules.mayUseReserve {
 				return -1
 			}
-			return int(value)<<16 + useCounts[node]
+			return int(value)<<20 + nodeUses[node]<<10 + diskUses[disk.Id]
 		}, rules.allowSharedNode)
 		if disks == nil {
 			return nil

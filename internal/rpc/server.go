@@ -158,10 +158,10 @@ func (r *blockingRequest) run() {
 
 // reply sends the result of a handler.
 func (s *server) reply(request frameHeader, response encodable, err error) {
-	switch err { //nolint:errorlint // A wrapped ErrOverloaded stems from a nested call, not from this request.
+	switch err {
 	case nil:
 		s.respond(request, statusOK, response)
-	case ErrOverloaded:
+	case ErrOverloaded: //nolint:errorlint // A wrapped ErrOverloaded stems from a nested call, not from this request.
 		s.respond(request, statusOverloaded, noPayload)
 	default:
 		s.respond(request, statusError, text(err.Error()))

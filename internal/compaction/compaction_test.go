@@ -1,0 +1,255 @@
+package compaction
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// fillExtent returns a closed extent of 20 equal objects, of which the first deadCount are deleted.
+func (f *fixture) fillExtent(deadCount int) (id extent.ID) {
+	for index := range 20 {
+		id = f.putObject(fmt.Sprintf("key%02d", index), 5000)
+	}
+	f.waitUntilClosed(id)
+	for index := range deadCount {
+		f.deleteObject(fmt.Sprintf("key%02d", index))
+	}
+	return id
+}
+
+func (f *fixture) uploadParts(key string, partCount int) (parts []*metadata.Part, data []byte) {
+	ctx := f.t.Context()
+	require.NoError(f.t, f.gateway.CreateUpload(ctx, bucketName, key, &metadata.Upload{Id: []byte("id"), CreatedTime: time.Now().UnixMilli()}))
+	for index := range partCount {
+		write := f.writeBytes(key, 100)
+		write.part.Number = uint32(index + 1)
+		require.NoError(f.t, f.gateway.PutPart(ctx, f.bucket, key, []byte("id"), write.part))
+		write.written.Release()
+		parts, data = append(parts, write.part), append(data, write.data...)
+	}
+	return parts, data
+}
+
+func (f *fixture) completeUpload(key string, parts []*metadata.Part, data []byte) {
+	object := &metadata.Object{WriteId: parts[0].WriteId, Size: uint64(len(data))}
+	require.NoError(f.t, f.gateway.CompleteUpload(f.t.Context(), bucketName, key, []byte("id"), object, parts, nil))
+	f.expected[key] = data
+}
+
+func TestMostlyDeadExtentIsReclaimedAndEveryKindOfReferenceMoves(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.putObject("overwritten", 30000)
+		f.putObject("overwritten", 10)
+		f.writeBytes("orphaned", 30000).written.Release()
+		longLayout, longData := f.uploadParts("long layout", 40)
+		f.completeUpload("long layout", longLayout, longData)
+		inProgress, inProgressData := f.uploadParts("in progress", 2)
+		id := f.fillExtent(18)
+		require.EqualValues(t, id, longLayout[0].Segments[0].ExtentId)
+
+		f.startCompaction()
+		f.waitUntilReclaimed(id)
+		f.completeUpload("in progress", inProgress, inProgressData)
+		f.requireContent()
+	})
+}
+
+func TestThresholdIsLowerWhileADiskIsFull(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.fillExtent(8)
+		f.startCompaction()
+		time.Sleep(5 * testInterval)
+		require.Equal(t, 5, f.countReplicas(id))
+
+		f.extents.SetDiskState(topology.DiskState_DISK_STATE_FULL, 1)
+		f.waitUntilReclaimed(id)
+		f.requireContent()
+	})
+}
+
+func TestDeletingEverythingFreesEveryExtent(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.startCompaction()
+		f.waitUntilReclaimed(f.fillExtent(15))
+		for key := range f.expected {
+			f.deleteObject(key)
+		}
+		f.extents.WaitUntil(waitTimeout, func() bool {
+			replicaCount := 0
+			for _, row := range f.extents.Table.ListRows() {
+				replicaCount += f.countReplicas(extent.ID(row.Id))
+			}
+			return replicaCount == 0
+		})
+	})
+}
+
+func TestLeasedRecordsFollowTheMove(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.fillExtent(19)
+		f.startCompaction()
+		for deadline := time.Now().Add(waitTimeout); f.countReplicas(id) > 0; time.Sleep(20 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline))
+			f.requireContent()
+		}
+		f.requireContent()
+	})
+}
+
+var steps = []string{"before fence", "after fence", "before move", "after move", "before deletion", "after deletion"}
+
+func TestI12PowerLossAtAnyStepLosesNothing(t *testing.T) {
+	for _, step := range steps {
+		t.Run(step, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				id := f.fillExtent(15)
+				waitForPause, _ := f.pauseAt(step)
+				f.startCompaction()
+				waitForPause()
+				for _, node := range f.extents.Nodes {
+					node.CutPower()
+				}
+				f.stopCompaction()
+				for index, node := range f.extents.Nodes {
+					node.Start()
+					f.shards.Restart(f.shards.Nodes[index])
+				}
+				f.requireContent()
+
+				f.startWriters()
+				f.startCompaction()
+				f.extents.WaitUntil(waitTimeout, func() bool { return !f.hasRow(id) })
+				f.requireContent()
+			})
+		})
+	}
+}
+
+func TestI12WritesAtAnyStepAreNotUndone(t *testing.T) {
+	for _, step := range steps {
+		t.Run(step, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				id := f.fillExtent(15)
+				waitForPause, resume := f.pauseAt(step)
+				f.startCompaction()
+				waitForPause()
+				f.putObject("key15", 100)
+				f.deleteObject("key16")
+				resume()
+				f.waitUntilReclaimed(id)
+				f.requireContent()
+				_, err := f.gateway.GetObject(t.Context(), bucketName, "key16")
+				require.ErrorIs(t, err, metadata.ErrNoSuchKey)
+			})
+		})
+	}
+}
+
+// sealExtent does what repair does to the extent of a writer that it presumes dead.
+func (f *fixture) sealExtent(id extent.ID) {
+	f.extents.WaitUntil(waitTimeout, func() bool { return f.extents.GetRow(id).HasFinalLength() })
+	require.NoError(f.t, f.extents.Table.UpdateExtent(f.t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
+		row.State = extent.State_STATE_SEALED
+		return row, nil
+	}))
+}
+
+func TestI12PausedGatewayCommitsBeforeTheFenceOrNotAtAll(t *testing.T) {
+	for _, step := range steps {
+		t.Run(step, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				f.putObject("key", 100)
+				write := f.writeBytes("key", 100)
+				f.sealExtent(write.getExtent())
+				waitForPause, resume := f.pauseAt(step)
+				f.startCompaction()
+				waitForPause()
+				if err := f.commitWrite(write); step == steps[0] {
+					require.NoError(t, err)
+				} else {
+					require.ErrorIs(t, err, metadata.ErrExtentFenced)
+				}
+				resume()
+				f.waitUntilReclaimed(write.getExtent())
+				f.requireContent()
+			})
+		})
+	}
+}
+
+func TestI12SlowUploadKeepsItsExtent(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.startCompaction()
+		write := f.writeBytes("slow", 100)
+		f.extents.WaitUntil(waitTimeout, func() bool { return f.extents.GetRow(write.getExtent()).HasFinalLength() })
+		f.waitUntilReclaimed(f.fillExtent(20))
+		require.NoError(t, f.commitWrite(write))
+		f.requireContent()
+	})
+}
+
+func TestI12PausedCompactorCannotMoveRecordsIntoItsReclaimedCopy(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		source, paused := f.extents.GetRow(f.fillExtent(15)), newService(f.getConfig(1))
+		defer paused.Close()
+		waitForPause, resume := f.pauseAt("before move")
+		result := make(chan error, 1)
+		go func() { result <- paused.evacuateExtent(t.Context(), source) }()
+		waitForPause()
+
+		var copyID extent.ID
+		for _, row := range f.extents.Table.ListRows() {
+			if row.Id != source.Id && f.countReplicas(extent.ID(row.Id)) > 0 {
+				copyID = extent.ID(row.Id)
+			}
+		}
+		f.sealExtent(copyID)
+		require.NoError(t, paused.evacuateExtent(t.Context(), f.extents.GetRow(copyID)))
+		require.NoError(t, paused.deleteExtent(f.extents.GetRow(copyID)))
+		resume()
+		require.ErrorIs(t, <-result, metadata.ErrExtentFenced)
+		f.requireContent()
+	})
+}
+
+func TestI12UnreadableExtentIsNotDeleted(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.fillExtent(15)
+		row := f.extents.GetRow(id)
+		for _, disk := range row.Disks {
+			require.NoError(t, f.extents.GetDisk(disk).FlipBits(f.extents.GetPath(disk, id), 0))
+		}
+		f.startCompaction()
+		time.Sleep(10 * testInterval)
+		require.Equal(t, 5, f.countReplicas(id))
+		f.requireContent()
+	})
+}
+
+func TestIdleUploadExpiresAndItsPartsAreReclaimed(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		parts, _ := f.uploadParts("key", 2)
+		id := extent.ID(parts[0].Segments[0].ExtentId)
+		stepClocks := func(offset time.Duration) {
+			for _, node := range f.extents.Nodes {
+				node.Clock.StepWall(offset)
+			}
+		}
+		f.startCompaction()
+		stepClocks(UploadLifetime - time.Hour)
+		time.Sleep(2 * uploadSweepIntervals * testInterval)
+		require.Equal(t, 5, f.countReplicas(id))
+
+		stepClocks(time.Hour)
+		f.waitUntilReclaimed(id)
+		_, err := f.gateway.ListParts(t.Context(), bucketName, "key", []byte("id"), 0, 1)
+		require.ErrorIs(t, err, metadata.ErrNoSuchUpload)
+	})
+}

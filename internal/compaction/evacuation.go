@@ -1,0 +1,81 @@
+package compaction
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+const (
+	maxRunningEvacuations = 2
+	// An evacuation holds one batch of frames in memory.
+	maxBatchBytes  = 8 << 20
+	maxBatchFrames = 1024
+)
+
+var evacuateMethod = rpc.NewMethod[EvacuateRequest, rpc.Empty](0x0601, rpc.ClassBackground)
+
+func (s *Service) serveEvacuate(ctx context.Context, _ rpc.Peer, request *EvacuateRequest) (*rpc.Empty, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	if err := s.workerSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.workerSlots.Release(1)
+	return &rpc.Empty{}, s.evacuateExtent(ctx, request.Row)
+}
+
+// evacuateExtent returns nil once no record references the extent and none can come to.
+func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
+	var frames []*extent.Frame
+	batchBytes := 0
+	flush := func() error {
+		s.metrics.scannedBytes.Add(float64(batchBytes))
+		err := s.evacuateFrames(ctx, extent.ID(row.Id), frames)
+		frames, batchBytes = nil, 0
+		return err
+	}
+	err := s.extents.ScanFrames(ctx, row, func(frame *extent.Frame) error {
+		frames, batchBytes = append(frames, frame), batchBytes+int(frame.Length)
+		if batchBytes < maxBatchBytes && len(frames) < maxBatchFrames {
+			return nil
+		}
+		return flush()
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) error {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	isLive, err := s.config.Metadata.FenceAndFindLiveFrames(ctx, id, frames)
+	if err != nil {
+		return fmt.Errorf("check %d frames: %w", len(frames), err)
+	}
+	var liveFrames []*extent.Frame
+	liveBytes := 0
+	for index, frame := range frames {
+		if isLive[index] {
+			liveFrames, liveBytes = append(liveFrames, frame), liveBytes+int(frame.Length)
+		}
+	}
+	if len(liveFrames) == 0 {
+		return nil
+	}
+	written, err := s.config.Writer.Relocate(ctx, liveFrames)
+	if err != nil {
+		return fmt.Errorf("copy %d frames: %w", len(liveFrames), err)
+	}
+	defer written.Release()
+	s.metrics.movedBytes.Add(float64(liveBytes))
+	if err := s.config.Metadata.MoveFrames(ctx, id, liveFrames, written.Segments); err != nil {
+		return fmt.Errorf("move %d frames: %w", len(liveFrames), err)
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package compaction
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	bucketName   = "lake"
+	testInterval = time.Second
+	waitTimeout  = 30 * time.Second
+)
+
+// fixture joins a cluster of extent stores and a cluster of metadata shards, node by node.
+type fixture struct {
+	t        *testing.T
+	extents  *extenttest.Cluster
+	shards   *metadatatest.Cluster
+	gateway  *metadatatest.Gateway
+	bucket   *metadata.Bucket
+	records  *interceptedMetadata
+	services []*Service
+	// expected holds the content of each live key.
+	expected map[string][]byte
+}
+
+// interceptedMetadata uses the extent table of the extent stores, and reports the steps of compaction.
+type interceptedMetadata struct {
+	*metadata.Client
+	table  *extenttest.Table
+	onStep atomic.Pointer[func(ctx context.Context, step string) error]
+}
+
+func (m *interceptedMetadata) runStep(ctx context.Context, name string, step func() error) error {
+	onStep := m.onStep.Load()
+	if onStep == nil {
+		return step()
+	}
+	if err := (*onStep)(ctx, "before "+name); err != nil {
+		return err
+	}
+	if err := step(); err != nil {
+		return err
+	}
+	return (*onStep)(ctx, "after "+name)
+}
+
+func (m *interceptedMetadata) ScanExtents(_ context.Context, _ *topology.Shard, visit func(*extent.Row) error) error {
+	for _, row := range m.table.ListRows() {
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *interceptedMetadata) GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error) {
+	row, err := m.table.GetExtent(ctx, id)
+	return &extent.Sample{Frames: row.GetSample().GetFrames()}, err
+}
+
+func (m *interceptedMetadata) UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error {
+	return m.runStep(ctx, "deletion", func() error { return m.table.UpdateExtent(ctx, id, update) })
+}
+
+func (m *interceptedMetadata) FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) (isLive []bool, err error) {
+	err = m.runStep(ctx, "fence", func() (err error) {
+		isLive, err = m.Client.FenceAndFindLiveFrames(ctx, id, frames)
+		return err
+	})
+	return isLive, err
+}
+
+func (m *interceptedMetadata) MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error {
+	return m.runStep(ctx, "move", func() error { return m.Client.MoveFrames(ctx, id, frames, segments) })
+}
+
+// runInCluster runs test in virtual time, with compaction not started yet.
+func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		splits := metadata.InitialSplitKeys()
+		f := &fixture{t: t, expected: make(map[string][]byte)}
+		f.shards = metadatatest.Start(t, metadatatest.Config{SplitKeys: [][]byte{splits[0], splits[2]}})
+		f.extents, f.gateway = extenttest.Start(t), f.shards.AddGateway()
+		f.records = &interceptedMetadata{Client: f.shards.AddGateway().Client, table: f.extents.Table}
+		var err error
+		f.bucket, err = f.gateway.CreateBucket(t.Context(), bucketName)
+		require.NoError(t, err)
+		f.startWriters()
+		defer f.stopCompaction()
+		test(t, f)
+	})
+}
+
+func (f *fixture) startWriters() {
+	for _, node := range f.extents.Nodes {
+		node.StartWriter(extent.WriterConfig{MaxExtentAge: 2 * time.Second})
+	}
+}
+
+func (f *fixture) getConfig(index int) Config {
+	node := f.extents.Nodes[index]
+	return Config{
+		Transport: node.Transport, View: node.View, Clock: node.Clock, Metadata: f.records, Writer: node.Writer,
+		GetStore: func() *journal.Store { return f.shards.Nodes[index].Store },
+		Interval: testInterval, DeletionDelay: testInterval,
+	}
+}
+
+func (f *fixture) startCompaction() {
+	for index := range f.extents.Nodes {
+		f.services = append(f.services, Start(f.getConfig(index)))
+	}
+}
+
+func (f *fixture) stopCompaction() {
+	for _, service := range f.services {
+		service.Close()
+	}
+	f.services = nil
+}
+
+// pauseAt blocks the first goroutine that reaches step until resume is called or its context ends.
+func (f *fixture) pauseAt(step string) (waitForPause, resume func()) {
+	var isPaused atomic.Bool
+	resumed := make(chan struct{})
+	onStep := func(ctx context.Context, actual string) error {
+		if actual == step && isPaused.CompareAndSwap(false, true) {
+			select {
+			case <-resumed:
+			case <-ctx.Done():
+			}
+		}
+		return ctx.Err()
+	}
+	f.records.onStep.Store(&onStep)
+	return func() { f.extents.WaitUntil(waitTimeout, isPaused.Load) }, sync.OnceFunc(func() { close(resumed) })
+}
+
+// pendingWrite is durable bytes that no record references yet.
+type pendingWrite struct {
+	key     string
+	data    []byte
+	part    *metadata.Part
+	written *extent.Written
+}
+
+func (w *pendingWrite) getExtent() extent.ID { return extent.ID(w.part.Segments[0].ExtentId) }
+
+func (f *fixture) writeBytes(key string, size int) *pendingWrite {
+	object := extenttest.NewObject(size)
+	owner := extent.Owner{BucketID: f.bucket.Id, Key: key, WriteID: object.Owner.WriteID}
+	written, err := f.extents.Nodes[0].Writer.WriteBytes(f.t.Context(), owner, object.Data)
+	require.NoError(f.t, err)
+	return &pendingWrite{key, object.Data, &metadata.Part{WriteId: owner.WriteID[:], Size: uint64(size), Segments: written.Segments}, written}
+}
+
+func (f *fixture) commitWrite(write *pendingWrite) error {
+	defer write.written.Release()
+	object := &metadata.Object{WriteId: write.part.WriteId, Size: write.part.Size, Parts: []*metadata.Part{write.part}}
+	err := f.gateway.PutObject(f.t.Context(), f.bucket, write.key, object, nil)
+	if err == nil {
+		f.expected[write.key] = write.data
+	}
+	return err
+}
+
+func (f *fixture) putObject(key string, size int) extent.ID {
+	write := f.writeBytes(key, size)
+	require.NoError(f.t, f.commitWrite(write))
+	return write.getExtent()
+}
+
+func (f *fixture) deleteObject(key string) {
+	require.NoError(f.t, f.gateway.DeleteObject(f.t.Context(), bucketName, key, nil))
+	delete(f.expected, key)
+}
+
+// requireContent reads every live key through the record cache.
+func (f *fixture) requireContent() {
+	f.t.Helper()
+	for key, expected := range f.expected {
+		object, err := f.gateway.GetObject(f.t.Context(), bucketName, key)
+		require.NoError(f.t, err)
+		parts, err := f.gateway.ReadParts(f.t.Context(), bucketName, key, object, 0, object.Size)
+		require.NoError(f.t, err)
+		var actual []byte
+		for _, part := range parts {
+			stream := f.extents.Nodes[4].Reader.Open(f.t.Context(), extent.WriteID(part.WriteId), part.Segments, 0, int64(part.Size))
+			data, err := extenttest.ReadStream(stream)
+			require.NoError(f.t, err, "key %s", key)
+			actual = append(actual, data...)
+		}
+		require.Equal(f.t, expected, actual, "key %s", key)
+	}
+}
+
+func (f *fixture) hasRow(id extent.ID) bool {
+	_, err := f.extents.Table.GetExtent(f.t.Context(), id)
+	return err == nil
+}
+
+func (f *fixture) countReplicas(id extent.ID) (count int) {
+	for _, node := range f.extents.Nodes {
+		for disk := range node.Disks {
+			if f.extents.ReadReplica(disk, id) != nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (f *fixture) waitUntilReclaimed(id extent.ID) {
+	f.t.Helper()
+	f.extents.WaitUntil(waitTimeout, func() bool { return !f.hasRow(id) && f.countReplicas(id) == 0 })
+}
+
+func (f *fixture) waitUntilClosed(id extent.ID) {
+	f.t.Helper()
+	f.extents.WaitUntil(waitTimeout, func() bool { return f.extents.GetRow(id).State == extent.State_STATE_CLOSED })
+}

@@ -1,0 +1,160 @@
+package compaction
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// An extent is evacuated when this share of its bytes is dead. At share d, each reclaimed byte
+	// costs (1-d)/d copied bytes. The lower threshold applies while any disk is full.
+	minDeadShare         = 0.6
+	minDeadShareWhenFull = 0.2
+
+	// maxEstimatesPerSecond bounds the idle cost of a node. Each estimate looks up at most 48 keys.
+	maxEstimatesPerSecond   = 50
+	maxRequestedEvacuations = 8
+	evacuationTimeout       = 15 * time.Minute
+)
+
+var errRowChanged = errors.New("the extent's length or state changed during its evacuation")
+
+// runPass starts to reclaim every mostly dead extent of the shards that this node leads.
+func (s *Service) runPass() {
+	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
+		err := s.config.Metadata.ScanExtents(s.ctx, shard, s.examineExtent)
+		s.logFailure("cannot scan the extent table", err, "shard", shard.Id)
+	}
+}
+
+// examineExtent returns an error only to end the pass.
+func (s *Service) examineExtent(row *extent.Row) error {
+	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || row.State == extent.State_STATE_OPEN {
+		return nil
+	}
+	if err := s.estimateLimiter.Wait(s.ctx); err != nil {
+		return err
+	}
+	deadShare, err := s.estimateDeadShare(row)
+	if err != nil || deadShare < s.getThreshold() {
+		s.logFailure("cannot estimate the garbage of an extent", err, "extent", extent.ID(row.Id))
+		return nil
+	}
+	if err := s.requestSlots.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
+	s.reclaiming.Store(row.Id, nil)
+	s.workers.Go(func() {
+		defer s.reclaiming.Delete(row.Id)
+		if err := s.reclaimExtent(row, func() { s.requestSlots.Release(1) }); err != nil {
+			s.metrics.failures.Inc()
+			s.logFailure("cannot reclaim an extent", err, "extent", extent.ID(row.Id))
+			clock.Sleep(s.ctx, retryIntervals*s.config.Interval)
+		}
+	})
+	return nil
+}
+
+func (s *Service) getThreshold() float64 {
+	for _, node := range s.config.View.Snapshot().Nodes {
+		if slices.ContainsFunc(node.Disks, func(disk *topology.Disk) bool { return disk.State == topology.DiskState_DISK_STATE_FULL }) {
+			return minDeadShareWhenFull
+		}
+	}
+	return minDeadShare
+}
+
+// estimateDeadShare returns 1 for an extent without a sample. That one is empty, or its writer died;
+// evacuating it costs little more than reading it to take a sample would.
+func (s *Service) estimateDeadShare(row *extent.Row) (float64, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
+	s.metrics.estimates.Inc()
+	sample, err := s.config.Metadata.GetExtentSample(ctx, extent.ID(row.Id))
+	if err != nil || len(sample.Frames) == 0 {
+		return 1, err
+	}
+	frames := make([]*extent.Frame, len(sample.Frames))
+	for index, frame := range sample.Frames {
+		frames[index] = &extent.Frame{Owner: extent.Owner{BucketID: frame.BucketId, Key: string(frame.Key)}, Offset: frame.Offset}
+	}
+	isLive, err := s.config.Metadata.FindLiveFrames(ctx, extent.ID(row.Id), frames)
+	if err != nil {
+		return 0, err
+	}
+	var deadWeight, totalWeight uint64
+	for index, frame := range sample.Frames {
+		totalWeight += frame.Weight
+		if !isLive[index] {
+			deadWeight += frame.Weight
+		}
+	}
+	return float64(deadWeight) / float64(totalWeight), nil
+}
+
+// reclaimExtent calls onEvacuationEnd once, when the worker has succeeded or failed.
+func (s *Service) reclaimExtent(row *extent.Row, onEvacuationEnd func()) error {
+	err := s.requestEvacuation(row)
+	onEvacuationEnd()
+	if err != nil {
+		return err
+	}
+	if !clock.Sleep(s.ctx, s.config.DeletionDelay) {
+		return s.ctx.Err()
+	}
+	return s.deleteExtent(row)
+}
+
+// requestEvacuation prefers a node with a replica, which then reads the extent without the network.
+func (s *Service) requestEvacuation(row *extent.Row) error {
+	address := s.config.Transport.Address()
+	disks := slices.DeleteFunc(slices.Clone(row.Disks), func(disk topology.DiskID) bool {
+		return slices.Contains(row.IncompleteDisks, disk) || !s.extents.IsReachable(disk)
+	})
+	if len(disks) > 0 {
+		_, node := s.config.View.Snapshot().FindDisk(disks[rand.IntN(len(disks))])
+		address = node.GetAddress()
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, evacuationTimeout)
+	defer cancel()
+	if _, err := evacuateMethod.Call(ctx, s.config.Transport, address, &EvacuateRequest{Row: row}); err != nil {
+		return fmt.Errorf("evacuation on %s: %w", address, err)
+	}
+	return nil
+}
+
+// deleteExtent deletes the row before the replicas, so that repair never sees them as lost. Scrub
+// removes the replicas that are left after a crash in between, or that are unreachable now.
+func (s *Service) deleteExtent(evacuated *extent.Row) error {
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
+	var deleted *extent.Row
+	err := s.config.Metadata.UpdateExtent(ctx, extent.ID(evacuated.Id), func(row *extent.Row) (*extent.Row, error) {
+		if row.Length != evacuated.Length || row.State == extent.State_STATE_OPEN {
+			return nil, errRowChanged
+		}
+		deleted = row
+		return nil, nil
+	})
+	if errors.Is(err, extent.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	s.metrics.deletedExtents.Inc()
+	s.metrics.deletedBytes.Add(float64(deleted.Length))
+	if err := s.extents.DeleteReplicas(ctx, deleted); err != nil {
+		s.config.Logger.Debug("a replica of a deleted extent is left to scrub", "extent", extent.ID(deleted.Id), "error", err)
+	}
+	return nil
+}

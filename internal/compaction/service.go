@@ -1,0 +1,153 @@
+// Package compaction reclaims the space of overwritten, deleted and orphaned bytes.
+//
+// The leader of each extent-table shard estimates the garbage of its extents from their samples. For
+// an extent that is mostly dead, a node that holds a replica fences the shards of the frames' owners,
+// copies the live frames and moves their records. Then the leader deletes the row and the replicas.
+//
+// No step keeps state of its own, and each is safe to repeat, to abandon, and to run on two nodes at
+// once. I12 rests on the shards alone: see metadata.Client.FenceAndFindLiveFrames and MoveFrames.
+package compaction
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	defaultInterval      = 10 * time.Second
+	defaultDeletionDelay = 10 * time.Second
+	// UploadLifetime is how long a multipart upload may go without a new part.
+	UploadLifetime = 7 * 24 * time.Hour
+
+	// These are multiples of Config.Interval.
+	uploadSweepIntervals = 6
+	layoutSweepIntervals = 60
+	retryIntervals       = 3
+
+	// stepTimeout bounds one metadata operation, and sweepTimeout the sweep of one shard.
+	stepTimeout  = 30 * time.Second
+	sweepTimeout = 10 * time.Minute
+)
+
+// Metadata is the part of *metadata.Client that compaction uses.
+type Metadata interface {
+	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
+	GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error)
+	UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error
+	FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
+	FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
+	MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error
+	ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince time.Time) (int, error)
+	DropUnusedLayouts(ctx context.Context, shard *topology.Shard) (int, error)
+}
+
+// Config configures a Service. The fields from Logger on are optional.
+type Config struct {
+	Transport *rpc.Transport
+	View      *topology.View
+	Clock     clock.Clock
+	Metadata  Metadata
+	Writer    *extent.Writer
+	// GetStore returns the node's journal store, or nil.
+	GetStore func() *journal.Store
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// Interval is the pause between two passes over the extents of the shards that the node leads.
+	Interval time.Duration
+	// DeletionDelay is how long an evacuated extent stays readable, for the GETs in progress. A GET
+	// that outlasts it resolves its key again, and fails if the object has been replaced.
+	DeletionDelay time.Duration
+}
+
+// Service is one node's share of compaction.
+type Service struct {
+	config  Config
+	extents *extent.Client
+	metrics metrics
+
+	estimateLimiter *rate.Limiter
+	// requestSlots bounds the evacuations that this node requests, and workerSlots those that it runs.
+	requestSlots, workerSlots *semaphore.Weighted
+	// reclaiming holds the IDs of the extents that a goroutine of this node is reclaiming.
+	reclaiming sync.Map
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	workers sync.WaitGroup
+}
+
+type metrics struct {
+	estimates, deletedExtents, deletedBytes, scannedBytes, movedBytes, failures, expiredUploads prometheus.Counter
+}
+
+// Start registers the node as a worker and starts its periodic passes.
+func Start(config Config) *Service {
+	service := newService(config)
+	interval := service.config.Interval
+	service.workers.Go(func() { service.repeat(interval, service.runPass) })
+	service.workers.Go(func() { service.repeat(uploadSweepIntervals*interval, service.expireUploads) })
+	service.workers.Go(func() { service.repeat(layoutSweepIntervals*interval, service.dropUnusedLayouts) })
+	return service
+}
+
+func newService(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Interval = cmp.Or(config.Interval, defaultInterval)
+	config.DeletionDelay = cmp.Or(config.DeletionDelay, defaultDeletionDelay)
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "tyto_compaction_" + name + "_total", Help: help})
+	}
+	service := &Service{
+		config:          config,
+		extents:         extent.NewClient(config.Transport, config.View),
+		estimateLimiter: rate.NewLimiter(maxEstimatesPerSecond, maxEstimatesPerSecond),
+		requestSlots:    semaphore.NewWeighted(maxRequestedEvacuations),
+		workerSlots:     semaphore.NewWeighted(maxRunningEvacuations),
+		metrics: metrics{
+			estimates:      newCounter("estimates", "Garbage estimates from the sample of an extent."),
+			deletedExtents: newCounter("deleted_extents", "Extents that were evacuated and deleted."),
+			deletedBytes:   newCounter("deleted_bytes", "Length of those extents, counted once and not per replica."),
+			scannedBytes:   newCounter("scanned_bytes", "Payload bytes that evacuations read."),
+			movedBytes:     newCounter("moved_bytes", "Live payload bytes that evacuations wrote again."),
+			failures:       newCounter("failures", "Attempts to reclaim an extent that failed and will be repeated."),
+			expiredUploads: newCounter("expired_uploads", "Multipart uploads aborted for inactivity or a deleted bucket."),
+		},
+	}
+	service.ctx, service.cancel = context.WithCancel(context.Background())
+	evacuateMethod.Handle(config.Transport, service.serveEvacuate)
+	return service
+}
+
+// Close abandons the work in progress.
+func (s *Service) Close() {
+	evacuateMethod.RemoveHandler(s.config.Transport)
+	s.cancel()
+	s.workers.Wait()
+}
+
+func (s *Service) repeat(interval time.Duration, task func()) {
+	for clock.Sleep(s.ctx, interval) {
+		task()
+	}
+}
+
+func (s *Service) logFailure(message string, err error, attributes ...any) {
+	if err != nil && s.ctx.Err() == nil {
+		s.config.Logger.Warn(message, append(attributes, "error", err)...)
+	}
+}

@@ -197,8 +197,7 @@ func TestI12SlowUploadKeepsItsExtent(t *testing.T) {
 
 func TestI12PausedCompactorCannotMoveRecordsIntoItsReclaimedCopy(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		source, paused := f.extents.GetRow(f.fillExtent(15)), newService(f.getConfig(1))
-		defer paused.Close()
+		source, paused := f.extents.GetRow(f.fillExtent(15)), NewService(f.getConfig(1))
 		waitForPause, resume := f.pauseAt("before move")
 		result := make(chan error, 1)
 		go func() { result <- paused.evacuateExtent(t.Context(), source) }()

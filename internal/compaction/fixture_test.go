@@ -26,13 +26,14 @@ const (
 
 // fixture joins a cluster of extent stores and a cluster of metadata shards, node by node.
 type fixture struct {
-	t        *testing.T
-	extents  *extenttest.Cluster
-	shards   *metadatatest.Cluster
-	gateway  *metadatatest.Gateway
-	bucket   *metadata.Bucket
-	records  *interceptedMetadata
-	services []*Service
+	t       *testing.T
+	extents *extenttest.Cluster
+	shards  *metadatatest.Cluster
+	gateway *metadatatest.Gateway
+	bucket  *metadata.Bucket
+	records *interceptedMetadata
+	// stopCompaction is idempotent.
+	stopCompaction func()
 	// expected holds the content of each live key.
 	expected map[string][]byte
 }
@@ -100,7 +101,6 @@ func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
 		f.bucket, err = f.gateway.CreateBucket(t.Context(), bucketName)
 		require.NoError(t, err)
 		f.startWriters()
-		defer f.stopCompaction()
 		test(t, f)
 	})
 }
@@ -116,21 +116,22 @@ func (f *fixture) getConfig(index int) Config {
 	return Config{
 		Transport: node.Transport, View: node.View, Clock: node.Clock, Metadata: f.records, Writer: node.Writer,
 		GetStore: func() *journal.Store { return f.shards.Nodes[index].Store },
-		Interval: testInterval, DeletionDelay: testInterval,
+		Interval: testInterval,
 	}
 }
 
 func (f *fixture) startCompaction() {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var services sync.WaitGroup
 	for index := range f.extents.Nodes {
-		f.services = append(f.services, Start(f.getConfig(index)))
+		service := NewService(f.getConfig(index))
+		services.Go(func() { service.Run(ctx) })
 	}
-}
-
-func (f *fixture) stopCompaction() {
-	for _, service := range f.services {
-		service.Close()
+	f.stopCompaction = func() {
+		cancel()
+		services.Wait()
 	}
-	f.services = nil
+	f.t.Cleanup(f.stopCompaction)
 }
 
 // pauseAt blocks the first goroutine that reaches step until resume is called or its context ends.

@@ -108,7 +108,7 @@ func (s *Service) reclaimExtent(row *extent.Row, onEvacuationEnd func()) error {
 	if err != nil {
 		return err
 	}
-	if !clock.Sleep(s.ctx, s.config.DeletionDelay) {
+	if !clock.Sleep(s.ctx, s.config.Interval) {
 		return s.ctx.Err()
 	}
 	return s.deleteExtent(row)

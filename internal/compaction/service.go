@@ -28,8 +28,7 @@ import (
 )
 
 const (
-	defaultInterval      = 10 * time.Second
-	defaultDeletionDelay = 10 * time.Second
+	defaultInterval = 10 * time.Second
 	// UploadLifetime is how long a multipart upload may go without a new part.
 	UploadLifetime = 7 * 24 * time.Hour
 
@@ -68,10 +67,9 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// Interval is the pause between two passes over the extents of the shards that the node leads.
+	// It is also how long an evacuated extent stays readable, for the GETs in progress. A GET that
+	// outlasts it resolves its key again, and fails if the object has been replaced.
 	Interval time.Duration
-	// DeletionDelay is how long an evacuated extent stays readable, for the GETs in progress. A GET
-	// that outlasts it resolves its key again, and fails if the object has been replaced.
-	DeletionDelay time.Duration
 }
 
 // Service is one node's share of compaction.
@@ -95,20 +93,10 @@ type metrics struct {
 	estimates, deletedExtents, deletedBytes, scannedBytes, movedBytes, failures, expiredUploads prometheus.Counter
 }
 
-// Start registers the node as a worker and starts its periodic passes.
-func Start(config Config) *Service {
-	service := newService(config)
-	interval := service.config.Interval
-	service.workers.Go(func() { service.repeat(interval, service.runPass) })
-	service.workers.Go(func() { service.repeat(uploadSweepIntervals*interval, service.expireUploads) })
-	service.workers.Go(func() { service.repeat(layoutSweepIntervals*interval, service.dropUnusedLayouts) })
-	return service
-}
-
-func newService(config Config) *Service {
+// NewService registers the node as a worker. Run must follow.
+func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Interval = cmp.Or(config.Interval, defaultInterval)
-	config.DeletionDelay = cmp.Or(config.DeletionDelay, defaultDeletionDelay)
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "tyto_compaction_" + name + "_total", Help: help})
 	}
@@ -133,8 +121,13 @@ func newService(config Config) *Service {
 	return service
 }
 
-// Close abandons the work in progress.
-func (s *Service) Close() {
+// Run makes the periodic passes until ctx ends, and then abandons the work in progress.
+func (s *Service) Run(ctx context.Context) {
+	interval := s.config.Interval
+	s.workers.Go(func() { s.repeat(interval, s.runPass) })
+	s.workers.Go(func() { s.repeat(uploadSweepIntervals*interval, s.expireUploads) })
+	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
+	<-ctx.Done()
 	evacuateMethod.RemoveHandler(s.config.Transport)
 	s.cancel()
 	s.workers.Wait()

@@ -57,11 +57,12 @@ type Config struct {
 	// Domains are the suffixes of virtual-hosted bucket names.
 	Domains []string
 
-	CacheBytes       int64
-	Coherence        coherence.Mode
-	JournalTiming    journal.Timing
-	VoterGracePeriod time.Duration
-	EpochInterval    time.Duration
+	CacheBytes         int64
+	Coherence          coherence.Mode
+	JournalTiming      journal.Timing
+	VoterGracePeriod   time.Duration
+	EpochInterval      time.Duration
+	CompactionInterval time.Duration
 
 	Clock      clock.Clock
 	Logger     *slog.Logger

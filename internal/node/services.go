@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -81,6 +82,10 @@ func (n *Node) startServices(view *topology.View) *services {
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)
 		n.startLoop(s.keepStoreOpen)
+		n.startLoop(compaction.NewService(compaction.Config{
+			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
+			GetStore: s.store.Load, Interval: config.CompactionInterval, Logger: logger, Registerer: registerer,
+		}).Run)
 	}
 	for _, watched := range n.listWorkingDisks() {
 		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, view, watched) })

@@ -18,13 +18,13 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test"]
+          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
         storage:
           list-mode: lax
-          files: ["**/internal/journal/**", "**/internal/extent/**", "**/internal/coherence/**", "!$test"]
+          files: ["**/internal/journal/**", "**/internal/extent/**", "**/internal/coherence/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
@@ -33,7 +33,7 @@ linters:
             - github.com/tyto-store/tyto/internal/topology
         metadata:
           list-mode: lax
-          files: ["**/internal/metadata/**", "!$test"]
+          files: ["**/internal/metadata/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
@@ -46,7 +46,7 @@ linters:
             - github.com/tyto-store/tyto/internal/metadata
         services:
           list-mode: lax
-          files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test"]
+          files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
@@ -59,7 +59,7 @@ linters:
             - github.com/tyto-store/tyto/internal/metadata
         s3:
           list-mode: lax
-          files: ["**/internal/s3/**", "!$test"]
+          files: ["**/internal/s3/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
@@ -69,7 +69,7 @@ linters:
             - github.com/tyto-store/tyto/internal/httpserver
         clients:
           list-mode: lax
-          files: ["**/internal/workload/**", "**/internal/history/**", "!$test"]
+          files: ["**/internal/workload/**", "**/internal/history/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/history

@@ -1,0 +1,215 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// testCluster is nine nodes in memory, under virtual time.
+type testCluster struct {
+	t       *testing.T
+	network *rpc.MemoryNetwork
+	configs map[string]Config
+	nodes   map[string]*Node
+}
+
+func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &testCluster{t: t, network: rpc.NewMemoryNetwork(), configs: map[string]Config{}, nodes: map[string]*Node{}}
+		defer func() {
+			for _, running := range cluster.nodes {
+				running.Close()
+			}
+			time.Sleep(time.Minute)
+		}()
+		for _, name := range strings.Fields("a1 a2 a3 b1 b2 b3 c1 c2 c3") {
+			cluster.startNode(cluster.newConfig(name))
+		}
+		cluster.waitUntilHealthy()
+		test(t, cluster)
+	})
+}
+
+func (c *testCluster) newConfig(name string) Config {
+	return Config{
+		Name: name, Zone: name[:1], ListenAddress: name, Join: []string{"a1", "b1", "c1"}, Token: "token",
+		Disks: []*disk.Disk{disk.NewMemory(), disk.NewMemory()}, JournalDisk: disk.NewMemory(), CacheBytes: 8 << 20,
+	}
+}
+
+func (c *testCluster) tryStartNode(config Config) (*Node, error) {
+	config.Network, config.Clock = c.network.Host(config.ListenAddress), clock.NewSimulated()
+	return Start(config)
+}
+
+func (c *testCluster) startNode(config Config) *Node {
+	started, err := c.tryStartNode(config)
+	require.NoError(c.t, err)
+	c.configs[config.ListenAddress], c.nodes[config.ListenAddress] = config, started
+	return started
+}
+
+// stopNode returns the configuration with which the node would restart.
+func (c *testCluster) stopNode(name string) Config {
+	c.nodes[name].Close()
+	delete(c.nodes, name)
+	config := c.configs[name]
+	config.Disks, config.JournalDisk = []*disk.Disk{config.Disks[0].Clone(), config.Disks[1].Clone()}, config.JournalDisk.Clone()
+	return config
+}
+
+func (c *testCluster) waitUntil(check func() error) {
+	c.t.Helper()
+	deadline := time.Now().Add(3 * time.Minute)
+	for err := check(); err != nil; err = check() {
+		require.True(c.t, time.Now().Before(deadline), "timeout: %v", err)
+		time.Sleep(500 * time.Millisecond)
+	}
+}
+
+func (c *testCluster) getStatus() (*admin.Status, error) {
+	client, err := c.nodes["c3"].GetControlClient()
+	if err != nil {
+		return nil, err
+	}
+	reports, err := client.GetReports(context.Background())
+	if err != nil {
+		return nil, err
+	}
+	return admin.BuildStatus(reports), nil
+}
+
+func (c *testCluster) waitUntilHealthy() (status *admin.Status) {
+	c.t.Helper()
+	time.Sleep(3 * time.Second)
+	c.waitUntil(func() (err error) {
+		if status, err = c.getStatus(); err == nil && !status.Healthy {
+			err = fmt.Errorf("not healthy: %q", status.Problems)
+		}
+		return err
+	})
+	return status
+}
+
+func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		failed := cluster.nodes["b2"]
+		require.NoError(t, failed.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: admin.JournalDisk}))
+		cluster.waitUntil(func() error {
+			if failed.storeDirectory.Load().disk != failed.dataDisks[0] {
+				return io.ErrNoProgress
+			}
+			return nil
+		})
+		cluster.waitUntilHealthy()
+
+		// The old store is readable again after a restart, but the node must stay with the new one.
+		expected := failed.storeDirectory.Load().nonce
+		restarted := cluster.startNode(cluster.stopNode("b2"))
+		cluster.waitUntilHealthy()
+		require.Equal(t, expected, restarted.storeDirectory.Load().nonce)
+		require.Len(t, restarted.listStoreDirectories(), 1, "the replaced store is deleted")
+	})
+}
+
+func TestStoresSurviveAllJournalDisksFilling(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		for _, config := range cluster.configs {
+			config.JournalDisk.SetFull(true)
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+		defer cancel()
+		objects, err := cluster.nodes["a1"].GetObjects()
+		require.NoError(t, err)
+		require.Error(t, objects.CreateBucket(ctx, "bucket"))
+		time.Sleep(30 * time.Second)
+		for _, config := range cluster.configs {
+			config.JournalDisk.SetFull(false)
+		}
+		cluster.waitUntilHealthy()
+	})
+}
+
+func TestFounderWithEmptyDisksRejoinsItsCluster(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		expected := cluster.waitUntilHealthy().ClusterID
+		for _, name := range []string{"a1", "a2", "a3"} {
+			cluster.stopNode(name)
+		}
+		for _, name := range []string{"a1", "a2", "a3"} {
+			cluster.startNode(cluster.newConfig(name))
+		}
+		status := cluster.waitUntilHealthy()
+		require.Len(t, status.Nodes, 9)
+		require.Equal(t, expected, cluster.nodes["a1"].services.Load().view.Snapshot().ClusterId)
+	})
+}
+
+func TestVotersLeaveLostNodeForNewOne(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.stopNode("a2")
+		cluster.startNode(cluster.newConfig("a4"))
+		for _, shard := range cluster.waitUntilHealthy().Shards {
+			require.Equal(t, []string{"a1", "a3", "a4"}, shard.Voters[:3])
+		}
+	})
+}
+
+func TestStartRefusesForeignDisksAndChangesNothing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		own, other := cluster.stopNode("a2"), cluster.stopNode("a3")
+		newer := own.Disks[1].Clone()
+		require.NoError(t, (&nodeDisk{Disk: newer, label: diskLabel{FormatVersion: 2, Label: "x"}}).writeLabel())
+		for expected, change := range map[string]func(*Config){
+			`belongs to node "a3"`: func(config *Config) { config.Disks[1] = other.Disks[1] },
+			`belongs to zone "a"`:  func(config *Config) { config.Zone = "b" },
+			"it is a copy":         func(config *Config) { config.Disks[1] = own.Disks[0].Clone() },
+			"format version 2":     func(config *Config) { config.Disks[1] = newer },
+		} {
+			config, empty := own, disk.NewMemory()
+			config.Disks = append(slices.Clone(own.Disks), empty)
+			change(&config)
+			_, err := cluster.tryStartNode(config)
+			require.ErrorContains(t, err, expected)
+			names, err := empty.FS().List(empty.Path())
+			require.NoError(t, err)
+			require.Empty(t, names)
+		}
+		cluster.startNode(own)
+		own.ListenAddress = "second process"
+		_, err := cluster.tryStartNode(own)
+		require.ErrorContains(t, err, "in use by another process")
+	})
+}
+
+func TestClusterRefusesDuplicateNameAndUnknownZone(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		duplicate := cluster.newConfig("a9")
+		duplicate.Name = "a2"
+		for expected, config := range map[string]Config{"in use by the running node": duplicate, "the zones of the cluster": cluster.newConfig("d1")} {
+			refused := cluster.startNode(config)
+			cluster.waitUntil(func() error {
+				if refused.Err() == nil {
+					return io.ErrNoProgress
+				}
+				return nil
+			})
+			require.ErrorContains(t, refused.Err(), expected)
+		}
+		require.Len(t, cluster.waitUntilHealthy().Nodes, 9)
+	})
+}

@@ -63,6 +63,9 @@ type Config struct {
 	VoterGracePeriod   time.Duration
 	EpochInterval      time.Duration
 	CompactionInterval time.Duration
+	// Tune, if not nil, receives a pointer to each component's configuration, such as a
+	// *journal.Config, and may change it. The simulation shrinks sizes and intervals with it.
+	Tune func(componentConfig any)
 
 	Clock      clock.Clock
 	Logger     *slog.Logger
@@ -95,4 +98,12 @@ func (c *Config) applyDefaults() error {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	return nil
+}
+
+// tune returns componentConfig with the changes of Config.Tune.
+func tune[T any](n *Node, componentConfig T) T {
+	if n.config.Tune != nil {
+		n.config.Tune(&componentConfig)
+	}
+	return componentConfig
 }

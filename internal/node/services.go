@@ -51,14 +51,14 @@ func (n *Node) startServices(view *topology.View) *services {
 		Logger: logger, Registerer: registerer,
 	})
 	throttle := extent.NewThrottle(config.Clock)
-	s.extentStore = extent.NewStore(extent.StoreConfig{
+	s.extentStore = extent.NewStore(tune(n, extent.StoreConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		Logger: logger, Registerer: registerer,
-	})
-	s.extentWriter = extent.NewWriter(extent.WriterConfig{
+	}))
+	s.extentWriter = extent.NewWriter(tune(n, extent.WriterConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		Clock: config.Clock, Logger: logger, Registerer: registerer,
-	})
+	}))
 	s.extentReader = extent.NewReader(extent.ReaderConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		Logger: logger, Registerer: registerer,

@@ -135,12 +135,12 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 	}
 	config := s.node.config
 	storeID := topology.MakeStoreID(s.view.SelfID(), directory.nonce)
-	store, err := journal.Open(journal.Config{
+	store, err := journal.Open(tune(s.node, journal.Config{
 		StoreID: storeID, Disk: directory.disk.Disk, Directory: directory.getName(),
 		Transport: s.node.transport, View: s.view, Clock: config.Clock, Application: s.metadataServer,
 		Timing: config.JournalTiming, CacheBytes: config.CacheBytes / journalCacheDivisor,
 		Logger: s.node.logger, Registerer: config.Registerer,
-	})
+	}))
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,116 @@
+package object
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+func (f *fixture) requireUnavailableInTime(name string, operation func() error) {
+	f.Helper()
+	start := time.Now()
+	require.ErrorIs(f, operation(), ErrUnavailable, name)
+	require.Less(f, time.Since(start), 5*time.Second, name)
+}
+
+func getError[Output any](_ Output, err error) error { return err }
+
+func TestEveryOperationFailsInTimeWithoutMajority(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		data := generateBytes(1000)
+		f.put("key", data)
+		f.requireBytes(GetInput{Key: "key"}, data)
+		upload := f.uploadParts(CreateUploadInput{Key: "key"}, data)
+		for _, node := range f.cluster.Nodes {
+			if node.Name[0] != 'a' {
+				f.cluster.Network.SetPaused(node.Name, true)
+			}
+		}
+		time.Sleep(time.Second) // Leases outlast the majority by less than this.
+
+		s, source := f.writer, CopySource{Bucket: testBucket, Key: "key"}
+		for name, operation := range map[string]func() error{
+			"CreateBucket": func() error { return s.CreateBucket(background, "other") },
+			"GetBucket":    func() error { return getError(s.GetBucket(background, testBucket)) },
+			"ListBuckets":  func() error { return getError(s.ListBuckets(background)) },
+			"DeleteBucket": func() error { return s.DeleteBucket(background, testBucket) },
+			"buffered PUT": func() error { return f.tryPut("key", Payload{Data: data}) },
+			"streamed PUT": func() error { return f.tryPut("key", streamPayload(data)) },
+			"cached GET":   func() error { return getError(f.get(GetInput{Key: "key"})) },
+			"absent GET":   func() error { return getError(f.get(GetInput{Key: "absent"})) },
+			"DeleteObject": func() error { return s.DeleteObject(background, testBucket, Deletion{Key: "key"}) },
+			"DeleteObjects": func() error {
+				results, err := s.DeleteObjects(background, testBucket, []Deletion{{Key: "key"}})
+				if err != nil {
+					return err
+				}
+				return results[0]
+			},
+			"SetObjectTags": func() error { return s.SetObjectTags(background, testBucket, "key", nil) },
+			"ListObjects":   func() error { return getError(s.ListObjects(background, ListInput{Bucket: testBucket})) },
+			"CopyObject": func() error {
+				return getError(s.CopyObject(background, CopyInput{Source: source, Bucket: testBucket, Key: "copy"}))
+			},
+			"CreateUpload": func() error {
+				return getError(s.CreateUpload(background, CreateUploadInput{Bucket: testBucket, Key: "key"}))
+			},
+			"ListParts":      func() error { return getError(s.ListParts(background, upload.UploadName, PartPage{})) },
+			"CompleteUpload": func() error { return getError(s.CompleteUpload(background, upload)) },
+			"AbortUpload":    func() error { return s.AbortUpload(background, upload.UploadName) },
+		} {
+			f.requireUnavailableInTime(name, operation)
+		}
+		for _, node := range f.cluster.Nodes {
+			f.cluster.Network.SetPaused(node.Name, false)
+		}
+	})
+}
+
+func TestStalledDisksFailTransfersInTime(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.put("key", generateBytes(1000))
+		for _, device := range f.disks {
+			device.Stall()
+			defer device.Resume()
+		}
+		f.requireUnavailableInTime("GET", func() error { return getError(f.get(GetInput{Key: "key"})) })
+		f.requireUnavailableInTime("PUT", func() error { return f.tryPut("key", streamPayload(generateBytes(1<<20))) })
+	})
+}
+
+// slowReader waits for longer than any deadline before each read.
+type slowReader struct{ io.Reader }
+
+func (r slowReader) Read(buffer []byte) (int, error) {
+	time.Sleep(stepTimeout + time.Second)
+	return r.Reader.Read(buffer)
+}
+
+func TestSlowClientHasNoDeadline(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		data := generateBytes(100_000)
+		require.NoError(f, f.tryPut("key", Payload{Reader: slowReader{bytes.NewReader(data)}, Size: int64(len(data))}))
+		f.requireBytes(GetInput{Key: "key"}, data)
+
+		expected, body := f.openMultipartObject()
+		time.Sleep(stepTimeout + time.Second)
+		actual, err := io.ReadAll(body)
+		require.NoError(f, err)
+		require.True(f, bytes.Equal(expected, actual))
+	})
+}
+
+// I2: an unknown outcome is never a client error, whatever else the error wraps.
+func TestUnknownOutcomeIsNeverClientError(t *testing.T) {
+	for _, candidate := range clientErrors {
+		require.Equal(t, error(candidate.result), translateError(fmt.Errorf("commit: %w", candidate.cause)))
+		actual := translateError(fmt.Errorf("%w: %w", metadata.ErrOutcomeUnknown, candidate.cause))
+		require.Equal(t, ErrUnavailable.Code, actual.(*Error).Code) //nolint:errorlint // The outermost code is the response.
+	}
+}

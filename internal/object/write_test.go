@@ -1,0 +1,177 @@
+package object
+
+import (
+	"bytes"
+	"crypto/md5"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+)
+
+func TestPutRoundTripsEveryPayloadForm(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		headers := AppendPair(nil, "Content-Type", "text/csv")
+		for index, size := range []int{0, 1, extent.BlockSize, extent.BlockSize + 1, 1<<20 + 1} {
+			data := generateBytes(size)
+			checksum := computeChecksum(ChecksumCRC32+ChecksumAlgorithm(index), data)
+			digest := md5.Sum(data)
+			for _, payload := range []Payload{
+				{Data: data, ContentMD5: digest[:], Checksum: checksum},
+				{Reader: bytes.NewReader(data), Size: int64(size), Checksum: Checksum{Algorithm: checksum.Algorithm}},
+				{
+					Reader: iotest.DataErrReader(bytes.NewReader(data)), Size: UnknownSize, Checksum: Checksum{Algorithm: checksum.Algorithm},
+					GetTrailingChecksum: func() (Checksum, error) { return checksum, nil },
+				},
+			} {
+				written, err := f.writer.PutObject(background, PutInput{Bucket: testBucket, Key: "key", Headers: headers, Tags: generateTags(2), Payload: payload})
+				require.NoError(f, err)
+				expected := Info{
+					Size: int64(size), ETag: ETag{MD5: digest}, ModificationTime: written.ModificationTime,
+					Checksum: checksum, Headers: headers, Tags: generateTags(2),
+				}
+				require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
+				require.Equal(f, expected.ETag, written.ETag)
+			}
+		}
+	})
+}
+
+func TestRefusedPayloadLeavesOldVersion(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.put("key", []byte("old"))
+		data := generateBytes(200_000)
+		size, wrongChecksum := int64(len(data)), computeChecksum(ChecksumSHA256, nil)
+		errSignature := errors.New("bad signature")
+		failAfterData := func(err error) io.Reader { return io.MultiReader(bytes.NewReader(data), iotest.ErrReader(err)) }
+		for index, testCase := range []struct {
+			payload  Payload
+			expected error
+		}{
+			{Payload{Data: data, ContentMD5: make([]byte, md5.Size)}, ErrBadDigest},
+			{Payload{Data: data, Checksum: wrongChecksum}, ErrBadDigest},
+			{Payload{Reader: bytes.NewReader(data), Size: size, ContentMD5: make([]byte, md5.Size)}, ErrBadDigest},
+			{Payload{
+				Reader: bytes.NewReader(data), Size: size, Checksum: Checksum{Algorithm: ChecksumSHA256},
+				GetTrailingChecksum: func() (Checksum, error) { return wrongChecksum, nil },
+			}, ErrBadDigest},
+			{Payload{Reader: bytes.NewReader(data), Size: size + 1}, ErrIncompleteBody},
+			{Payload{Reader: bytes.NewReader(data), Size: size - 1}, ErrIncompleteBody},
+			{Payload{Reader: bytes.NewReader(data), Size: MaxPayloadSize + 1}, ErrEntityTooLarge},
+			{Payload{Reader: failAfterData(errSignature), Size: size}, errSignature},
+			{Payload{Reader: failAfterData(io.ErrUnexpectedEOF), Size: UnknownSize}, io.ErrUnexpectedEOF},
+			{Payload{Reader: iotest.ErrReader(errSignature)}, errSignature},
+		} {
+			require.ErrorIs(f, f.tryPut("key", testCase.payload), testCase.expected, "case %d", index)
+			f.requireBytes(GetInput{Key: "key"}, []byte("old"))
+		}
+	})
+}
+
+func TestConditionalPutAndDelete(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		putIf := func(conditions Conditions) error {
+			_, err := f.writer.PutObject(background, PutInput{Bucket: testBucket, Key: "key", Conditions: conditions, Payload: Payload{Data: []byte("a")}})
+			return err
+		}
+		require.ErrorIs(f, putIf(Conditions{IfMatch: "*"}), ErrNoSuchKey)
+		require.NoError(f, putIf(Conditions{IfNoneMatch: "*"}))
+		etag := ETag{MD5: md5.Sum([]byte("a"))}.String()
+		for _, conditions := range []Conditions{{IfNoneMatch: "*"}, {IfNoneMatch: etag}, {IfMatch: "malformed"}, {IfMatch: ETag{}.String()}} {
+			require.ErrorIs(f, putIf(conditions), ErrPreconditionFailed, "%+v", conditions)
+		}
+		for _, conditions := range []Conditions{{IfMatch: "*"}, {IfMatch: strings.Trim(etag, `"`)}, {IfMatch: `"other", ` + etag}, {IfNoneMatch: "malformed"}} {
+			require.NoError(f, putIf(conditions), "%+v", conditions)
+		}
+
+		require.ErrorIs(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key", IfMatch: "malformed"}), ErrPreconditionFailed)
+		f.put("other", nil)
+		actual, err := f.writer.DeleteObjects(background, testBucket, []Deletion{
+			{Key: strings.Repeat("k", MaxKeyLength+1)}, {Key: "other", IfMatch: etag}, {Key: "key", IfMatch: etag}, {Key: "absent", IfMatch: etag},
+		})
+		require.NoError(f, err)
+		require.Equal(f, []error{ErrKeyTooLong, ErrPreconditionFailed, nil, nil}, actual)
+		_, err = f.get(GetInput{Key: "key"})
+		require.ErrorIs(f, err, ErrNoSuchKey)
+		f.requireBytes(GetInput{Key: "other"}, nil)
+	})
+}
+
+// I13: a gateway's cached bucket ID gives no stale answer, also when the payload cannot be read twice.
+func TestPutAfterBucketIsCreatedAgain(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		data := generateBytes(1000)
+		for _, payload := range []Payload{{Data: data}, streamPayload(data)} {
+			require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+			require.NoError(f, f.reader.DeleteBucket(background, testBucket))
+			require.NoError(f, f.reader.CreateBucket(background, testBucket))
+			require.NoError(f, f.tryPut("key", payload))
+			f.requireBytes(GetInput{Key: "key"}, data)
+			require.ErrorIs(f, f.reader.DeleteBucket(background, testBucket), ErrBucketNotEmpty)
+		}
+		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+		require.NoError(f, f.reader.DeleteBucket(background, testBucket))
+		require.ErrorIs(f, f.tryPut("key", streamPayload(data)), ErrNoSuchBucket)
+		require.ErrorIs(f, f.tryPut("key", Payload{Data: data}), ErrNoSuchBucket)
+	})
+}
+
+func TestCopyAndTags(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		data, headers := generateBytes(300_000), AppendPair(nil, "x-amz-meta-a", "b")
+		checksum := computeChecksum(ChecksumCRC32C, data)
+		source, err := f.writer.PutObject(background, PutInput{Bucket: testBucket, Key: "source", Headers: headers, Payload: Payload{Data: data, Checksum: checksum}})
+		require.NoError(f, err)
+		require.NoError(f, f.writer.SetObjectTags(background, testBucket, "source", generateTags(MaxTagCount)))
+		require.ErrorIs(f, f.writer.SetObjectTags(background, testBucket, "source", generateTags(MaxTagCount+1)), ErrInvalidTag)
+		require.ErrorIs(f, f.writer.SetObjectTags(background, testBucket, "absent", nil), ErrNoSuchKey)
+
+		tryCopy := func(input CopyInput) error {
+			input.Bucket, input.Source.Bucket, input.Source.Key = testBucket, testBucket, "source"
+			_, err := f.writer.CopyObject(background, input)
+			return err
+		}
+		require.NoError(f, tryCopy(CopyInput{Key: "copy"}))
+		require.ErrorIs(f, tryCopy(CopyInput{Key: "source"}), ErrInvalidRequest)
+		require.ErrorIs(f, tryCopy(CopyInput{Key: "copy", Conditions: Conditions{IfNoneMatch: "*"}}), ErrPreconditionFailed)
+		require.ErrorIs(f, tryCopy(CopyInput{Key: "copy", Source: CopySource{Conditions: Conditions{IfNoneMatch: "*"}}}), ErrPreconditionFailed)
+		require.NoError(f, tryCopy(CopyInput{Key: "source", ReplaceHeaders: true, ReplaceTags: true, ChecksumAlgorithm: ChecksumSHA1}))
+
+		copied := f.requireBytes(GetInput{Key: "copy"}, data).Info
+		require.Equal(f, Info{source.Size, source.ETag, copied.ModificationTime, checksum, headers, generateTags(MaxTagCount)}, copied)
+		replaced := f.requireBytes(GetInput{Key: "source"}, data).Info
+		require.Equal(f, Info{source.Size, source.ETag, replaced.ModificationTime, computeChecksum(ChecksumSHA1, data), nil, nil}, replaced)
+	})
+}
+
+func TestListObjectsPagesThroughPrefixes(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		for _, key := range []string{"a+", "a/x", "a/y", "a1", "b/"} {
+			f.put(key, []byte(key))
+		}
+		var actual []string
+		for input := (ListInput{Bucket: testBucket, Delimiter: "/", MaxKeys: 1}); ; {
+			page, err := f.reader.ListObjects(background, input)
+			require.NoError(f, err)
+			for _, entry := range page.Objects {
+				require.Equal(f, ETag{MD5: md5.Sum([]byte(entry.Key))}, entry.ETag)
+				actual = append(actual, entry.Key)
+			}
+			if actual, input.StartAfter = append(actual, page.CommonPrefixes...), page.NextStartAfter; !page.IsTruncated {
+				break
+			}
+		}
+		require.Equal(f, []string{"a+", "a/", "a1", "b/"}, actual)
+
+		page, err := f.reader.ListObjects(background, ListInput{Bucket: testBucket})
+		require.NoError(f, err)
+		require.Equal(f, ListOutput{Objects: []ListEntry{}}, page)
+		_, err = f.reader.ListObjects(background, ListInput{Bucket: "absent"})
+		require.ErrorIs(f, err, ErrNoSuchBucket)
+	})
+}

@@ -55,7 +55,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	isInContact := true
 	for {
 		request := a.describeNode()
-		request.MapVersion, request.LivenessVersion = a.config.View.Snapshot().Version, livenessVersion
+		baseMap := a.config.View.Snapshot().Map
+		request.MapVersion, request.LivenessVersion = baseMap.Version, livenessVersion
+		request.Registration.NodeId = a.config.View.SelfID()
 		request.Shards, request.IsStopping = a.reportShards(), a.isStopping.Load()
 		response, err := a.client.sendHeartbeat(ctx, request)
 		if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
@@ -68,7 +70,11 @@ func (a *Agent) Run(ctx context.Context) error {
 		interval := heartbeatInterval
 		if err == nil {
 			// A new map is acknowledged early, since an operator's command may be waiting for that.
-			if a.config.View.Update(response.Map) {
+			newMap := response.Map
+			if response.MapDelta != nil {
+				newMap = topology.ApplyDelta(baseMap, response.MapDelta)
+			}
+			if a.config.View.Update(newMap) {
 				interval /= 8
 			}
 			if response.Liveness != nil {

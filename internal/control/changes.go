@@ -26,7 +26,10 @@ func (c mapChanges) isEmpty() bool {
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
 	for _, registration := range c.registrations {
-		applyRegistration(clusterMap, registration)
+		// The node may have been removed since its heartbeat was checked.
+		if checkRegistration(clusterMap, registration, func(topology.NodeID) bool { return false }) == nil {
+			applyRegistration(clusterMap, registration)
+		}
 	}
 	for _, shard := range c.shards {
 		updateDirectory(clusterMap, shard)
@@ -59,6 +62,12 @@ func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
 			return newRefusal("access key %q does not exist", change.RevokeAccessKey)
 		}
 		clusterMap.AccessKeys = slices.Delete(clusterMap.AccessKeys, index, index+1)
+	case *ChangeRequest_DrainNode:
+		return setDraining(clusterMap, change.DrainNode, true)
+	case *ChangeRequest_UndrainNode:
+		return setDraining(clusterMap, change.UndrainNode, false)
+	case *ChangeRequest_RemoveNode:
+		return removeNode(clusterMap, change.RemoveNode)
 	default:
 		return newRefusal("unknown change %T", change)
 	}

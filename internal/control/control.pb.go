@@ -32,8 +32,10 @@ type Registration struct {
 	Address     string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The random part of the journal store's ID, or 0 if the node has no working store.
-	StoreNonce    uint64        `protobuf:"varint,6,opt,name=store_nonce,json=storeNonce,proto3" json:"store_nonce,omitempty"`
-	Disks         []*DiskReport `protobuf:"bytes,7,rep,name=disks,proto3" json:"disks,omitempty"`
+	StoreNonce uint64        `protobuf:"varint,6,opt,name=store_nonce,json=storeNonce,proto3" json:"store_nonce,omitempty"`
+	Disks      []*DiskReport `protobuf:"bytes,7,rep,name=disks,proto3" json:"disks,omitempty"`
+	// 0 until the node has joined.
+	NodeId        uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,6 +117,13 @@ func (x *Registration) GetDisks() []*DiskReport {
 		return x.Disks
 	}
 	return nil
+}
+
+func (x *Registration) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 type DiskReport struct {
@@ -488,8 +497,9 @@ func (x *Outcome) GetRefusal() string {
 type HeartbeatResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	// Set if it is newer than the sender's.
-	Map *topology.Map `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	// If the sender's map is outdated, either map or map_delta is set.
+	Map      *topology.Map      `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	MapDelta *topology.MapDelta `protobuf:"bytes,6,opt,name=map_delta,json=mapDelta,proto3" json:"map_delta,omitempty"`
 	// Set if liveness_version differs from the sender's.
 	Liveness        *topology.Liveness `protobuf:"bytes,3,opt,name=liveness,proto3" json:"liveness,omitempty"`
 	LivenessVersion uint64             `protobuf:"varint,4,opt,name=liveness_version,json=livenessVersion,proto3" json:"liveness_version,omitempty"`
@@ -538,6 +548,13 @@ func (x *HeartbeatResponse) GetOutcome() *Outcome {
 func (x *HeartbeatResponse) GetMap() *topology.Map {
 	if x != nil {
 		return x.Map
+	}
+	return nil
+}
+
+func (x *HeartbeatResponse) GetMapDelta() *topology.MapDelta {
+	if x != nil {
+		return x.MapDelta
 	}
 	return nil
 }
@@ -685,6 +702,9 @@ type ChangeRequest struct {
 	//
 	//	*ChangeRequest_AddAccessKey
 	//	*ChangeRequest_RevokeAccessKey
+	//	*ChangeRequest_DrainNode
+	//	*ChangeRequest_UndrainNode
+	//	*ChangeRequest_RemoveNode
 	Change        isChangeRequest_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -745,6 +765,33 @@ func (x *ChangeRequest) GetRevokeAccessKey() string {
 	return ""
 }
 
+func (x *ChangeRequest) GetDrainNode() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_DrainNode); ok {
+			return x.DrainNode
+		}
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetUndrainNode() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_UndrainNode); ok {
+			return x.UndrainNode
+		}
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetRemoveNode() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_RemoveNode); ok {
+			return x.RemoveNode
+		}
+	}
+	return 0
+}
+
 type isChangeRequest_Change interface {
 	isChangeRequest_Change()
 }
@@ -757,9 +804,29 @@ type ChangeRequest_RevokeAccessKey struct {
 	RevokeAccessKey string `protobuf:"bytes,2,opt,name=revoke_access_key,json=revokeAccessKey,proto3,oneof"`
 }
 
+type ChangeRequest_DrainNode struct {
+	// The next three take a node ID.
+	DrainNode uint32 `protobuf:"varint,3,opt,name=drain_node,json=drainNode,proto3,oneof"`
+}
+
+type ChangeRequest_UndrainNode struct {
+	UndrainNode uint32 `protobuf:"varint,4,opt,name=undrain_node,json=undrainNode,proto3,oneof"`
+}
+
+type ChangeRequest_RemoveNode struct {
+	// Removes a draining node that holds nothing.
+	RemoveNode uint32 `protobuf:"varint,5,opt,name=remove_node,json=removeNode,proto3,oneof"`
+}
+
 func (*ChangeRequest_AddAccessKey) isChangeRequest_Change() {}
 
 func (*ChangeRequest_RevokeAccessKey) isChangeRequest_Change() {}
+
+func (*ChangeRequest_DrainNode) isChangeRequest_Change() {}
+
+func (*ChangeRequest_UndrainNode) isChangeRequest_Change() {}
+
+func (*ChangeRequest_RemoveNode) isChangeRequest_Change() {}
 
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -914,7 +981,7 @@ var File_internal_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xe2\x01\n" +
+	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xfb\x01\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -924,7 +991,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vstore_nonce\x18\x06 \x01(\x04R\n" +
 	"storeNonce\x12.\n" +
-	"\x05disks\x18\a \x03(\v2\x18.tyto.control.DiskReportR\x05disks\"\xb0\x01\n" +
+	"\x05disks\x18\a \x03(\v2\x18.tyto.control.DiskReportR\x05disks\x12\x17\n" +
+	"\anode_id\x18\b \x01(\rR\x06nodeId\"\xb0\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
@@ -959,10 +1027,11 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"isStopping\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xff\x01\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xb5\x02\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
-	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x123\n" +
+	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
+	"\tmap_delta\x18\x06 \x01(\v2\x17.tyto.topology.MapDeltaR\bmapDelta\x123\n" +
 	"\bliveness\x18\x03 \x01(\v2\x17.tyto.topology.LivenessR\bliveness\x12)\n" +
 	"\x10liveness_version\x18\x04 \x01(\x04R\x0flivenessVersion\x123\n" +
 	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\"c\n" +
@@ -972,10 +1041,15 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x89\x01\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xf2\x01\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
-	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKeyB\b\n" +
+	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
+	"\n" +
+	"drain_node\x18\x03 \x01(\rH\x00R\tdrainNode\x12#\n" +
+	"\fundrain_node\x18\x04 \x01(\rH\x00R\vundrainNode\x12!\n" +
+	"\vremove_node\x18\x05 \x01(\rH\x00R\n" +
+	"removeNodeB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\"\x10\n" +
@@ -1022,8 +1096,9 @@ var file_internal_control_control_proto_goTypes = []any{
 	(topology.DiskState)(0),    // 14: tyto.topology.DiskState
 	(*topology.Shard)(nil),     // 15: tyto.topology.Shard
 	(*topology.Map)(nil),       // 16: tyto.topology.Map
-	(*topology.Liveness)(nil),  // 17: tyto.topology.Liveness
-	(*topology.AccessKey)(nil), // 18: tyto.topology.AccessKey
+	(*topology.MapDelta)(nil),  // 17: tyto.topology.MapDelta
+	(*topology.Liveness)(nil),  // 18: tyto.topology.Liveness
+	(*topology.AccessKey)(nil), // 19: tyto.topology.AccessKey
 }
 var file_internal_control_control_proto_depIdxs = []int32{
 	1,  // 0: tyto.control.Registration.disks:type_name -> tyto.control.DiskReport
@@ -1033,21 +1108,22 @@ var file_internal_control_control_proto_depIdxs = []int32{
 	2,  // 4: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
 	5,  // 5: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
 	16, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
-	17, // 7: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
-	3,  // 8: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
-	0,  // 9: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
-	16, // 10: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
-	18, // 11: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
-	5,  // 12: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
-	5,  // 13: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	16, // 14: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	13, // 15: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
-	4,  // 16: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
+	18, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
+	3,  // 9: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
+	0,  // 10: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
+	16, // 11: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
+	19, // 12: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
+	5,  // 13: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
+	5,  // 14: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
+	16, // 15: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	13, // 16: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	4,  // 17: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_control_proto_init() }
@@ -1058,6 +1134,9 @@ func file_internal_control_control_proto_init() {
 	file_internal_control_control_proto_msgTypes[9].OneofWrappers = []any{
 		(*ChangeRequest_AddAccessKey)(nil),
 		(*ChangeRequest_RevokeAccessKey)(nil),
+		(*ChangeRequest_DrainNode)(nil),
+		(*ChangeRequest_UndrainNode)(nil),
+		(*ChangeRequest_RemoveNode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

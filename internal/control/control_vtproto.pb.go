@@ -32,6 +32,7 @@ func (m *Registration) CloneVT() *Registration {
 	r.Address = m.Address
 	r.Incarnation = m.Incarnation
 	r.StoreNonce = m.StoreNonce
+	r.NodeId = m.NodeId
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -182,6 +183,13 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 			r.Map = proto.Clone(rhs).(*topology.Map)
 		}
 	}
+	if rhs := m.MapDelta; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.MapDelta }); ok {
+			r.MapDelta = vtpb.CloneVT()
+		} else {
+			r.MapDelta = proto.Clone(rhs).(*topology.MapDelta)
+		}
+	}
 	if rhs := m.Liveness; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Liveness }); ok {
 			r.Liveness = vtpb.CloneVT()
@@ -297,6 +305,33 @@ func (m *ChangeRequest_RevokeAccessKey) CloneVT() isChangeRequest_Change {
 	return r
 }
 
+func (m *ChangeRequest_DrainNode) CloneVT() isChangeRequest_Change {
+	if m == nil {
+		return (*ChangeRequest_DrainNode)(nil)
+	}
+	r := new(ChangeRequest_DrainNode)
+	r.DrainNode = m.DrainNode
+	return r
+}
+
+func (m *ChangeRequest_UndrainNode) CloneVT() isChangeRequest_Change {
+	if m == nil {
+		return (*ChangeRequest_UndrainNode)(nil)
+	}
+	r := new(ChangeRequest_UndrainNode)
+	r.UndrainNode = m.UndrainNode
+	return r
+}
+
+func (m *ChangeRequest_RemoveNode) CloneVT() isChangeRequest_Change {
+	if m == nil {
+		return (*ChangeRequest_RemoveNode)(nil)
+	}
+	r := new(ChangeRequest_RemoveNode)
+	r.RemoveNode = m.RemoveNode
+	return r
+}
+
 func (m *ChangeResponse) CloneVT() *ChangeResponse {
 	if m == nil {
 		return (*ChangeResponse)(nil)
@@ -402,6 +437,9 @@ func (this *Registration) EqualVT(that *Registration) bool {
 				return false
 			}
 		}
+	}
+	if this.NodeId != that.NodeId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -626,6 +664,13 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 			}
 		}
 	}
+	if equal, ok := interface{}(this.MapDelta).(interface{ EqualVT(*topology.MapDelta) bool }); ok {
+		if !equal.EqualVT(that.MapDelta) {
+			return false
+		}
+	} else if !proto.Equal(this.MapDelta, that.MapDelta) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -769,6 +814,57 @@ func (this *ChangeRequest_RevokeAccessKey) EqualVT(thatIface isChangeRequest_Cha
 	return true
 }
 
+func (this *ChangeRequest_DrainNode) EqualVT(thatIface isChangeRequest_Change) bool {
+	that, ok := thatIface.(*ChangeRequest_DrainNode)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.DrainNode != that.DrainNode {
+		return false
+	}
+	return true
+}
+
+func (this *ChangeRequest_UndrainNode) EqualVT(thatIface isChangeRequest_Change) bool {
+	that, ok := thatIface.(*ChangeRequest_UndrainNode)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.UndrainNode != that.UndrainNode {
+		return false
+	}
+	return true
+}
+
+func (this *ChangeRequest_RemoveNode) EqualVT(thatIface isChangeRequest_Change) bool {
+	that, ok := thatIface.(*ChangeRequest_RemoveNode)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.RemoveNode != that.RemoveNode {
+		return false
+	}
+	return true
+}
+
 func (this *ChangeResponse) EqualVT(that *ChangeResponse) bool {
 	if this == that {
 		return true
@@ -882,6 +978,11 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Disks) > 0 {
 		for iNdEx := len(m.Disks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1306,6 +1407,28 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapDelta != nil {
+		if vtmsg, ok := interface{}(m.MapDelta).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.MapDelta)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.Actions) > 0 {
 		for iNdEx := len(m.Actions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Actions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1588,6 +1711,42 @@ func (m *ChangeRequest_RevokeAccessKey) MarshalToSizedBufferVT(dAtA []byte) (int
 	dAtA[i] = 0x12
 	return len(dAtA) - i, nil
 }
+func (m *ChangeRequest_DrainNode) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeRequest_DrainNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainNode))
+	i--
+	dAtA[i] = 0x18
+	return len(dAtA) - i, nil
+}
+func (m *ChangeRequest_UndrainNode) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeRequest_UndrainNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndrainNode))
+	i--
+	dAtA[i] = 0x20
+	return len(dAtA) - i, nil
+}
+func (m *ChangeRequest_RemoveNode) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeRequest_RemoveNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoveNode))
+	i--
+	dAtA[i] = 0x28
+	return len(dAtA) - i, nil
+}
 func (m *ChangeResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1788,6 +1947,9 @@ func (m *Registration) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.NodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1965,6 +2127,16 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MapDelta != nil {
+		if size, ok := interface{}(m.MapDelta).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.MapDelta)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2056,6 +2228,33 @@ func (m *ChangeRequest_RevokeAccessKey) SizeVT() (n int) {
 	_ = l
 	l = len(m.RevokeAccessKey)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *ChangeRequest_DrainNode) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.DrainNode))
+	return n
+}
+func (m *ChangeRequest_UndrainNode) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.UndrainNode))
+	return n
+}
+func (m *ChangeRequest_RemoveNode) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoveNode))
 	return n
 }
 func (m *ChangeResponse) SizeVT() (n int) {
@@ -2351,6 +2550,25 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3408,6 +3626,50 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MapDelta == nil {
+				m.MapDelta = &topology.MapDelta{}
+			}
+			if unmarshal, ok := interface{}(m.MapDelta).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.MapDelta); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3826,6 +4088,66 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Change = &ChangeRequest_RevokeAccessKey{RevokeAccessKey: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainNode", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_DrainNode{DrainNode: v}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndrainNode", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_UndrainNode{UndrainNode: v}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveNode", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_RemoveNode{RemoveNode: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4496,6 +4818,25 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5565,6 +5906,50 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapDelta", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MapDelta == nil {
+				m.MapDelta = &topology.MapDelta{}
+			}
+			if unmarshal, ok := interface{}(m.MapDelta).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.MapDelta); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5999,6 +6384,66 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Change = &ChangeRequest_RevokeAccessKey{RevokeAccessKey: stringValue}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainNode", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_DrainNode{DrainNode: v}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndrainNode", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_UndrainNode{UndrainNode: v}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoveNode", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_RemoveNode{RemoveNode: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -96,6 +96,7 @@ func (c *Controller) Run(ctx context.Context) {
 			if c.observations == nil || c.observations.term != term {
 				c.observations, isMapCurrent = newObservations(term, c.config.View, now), false
 			}
+			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)
 			c.observations.planActions(snapshot, now, c.config.VoterGracePeriod)
 			changes = c.observations.collectChanges(snapshot, now, c.config.EpochInterval)
@@ -211,7 +212,9 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 		}
 		observed.recordHeartbeat(node.Id, request, now)
 		if snapshot.Version > request.MapVersion {
-			response.Map = snapshot.Map
+			if response.MapDelta = observed.recentMaps.getDelta(request.MapVersion, snapshot.Map); response.MapDelta == nil {
+				response.Map = snapshot.Map
+			}
 		}
 		if response.LivenessVersion = observed.livenessVersion; response.LivenessVersion != request.LivenessVersion {
 			response.Liveness = observed.liveness

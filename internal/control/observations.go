@@ -28,7 +28,8 @@ type observations struct {
 	// actions are delivered with the next heartbeat of each node.
 	actions map[topology.NodeID][]*ShardAction
 
-	liveness *topology.Liveness
+	recentMaps recentMaps
+	liveness   *topology.Liveness
 	// livenessVersion is random, so that it differs between controllers.
 	livenessVersion uint64
 
@@ -145,8 +146,9 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	clear(o.registrations)
 	heartbeats := o.getHeartbeats(now)
 	for _, shard := range FindLedShards(heartbeats) {
-		if isNewerThanDirectory(snapshot.Shards, shard.Report.Shard) {
-			changes.shards = append(changes.shards, shard.Report.Shard)
+		reported := shard.Report.Shard
+		if !reported.EqualVT(snapshot.FindShard(reported.StartKey)) && isNewerThanDirectory(snapshot.Shards, reported) {
+			changes.shards = append(changes.shards, reported)
 		}
 	}
 	if now.Sub(o.lastEpoch) > epochInterval {

@@ -79,6 +79,9 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration, isU
 		return newRefusal("node %q has zone %q, but the zones of the cluster are %q", registration.Name, registration.Zone, zones)
 	}
 	node := findNodeByName(clusterMap, registration.Name)
+	if id := registration.NodeId; id != 0 && id <= clusterMap.LastNodeId && id != node.GetId() {
+		return newRefusal("node %q was decommissioned: empty its disks to add it as a new node", registration.Name)
+	}
 	if node == nil {
 		return nil
 	}

@@ -5,13 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // Every disk holds a copy of the cluster map, because a restarted node needs its peers' addresses
 // before any shard can have a leader.
-const mapFileName = "cluster-map"
+const (
+	mapFileName        = "cluster-map"
+	minMapSaveInterval = 250 * time.Millisecond
+)
 
 // loadMap returns the newest map on any disk, or nil.
 func (n *Node) loadMap() (*topology.Map, error) {
@@ -52,6 +57,7 @@ func (n *Node) keepMapSaved(ctx context.Context, view *topology.View, target *no
 	for {
 		snapshot := view.Snapshot()
 		n.saveMap(target, snapshot.Map)
+		clock.Sleep(ctx, minMapSaveInterval)
 		select {
 		case <-snapshot.Replaced():
 		case <-target.Failed():

@@ -212,6 +212,84 @@ func (x *Map) GetInitialShards() []*Shard {
 	return nil
 }
 
+// MapDelta turns the map of one version into a later one.
+type MapDelta struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The later map, without the nodes, shards and access keys that did not change.
+	Changes           *Map     `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	RemovedNodes      []uint32 `protobuf:"varint,3,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	RemovedShards     []uint64 `protobuf:"varint,4,rep,packed,name=removed_shards,json=removedShards,proto3" json:"removed_shards,omitempty"`
+	RemovedAccessKeys []string `protobuf:"bytes,5,rep,name=removed_access_keys,json=removedAccessKeys,proto3" json:"removed_access_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *MapDelta) Reset() {
+	*x = MapDelta{}
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapDelta) ProtoMessage() {}
+
+func (x *MapDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
+func (*MapDelta) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MapDelta) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *MapDelta) GetChanges() *Map {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *MapDelta) GetRemovedNodes() []uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *MapDelta) GetRemovedShards() []uint64 {
+	if x != nil {
+		return x.RemovedShards
+	}
+	return nil
+}
+
+func (x *MapDelta) GetRemovedAccessKeys() []string {
+	if x != nil {
+		return x.RemovedAccessKeys
+	}
+	return nil
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -233,7 +311,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +323,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +336,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Node) GetId() uint32 {
@@ -330,7 +408,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +420,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +433,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Disk) GetId() uint32 {
@@ -405,7 +483,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +495,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +508,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -491,7 +569,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +581,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +594,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccessKey) GetId() string {
@@ -574,7 +652,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +664,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +677,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetBucket() string {
@@ -636,7 +714,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +726,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +739,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Liveness) GetDownMilliseconds() map[uint32]int64 {
@@ -700,7 +778,13 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"lastDiskId\x12\"\n" +
 	"\rlast_shard_id\x18\v \x01(\x04R\vlastShardId\x12;\n" +
-	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\"\xdc\x01\n" +
+	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\"\xd7\x01\n" +
+	"\bMapDelta\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12,\n" +
+	"\achanges\x18\x02 \x01(\v2\x12.tyto.topology.MapR\achanges\x12#\n" +
+	"\rremoved_nodes\x18\x03 \x03(\rR\fremovedNodes\x12%\n" +
+	"\x0eremoved_shards\x18\x04 \x03(\x04R\rremovedShards\x12.\n" +
+	"\x13removed_access_keys\x18\x05 \x03(\tR\x11removedAccessKeys\"\xdc\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -762,34 +846,36 @@ func file_internal_topology_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_topology_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_topology_topology_proto_goTypes = []any{
 	(DiskState)(0),    // 0: tyto.topology.DiskState
 	(*Map)(nil),       // 1: tyto.topology.Map
-	(*Node)(nil),      // 2: tyto.topology.Node
-	(*Disk)(nil),      // 3: tyto.topology.Disk
-	(*Shard)(nil),     // 4: tyto.topology.Shard
-	(*AccessKey)(nil), // 5: tyto.topology.AccessKey
-	(*Grant)(nil),     // 6: tyto.topology.Grant
-	(*Liveness)(nil),  // 7: tyto.topology.Liveness
-	nil,               // 8: tyto.topology.Liveness.DownMillisecondsEntry
-	nil,               // 9: tyto.topology.Liveness.LeadersEntry
+	(*MapDelta)(nil),  // 2: tyto.topology.MapDelta
+	(*Node)(nil),      // 3: tyto.topology.Node
+	(*Disk)(nil),      // 4: tyto.topology.Disk
+	(*Shard)(nil),     // 5: tyto.topology.Shard
+	(*AccessKey)(nil), // 6: tyto.topology.AccessKey
+	(*Grant)(nil),     // 7: tyto.topology.Grant
+	(*Liveness)(nil),  // 8: tyto.topology.Liveness
+	nil,               // 9: tyto.topology.Liveness.DownMillisecondsEntry
+	nil,               // 10: tyto.topology.Liveness.LeadersEntry
 }
 var file_internal_topology_topology_proto_depIdxs = []int32{
-	2, // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
-	4, // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
-	5, // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
-	4, // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
-	3, // 4: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
-	0, // 5: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	6, // 6: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
-	8, // 7: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	9, // 8: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	3,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
+	5,  // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
+	6,  // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
+	5,  // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
+	1,  // 4: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
+	4,  // 5: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
+	0,  // 6: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
+	7,  // 7: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
+	9,  // 8: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	10, // 9: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }
@@ -803,7 +889,7 @@ func file_internal_topology_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topology_proto_rawDesc), len(file_internal_topology_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

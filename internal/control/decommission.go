@@ -1,0 +1,47 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// setDraining refuses to drain a node whose voters would have nowhere to go (I1).
+func setDraining(clusterMap *topology.Map, id topology.NodeID, isDraining bool) error {
+	node := topology.NewSnapshot(clusterMap).FindNode(id)
+	if node == nil {
+		return newRefusal("node %d does not exist", id)
+	}
+	remaining := 0
+	for _, other := range clusterMap.Nodes {
+		if other != node && other.Zone == node.Zone && other.StoreId != 0 && !other.Draining {
+			remaining++
+		}
+	}
+	if isDraining && len(node.Disks) > 0 && remaining < topology.VotersPerZone {
+		return newRefusal("zone %q would have %d storage nodes without node %q, and needs %d: add a node first",
+			node.Zone, remaining, node.Name, topology.VotersPerZone)
+	}
+	node.Draining = isDraining
+	return nil
+}
+
+// CountVoters returns the number of shards that have a voter on node.
+func CountVoters(clusterMap *topology.Map, node topology.NodeID) int {
+	count := 0
+	for _, shard := range clusterMap.Shards {
+		if slices.ContainsFunc(shard.Voters, func(voter topology.StoreID) bool { return topology.GetStoreNode(voter) == node }) {
+			count++
+		}
+	}
+	return count
+}
+
+func removeNode(clusterMap *topology.Map, id topology.NodeID) error {
+	node := topology.NewSnapshot(clusterMap).FindNode(id)
+	if node != nil && (!node.Draining || CountVoters(clusterMap, id) > 0) {
+		return newRefusal("node %q has not been drained", node.Name)
+	}
+	clusterMap.Nodes = slices.DeleteFunc(clusterMap.Nodes, func(other *topology.Node) bool { return other == node })
+	return nil
+}

@@ -2,12 +2,17 @@ package admin
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/topology"
 )
+
+// maxGrantBytes bounds the grants of one key, since every node holds every key.
+const maxGrantBytes = 4 << 10
 
 // Key is an S3 access key. SecretKey is set only in the response that creates the key.
 type Key struct {
@@ -15,15 +20,54 @@ type Key struct {
 	SecretKey string    `json:"secret_key,omitempty"`
 	Name      string    `json:"name"`
 	Created   time.Time `json:"created"`
+	// Grants are in the syntax of topology.ParseGrant.
+	Grants []string `json:"grants"`
+	// Expires is zero for a key that never expires.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 // KeyOptions describes a key to create.
 type KeyOptions struct {
 	Name string `json:"name"`
+	// Grants are in the syntax of topology.ParseGrant. Without any, the key is unrestricted.
+	Grants []string `json:"grants,omitempty"`
+	// Expires is zero for a key that never expires.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 func describeKey(key *topology.AccessKey) Key {
-	return Key{AccessKey: key.Id, Name: key.Name, Created: time.Unix(key.CreatedUnixSeconds, 0).UTC()}
+	described := Key{AccessKey: key.Id, Name: key.Name, Created: time.Unix(key.CreatedUnixSeconds, 0).UTC()}
+	grants := key.Grants
+	if len(grants) == 0 {
+		grants = []*topology.Grant{{Bucket: topology.AllBuckets, Writable: true}}
+	}
+	for _, grant := range grants {
+		described.Grants = append(described.Grants, topology.FormatGrant(grant))
+	}
+	if key.ExpiresUnixSeconds != 0 {
+		described.Expires = time.Unix(key.ExpiresUnixSeconds, 0).UTC()
+	}
+	return described
+}
+
+// restrictKey applies the grants and the expiry time of options to key.
+func restrictKey(key *topology.AccessKey, options KeyOptions) error {
+	for _, text := range options.Grants {
+		grant, err := topology.ParseGrant(text)
+		if err != nil {
+			return err
+		}
+		key.Grants = append(key.Grants, grant)
+	}
+	if size := len(strings.Join(options.Grants, "")); size > maxGrantBytes {
+		return fmt.Errorf("the grants have %d bytes: expected at most %d", size, maxGrantBytes)
+	}
+	if !options.Expires.IsZero() {
+		if key.ExpiresUnixSeconds = options.Expires.Unix(); key.ExpiresUnixSeconds <= key.CreatedUnixSeconds {
+			return fmt.Errorf("the expiry time %s is not in the future", options.Expires.Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 func (s *server) createKey(request *http.Request, options KeyOptions) (Key, error) {
@@ -32,6 +76,9 @@ func (s *server) createKey(request *http.Request, options KeyOptions) (Key, erro
 		Secret:             (rand.Text() + rand.Text())[:40],
 		Name:               options.Name,
 		CreatedUnixSeconds: time.Now().Unix(),
+	}
+	if err := restrictKey(key, options); err != nil {
+		return Key{}, &control.RefusalError{Reason: err.Error()}
 	}
 	created := describeKey(key)
 	created.SecretKey = key.Secret

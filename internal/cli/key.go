@@ -19,10 +19,16 @@ func newKeyCommand() *cobra.Command {
 	connection.addFlags(command)
 	command.PersistentFlags().BoolVar(&asJSON, "json", false, "print JSON")
 
-	command.AddCommand(&cobra.Command{
+	var options admin.KeyOptions
+	var lifetime time.Duration
+	create := &cobra.Command{
 		Use: "create NAME", Short: "Create a key and print its secret, which is never shown again", Args: cobra.ExactArgs(1),
+		Example: "  tyto key create ingest --grant read-write:lake/raw/ --grant read:reference --expires-in 720h",
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
-			key, err := client.CreateKey(command.Context(), admin.KeyOptions{Name: arguments[0]})
+			if options.Name = arguments[0]; command.Flags().Changed("expires-in") {
+				options.Expires = time.Now().Add(lifetime)
+			}
+			key, err := client.CreateKey(command.Context(), options)
 			if err != nil {
 				return err
 			}
@@ -32,7 +38,12 @@ func newKeyCommand() *cobra.Command {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", key.AccessKey, key.SecretKey)
 			return err
 		}),
-	}, &cobra.Command{
+	}
+	create.Flags().StringArrayVar(&options.Grants, "grant", nil,
+		"read:BUCKET[/PREFIX] or read-write:BUCKET[/PREFIX], where BUCKET may be *; repeat for several (default: read-write:*)")
+	create.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the key (default: unlimited)")
+
+	command.AddCommand(create, &cobra.Command{
 		Use: "list", Short: "List the keys", Args: cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
 			keys, err := client.ListKeys(command.Context())
@@ -43,9 +54,13 @@ func newKeyCommand() *cobra.Command {
 				return printJSON(command.OutOrStdout(), keys)
 			}
 			table := newTable(command.OutOrStdout())
-			fmt.Fprintln(table, "ACCESS KEY\tNAME\tCREATED")
+			fmt.Fprintln(table, "ACCESS KEY\tNAME\tCREATED\tEXPIRES\tGRANTS")
 			for _, key := range keys {
-				fmt.Fprintf(table, "%s\t%q\t%s\n", key.AccessKey, key.Name, key.Created.Format(time.RFC3339))
+				expires := "never"
+				if !key.Expires.IsZero() {
+					expires = key.Expires.Format(time.RFC3339)
+				}
+				fmt.Fprintf(table, "%s\t%q\t%s\t%s\t%q\n", key.AccessKey, key.Name, key.Created.Format(time.RFC3339), expires, key.Grants)
 			}
 			return table.Flush()
 		}),

@@ -43,7 +43,7 @@ func (f *fixture) completeUpload(key string, parts []*metadata.Part, data []byte
 	f.expected[key] = data
 }
 
-func TestMostlyDeadExtentIsReclaimedAndEveryKindOfReferenceMoves(t *testing.T) {
+func TestI12MostlyDeadExtentIsReclaimedAndEveryKindOfReferenceMoves(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.putObject("overwritten", 30000)
 		f.putObject("overwritten", 10)
@@ -241,10 +241,16 @@ func TestIdleUploadExpiresAndItsPartsAreReclaimed(t *testing.T) {
 				node.Clock.StepWall(offset)
 			}
 		}
+		requireKept := func() {
+			time.Sleep(2 * uploadSweepIntervals * testInterval)
+			require.Equal(t, 5, f.countReplicas(id))
+		}
 		f.startCompaction()
-		stepClocks(UploadLifetime - time.Hour)
-		time.Sleep(2 * uploadSweepIntervals * testInterval)
-		require.Equal(t, 5, f.countReplicas(id))
+		stepClocks(UploadLifetime)
+		requireKept()
+		stepClocks(-time.Hour)
+		f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Epoch += minIdleEpochs })
+		requireKept()
 
 		stepClocks(time.Hour)
 		f.waitUntilReclaimed(id)

@@ -23,6 +23,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -31,6 +32,8 @@ const (
 	defaultInterval = 10 * time.Second
 	// UploadLifetime is how long a multipart upload may go without a new part.
 	UploadLifetime = 7 * 24 * time.Hour
+	// minIdleEpochs must have passed too: a day at the default interval, whatever the wall clocks say.
+	minIdleEpochs = 144
 
 	// These are multiples of Config.Interval.
 	uploadSweepIntervals = 6
@@ -50,7 +53,7 @@ type Metadata interface {
 	FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
 	FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
 	MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error
-	ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince time.Time) (int, error)
+	ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince *metadata.ActivityTime) (int, error)
 	DropUnusedLayouts(ctx context.Context, shard *topology.Shard) (int, error)
 }
 

@@ -9,8 +9,12 @@ import (
 
 // expireUploads turns the parts of abandoned uploads into garbage.
 func (s *Service) expireUploads() {
+	idleSince := &metadata.ActivityTime{
+		UnixMilliseconds: s.config.Clock.Wall().Add(-UploadLifetime).UnixMilli(),
+		Epoch:            max(s.config.View.Snapshot().Epoch, minIdleEpochs) - minIdleEpochs,
+	}
 	s.sweepObjectShards("cannot expire uploads", func(ctx context.Context, shard *topology.Shard) error {
-		abortedCount, err := s.config.Metadata.ExpireUploads(ctx, shard, s.config.Clock.Wall().Add(-UploadLifetime))
+		abortedCount, err := s.config.Metadata.ExpireUploads(ctx, shard, idleSince)
 		s.metrics.expiredUploads.Add(float64(abortedCount))
 		return err
 	})

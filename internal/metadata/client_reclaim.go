@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -115,7 +114,7 @@ func getFirstError(errs []error) error {
 
 // ExpireUploads aborts the uploads of shard that have had no new part since idleSince, and those
 // whose bucket was deleted. It returns their number.
-func (c *Client) ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince time.Time) (abortedCount int, err error) {
+func (c *Client) ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince *ActivityTime) (abortedCount int, err error) {
 	request := newRowPageRequest(uploadTable, keys.GetObjectSpan().Intersect(routing.GetSpan(shard)))
 	err = c.readPages(ctx, request, func(response *ReadResponse) error {
 		commands, err := c.buildAborts(ctx, response.Rows, idleSince)
@@ -132,7 +131,7 @@ func (c *Client) ExpireUploads(ctx context.Context, shard *topology.Shard, idleS
 }
 
 // buildAborts lists the buckets after the uploads were read, so a bucket that is absent was deleted.
-func (c *Client) buildAborts(ctx context.Context, uploadRows []*KeyValue, idleSince time.Time) (commands []*Command, err error) {
+func (c *Client) buildAborts(ctx context.Context, uploadRows []*KeyValue, idleSince *ActivityTime) (commands []*Command, err error) {
 	if len(uploadRows) == 0 {
 		return nil, nil
 	}
@@ -145,12 +144,12 @@ func (c *Client) buildAborts(ctx context.Context, uploadRows []*KeyValue, idleSi
 		if err := decodeRecord(row.Value, upload); err != nil {
 			return nil, fmt.Errorf("upload row %q: %w", row.Key, err)
 		}
-		command := &Command{Operation: Operation_OPERATION_ABORT_UPLOAD, Key: keys.TrimSuffix(row.Key), UploadId: upload.Id, IdleSince: idleSince.UnixMilli()}
+		command := &Command{Operation: Operation_OPERATION_ABORT_UPLOAD, Key: keys.TrimSuffix(row.Key), UploadId: upload.Id, IdleSince: idleSince}
 		bucketID, _ := keys.GetBucketID(row.Key)
 		if !slices.ContainsFunc(buckets, func(bucket *Bucket) bool { return bucket.Id == bucketID }) {
-			command.IdleSince = math.MaxInt64
+			command.IdleSince = &ActivityTime{UnixMilliseconds: math.MaxInt64, Epoch: math.MaxUint32}
 		}
-		if upload.CreatedTime <= command.IdleSince {
+		if !command.IdleSince.isBefore(upload.CreatedTime, upload.Epoch) {
 			commands = append(commands, command)
 		}
 	}

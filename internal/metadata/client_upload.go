@@ -5,7 +5,8 @@ import "context"
 // CreateUpload starts a multipart upload of key.
 func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, upload *Upload) error {
 	return c.commitByName(ctx, bucketName, key, &Command{
-		Operation: Operation_OPERATION_CREATE_UPLOAD, UploadId: upload.Id, Value: encodeRecord(upload),
+		Operation: Operation_OPERATION_CREATE_UPLOAD, UploadId: upload.Id,
+		Value: encodeExtendedRecord(upload, &Upload{Epoch: c.view.Snapshot().Epoch}),
 	})
 }
 
@@ -13,7 +14,8 @@ func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, uploa
 // bucket.Id as their owner.
 func (c *Client) PutPart(ctx context.Context, bucket *Bucket, key string, uploadID []byte, part *Part) error {
 	command := bucket.newCommand(Operation_OPERATION_PUT_PART, key)
-	command.UploadId, command.PartNumber, command.ExtentIds, command.Value = uploadID, part.Number, getExtentIDs(part), encodeRecord(part)
+	command.UploadId, command.PartNumber, command.ExtentIds = uploadID, part.Number, getExtentIDs(part)
+	command.Value = encodeExtendedRecord(part, &Part{Epoch: c.view.Snapshot().Epoch})
 	return c.commitInBucket(ctx, bucket, command)
 }
 

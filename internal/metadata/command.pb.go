@@ -310,8 +310,8 @@ type Command struct {
 	NewVersion        uint64         `protobuf:"varint,12,opt,name=new_version,json=newVersion,proto3" json:"new_version,omitempty"`
 	OldestActiveEpoch uint32         `protobuf:"varint,13,opt,name=oldest_active_epoch,json=oldestActiveEpoch,proto3" json:"oldest_active_epoch,omitempty"`
 	Moves             []*SegmentMove `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
-	// If not 0, the upload is aborted only if it has no activity after this Unix time in milliseconds.
-	IdleSince int64 `protobuf:"varint,15,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	// If set, the upload is aborted only if it was not created, and got no part, after this.
+	IdleSince *ActivityTime `protobuf:"bytes,15,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
 	// If not empty, it is stored beside the row until the row is deleted.
 	Attachment    []byte `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -446,11 +446,11 @@ func (x *Command) GetMoves() []*SegmentMove {
 	return nil
 }
 
-func (x *Command) GetIdleSince() int64 {
+func (x *Command) GetIdleSince() *ActivityTime {
 	if x != nil {
 		return x.IdleSince
 	}
-	return 0
+	return nil
 }
 
 func (x *Command) GetAttachment() []byte {
@@ -458,6 +458,60 @@ func (x *Command) GetAttachment() []byte {
 		return x.Attachment
 	}
 	return nil
+}
+
+// ActivityTime is one moment on two scales. An upload is idle only if both say so, so a step of a
+// wall clock cannot end an upload in progress.
+type ActivityTime struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	UnixMilliseconds int64                  `protobuf:"varint,1,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	Epoch            uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ActivityTime) Reset() {
+	*x = ActivityTime{}
+	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityTime) ProtoMessage() {}
+
+func (x *ActivityTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityTime.ProtoReflect.Descriptor instead.
+func (*ActivityTime) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ActivityTime) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
+func (x *ActivityTime) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // SegmentMove replaces the location of one frame, wherever the key's records reference it.
@@ -472,7 +526,7 @@ type SegmentMove struct {
 
 func (x *SegmentMove) Reset() {
 	*x = SegmentMove{}
-	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +538,7 @@ func (x *SegmentMove) String() string {
 func (*SegmentMove) ProtoMessage() {}
 
 func (x *SegmentMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +551,7 @@ func (x *SegmentMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentMove.ProtoReflect.Descriptor instead.
 func (*SegmentMove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SegmentMove) GetOldExtentId() uint64 {
@@ -532,7 +586,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x122\n" +
-	"\bcommands\x18\x05 \x03(\v2\x16.tyto.metadata.CommandR\bcommands\"\xe2\x04\n" +
+	"\bcommands\x18\x05 \x03(\v2\x16.tyto.metadata.CommandR\bcommands\"\xff\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -553,12 +607,15 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\vnew_version\x18\f \x01(\x04R\n" +
 	"newVersion\x12.\n" +
 	"\x13oldest_active_epoch\x18\r \x01(\rR\x11oldestActiveEpoch\x120\n" +
-	"\x05moves\x18\x0e \x03(\v2\x1a.tyto.metadata.SegmentMoveR\x05moves\x12\x1d\n" +
+	"\x05moves\x18\x0e \x03(\v2\x1a.tyto.metadata.SegmentMoveR\x05moves\x12:\n" +
 	"\n" +
-	"idle_since\x18\x0f \x01(\x03R\tidleSince\x12\x1e\n" +
+	"idle_since\x18\x0f \x01(\v2\x1b.tyto.metadata.ActivityTimeR\tidleSince\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x10 \x01(\fR\n" +
-	"attachment\"\x80\x01\n" +
+	"attachment\"Q\n" +
+	"\fActivityTime\x12+\n" +
+	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"\x80\x01\n" +
 	"\vSegmentMove\x12\"\n" +
 	"\rold_extent_id\x18\x01 \x01(\x06R\voldExtentId\x12\x1d\n" +
 	"\n" +
@@ -613,29 +670,31 @@ func file_internal_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_metadata_command_proto_goTypes = []any{
 	(Operation)(0),         // 0: tyto.metadata.Operation
 	(Status)(0),            // 1: tyto.metadata.Status
 	(*CommandBatch)(nil),   // 2: tyto.metadata.CommandBatch
 	(*Command)(nil),        // 3: tyto.metadata.Command
-	(*SegmentMove)(nil),    // 4: tyto.metadata.SegmentMove
-	(*Conditions)(nil),     // 5: tyto.metadata.Conditions
-	(*Part)(nil),           // 6: tyto.metadata.Part
-	(*extent.Segment)(nil), // 7: tyto.extent.Segment
+	(*ActivityTime)(nil),   // 4: tyto.metadata.ActivityTime
+	(*SegmentMove)(nil),    // 5: tyto.metadata.SegmentMove
+	(*Conditions)(nil),     // 6: tyto.metadata.Conditions
+	(*Part)(nil),           // 7: tyto.metadata.Part
+	(*extent.Segment)(nil), // 8: tyto.extent.Segment
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
 	3, // 0: tyto.metadata.CommandBatch.commands:type_name -> tyto.metadata.Command
 	0, // 1: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
-	5, // 2: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
-	6, // 3: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
-	4, // 4: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
-	7, // 5: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 2: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
+	7, // 3: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
+	5, // 4: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
+	4, // 5: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
+	8, // 6: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }
@@ -650,7 +709,7 @@ func file_internal_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_command_proto_rawDesc), len(file_internal_metadata_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,6 +69,12 @@ func encodeRecord(record message) []byte {
 	return appendMessage(append(make([]byte, 0, 1+size), formatVersion), record, size)
 }
 
+// encodeExtendedRecord encodes record with the fields that are set in extension, a message of the
+// same type. Protobuf merges concatenated messages, so record is neither modified nor cloned.
+func encodeExtendedRecord(record, extension message) []byte {
+	return appendMessage(encodeRecord(record), extension, extension.SizeVT())
+}
+
 func stripFormatVersion(value []byte) ([]byte, error) {
 	if len(value) == 0 || value[0] != formatVersion {
 		return nil, fmt.Errorf("value starts with %x, expected format version %d", value[:min(len(value), 1)], formatVersion)

@@ -176,9 +176,11 @@ type Part struct {
 	Number   uint32            `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	Checksum []byte            `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Segments []*extent.Segment `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
-	// md5 and modified_time are kept only until the upload is completed.
-	Md5           []byte `protobuf:"bytes,7,opt,name=md5,proto3" json:"md5,omitempty"`
-	ModifiedTime  int64  `protobuf:"varint,8,opt,name=modified_time,json=modifiedTime,proto3" json:"modified_time,omitempty"`
+	// md5, modified_time and epoch are kept only until the upload is completed.
+	Md5          []byte `protobuf:"bytes,7,opt,name=md5,proto3" json:"md5,omitempty"`
+	ModifiedTime int64  `protobuf:"varint,8,opt,name=modified_time,json=modifiedTime,proto3" json:"modified_time,omitempty"`
+	// As in Upload.
+	Epoch         uint32 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,16 +271,25 @@ func (x *Part) GetModifiedTime() int64 {
 	return 0
 }
 
+func (x *Part) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Upload is a multipart upload in progress.
 type Upload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller, 1 to MaxUploadIDSize bytes. The uploads of a key are listed in this order.
 	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Wall time in Unix milliseconds.
-	CreatedTime   int64  `protobuf:"varint,2,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
-	Headers       []byte `protobuf:"bytes,3,opt,name=headers,proto3" json:"headers,omitempty"`
-	Tags          []byte `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
-	Checksum      []byte `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	CreatedTime int64  `protobuf:"varint,2,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
+	Headers     []byte `protobuf:"bytes,3,opt,name=headers,proto3" json:"headers,omitempty"`
+	Tags        []byte `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
+	Checksum    []byte `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The allocation epoch at creation, which Client sets. It dates the upload without a wall clock.
+	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +357,13 @@ func (x *Upload) GetChecksum() []byte {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *Upload) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Bucket struct {
@@ -555,7 +573,7 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\tupload_id\x18\n" +
 	" \x01(\fR\buploadId\x12)\n" +
 	"\x05parts\x18\v \x03(\v2\x13.tyto.metadata.PartR\x05parts\x12.\n" +
-	"\x13external_part_count\x18\f \x01(\rR\x11externalPartCount\"\xea\x01\n" +
+	"\x13external_part_count\x18\f \x01(\rR\x11externalPartCount\"\x80\x02\n" +
 	"\x04Part\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -564,13 +582,15 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\fR\bchecksum\x120\n" +
 	"\bsegments\x18\x06 \x03(\v2\x14.tyto.extent.SegmentR\bsegments\x12\x10\n" +
 	"\x03md5\x18\a \x01(\fR\x03md5\x12#\n" +
-	"\rmodified_time\x18\b \x01(\x03R\fmodifiedTime\"\x85\x01\n" +
+	"\rmodified_time\x18\b \x01(\x03R\fmodifiedTime\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\rR\x05epoch\"\x9b\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fcreated_time\x18\x02 \x01(\x03R\vcreatedTime\x12\x18\n" +
 	"\aheaders\x18\x03 \x01(\fR\aheaders\x12\x12\n" +
 	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\fR\bchecksum\"o\n" +
+	"\bchecksum\x18\x05 \x01(\fR\bchecksum\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"o\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +

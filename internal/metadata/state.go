@@ -160,7 +160,7 @@ func (s *shardState) execute(batch journal.Batch, command *Command) (Status, err
 // isMaintenance reports whether the command comes from background work, which knows a bucket only
 // by its ID and also runs in closed buckets.
 func (c *Command) isMaintenance() bool {
-	return c.Operation == Operation_OPERATION_MOVE_SEGMENTS || c.Operation == Operation_OPERATION_DROP_LAYOUT || c.IdleSince != 0
+	return c.Operation == Operation_OPERATION_MOVE_SEGMENTS || c.Operation == Operation_OPERATION_DROP_LAYOUT || c.IdleSince != nil
 }
 
 // mayChangeObject reports whether cached copies of the key's object must be invalidated first.

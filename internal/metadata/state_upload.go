@@ -94,11 +94,15 @@ func selectParts(rows []partRow, selection []*Part) (parts []*Part, isComplete b
 			return nil, false
 		}
 		part := rows[0].part
-		part.Offset, part.Md5, part.ModifiedTime = offset, nil, 0
+		part.Offset, part.Md5, part.ModifiedTime, part.Epoch = offset, nil, 0, 0
 		offset += part.Size
 		parts, rows = append(parts, part), rows[1:]
 	}
 	return parts, true
+}
+
+func (t *ActivityTime) isBefore(unixMilliseconds int64, epoch uint32) bool {
+	return t.UnixMilliseconds < unixMilliseconds || t.Epoch < epoch
 }
 
 func abortUpload(batch journal.Batch, command *Command) (Status, error) {
@@ -106,8 +110,8 @@ func abortUpload(batch journal.Batch, command *Command) (Status, error) {
 	if err != nil || upload == nil {
 		return Status_STATUS_NO_SUCH_UPLOAD, err
 	}
-	isRecent := func(row partRow) bool { return row.part.ModifiedTime > command.IdleSince }
-	if command.IdleSince != 0 && (upload.CreatedTime > command.IdleSince || slices.ContainsFunc(rows, isRecent)) {
+	isRecent := func(row partRow) bool { return command.IdleSince.isBefore(row.part.ModifiedTime, row.part.Epoch) }
+	if command.IdleSince != nil && (command.IdleSince.isBefore(upload.CreatedTime, upload.Epoch) || slices.ContainsFunc(rows, isRecent)) {
 		return Status_STATUS_CONFLICT, nil
 	}
 	return Status_STATUS_OK, deleteUpload(batch, command, rows)

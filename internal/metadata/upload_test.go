@@ -120,7 +120,7 @@ func TestOnlyIdleUploadsAndThoseOfDeletedBucketsExpire(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		f.createUpload("young", "id")
 		requireExpired := func(expected int) {
-			actual, err := f.other.ExpireUploads(f.ctx, &topology.Shard{}, idleSince)
+			actual, err := f.other.ExpireUploads(f.ctx, &topology.Shard{}, &metadata.ActivityTime{UnixMilliseconds: idleSince.UnixMilli(), Epoch: 1})
 			require.NoError(t, err)
 			require.Equal(t, expected, actual)
 		}

@@ -1,0 +1,235 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/node"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+var zones = []string{"a", "b", "c"}
+
+// settings are what a seed chooses about the cluster.
+type settings struct {
+	Coherence      coherence.Mode
+	NodesPerZone   int
+	HasJournalDisk bool
+	NetworkDelay   time.Duration
+	ExtentBytes    int64
+	// RetainedLogBytes is sometimes so small that every lagging replica needs a snapshot.
+	RetainedLogBytes int64
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func drawSettings(random *rand.Rand, seed uint64) settings {
+	modes := []coherence.Mode{coherence.ModeLease, coherence.ModeLease, coherence.ModeValidate, coherence.ModeLease, coherence.ModeQuorum}
+	return settings{
+		Coherence:        modes[seed%uint64(len(modes))],
+		NodesPerZone:     pick(random, 3, 3, 4),
+		HasJournalDisk:   pick(random, true, false),
+		NetworkDelay:     pick(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond),
+		ExtentBytes:      pick[int64](random, 128<<10, 1<<20),
+		RetainedLogBytes: pick[int64](random, 256<<10, 64<<20),
+	}
+}
+
+// tune shrinks sizes and intervals, so that a short run reaches the work that takes hours in production.
+func (s settings) tune(componentConfig any) {
+	switch config := componentConfig.(type) {
+	case *journal.Config:
+		config.MemtableBytes, config.SegmentBytes, config.RetainedLogBytes = 256<<10, 128<<10, s.RetainedLogBytes
+		config.Timing.ScrubInterval = 10 * time.Second
+	case *extent.WriterConfig:
+		config.MaxExtentSize, config.MaxExtentAge = s.ExtentBytes, 5*time.Second
+	case *extent.StoreConfig:
+		config.RecentBytes = 256 << 10
+	}
+}
+
+// machine outlives the processes that run on it. Only the test's main goroutine changes it.
+type machine struct {
+	name, zone string
+	clock      *clock.Simulated
+	// disks is empty for a gateway. The first holds the journal, and with HasJournalDisk nothing else.
+	disks []*disk.Disk
+	// process is nil while the machine is down.
+	process atomic.Pointer[process]
+}
+
+type process struct {
+	node     *node.Node
+	host     *rpc.MemoryHost
+	registry *prometheus.Registry
+}
+
+type cluster struct {
+	t        *testing.T
+	settings settings
+	network  *rpc.MemoryNetwork
+	machines []*machine
+	seeds    []string
+	log      bytes.Buffer
+	logger   *slog.Logger
+	// registries are those of every process that has run.
+	registries []*prometheus.Registry
+	closing    sync.WaitGroup
+}
+
+func newCluster(t *testing.T, settings settings, seed uint64) *cluster {
+	c := &cluster{t: t, settings: settings, network: rpc.NewMemoryNetwork()}
+	startTime := time.Now()
+	c.logger = slog.New(slog.NewTextHandler(&c.log, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey && attribute.Value.Kind() == slog.KindTime {
+				return slog.Duration(slog.TimeKey, attribute.Value.Time().Sub(startTime).Round(time.Microsecond))
+			}
+			return attribute
+		},
+	}))
+	c.network.SetSeed(seed)
+	c.network.SetDefaultConditions(c.getNormalConditions())
+	for number := 1; number <= settings.NodesPerZone; number++ {
+		for _, zone := range zones {
+			added := &machine{name: fmt.Sprint(zone, number), zone: zone, clock: clock.NewSimulated()}
+			added.disks = []*disk.Disk{disk.NewMemory(), disk.NewMemory()}
+			c.machines = append(c.machines, added)
+			if number <= topology.VotersPerZone {
+				c.seeds = append(c.seeds, added.name)
+			}
+		}
+	}
+	c.machines = append(c.machines, &machine{name: "gateway", zone: zones[seed%3], clock: clock.NewSimulated()})
+	return c
+}
+
+func (c *cluster) getNormalConditions() rpc.Conditions {
+	return rpc.Conditions{Delay: c.settings.NetworkDelay, Jitter: c.settings.NetworkDelay / 2}
+}
+
+// start does nothing if the machine is up.
+func (c *cluster) start(target *machine) {
+	if target.process.Load() != nil {
+		return
+	}
+	started := &process{host: c.network.Host(target.name), registry: prometheus.NewRegistry()}
+	config := node.Config{
+		Name: target.name, Zone: target.zone, Disks: slices.Clone(target.disks),
+		Network: started.host, ListenAddress: target.name, Join: c.seeds, Token: "simulation",
+		CacheBytes: 2 << 20, Coherence: c.settings.Coherence, VoterGracePeriod: 4 * time.Second, EpochInterval: 2 * time.Second,
+		Tune: c.settings.tune, Clock: target.clock, Logger: c.logger.With("machine", target.name), Registerer: started.registry,
+	}
+	if c.settings.HasJournalDisk && len(target.disks) > 0 {
+		config.JournalDisk, config.Disks = config.Disks[0], config.Disks[1:]
+	}
+	var err error
+	started.node, err = node.Start(config)
+	require.NoError(c.t, err, "start of %s", target.name)
+	c.registries = append(c.registries, started.registry)
+	target.process.Store(started)
+}
+
+// crash stops the machine's process, if it has one, and replaces each disk by what survives of it.
+// The old process can neither send nor store anything afterwards, so it may close at its own pace.
+func (c *cluster) crash(target *machine, getSurvivingDisk func(*disk.Disk) *disk.Disk) {
+	crashed := target.process.Swap(nil)
+	if crashed != nil {
+		crashed.host.Crash()
+		if err := crashed.node.Err(); err != nil {
+			c.t.Errorf("%s had stopped by itself: %v", target.name, err)
+		}
+	}
+	for index, previous := range target.disks {
+		target.disks[index] = getSurvivingDisk(previous)
+		if previous.Err() != nil {
+			target.disks[index].Fail()
+		}
+		previous.ClearFaults()
+	}
+	if crashed != nil {
+		c.closing.Go(crashed.node.Close)
+	}
+}
+
+func (c *cluster) stop() {
+	for _, target := range c.machines {
+		c.crash(target, func(*disk.Disk) *disk.Disk { return disk.NewMemory() })
+	}
+	c.closing.Wait()
+}
+
+func (c *cluster) listMachines(matches func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(candidate *machine) bool { return !matches(candidate) })
+}
+
+func (c *cluster) listZone(zone string) []*machine {
+	return c.listMachines(func(candidate *machine) bool { return candidate.zone == zone })
+}
+
+func (c *cluster) listOthers(excluded []*machine) []*machine {
+	return c.listMachines(func(candidate *machine) bool { return !slices.Contains(excluded, candidate) })
+}
+
+func (c *cluster) listStorageMachines() []*machine {
+	return c.listMachines(func(candidate *machine) bool { return len(candidate.disks) > 0 })
+}
+
+func getNames(machines []*machine) (names []string) {
+	for _, named := range machines {
+		names = append(names, named.name)
+	}
+	return names
+}
+
+// getStatus asks the controller through one machine.
+func (m *machine) getStatus(ctx context.Context) (*admin.Status, error) {
+	running := m.process.Load()
+	if running == nil {
+		return nil, errMachineDown
+	}
+	client, err := running.node.GetControlClient()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	reports, err := client.GetReports(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return admin.BuildStatus(reports), nil
+}
+
+// sumCounters adds up each counter over all processes and label values.
+func (c *cluster) sumCounters() map[string]float64 {
+	sums := map[string]float64{}
+	for _, registry := range c.registries {
+		families, _ := registry.Gather() // A partial result serves a summary.
+		for _, family := range families {
+			for _, metric := range family.Metric {
+				sums[family.GetName()] += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return sums
+}

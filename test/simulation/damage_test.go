@@ -1,0 +1,120 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+// damage destroys synced data. A run has at most one, and each stays within what the cluster promises
+// to survive: one zone plus one disk, or the rollback of one machine.
+type damage struct {
+	name string
+	// schedule adds the damage's events, from the given time of the fault phase on.
+	schedule func(s *simulation, start time.Duration)
+}
+
+var damages = []damage{
+	{"none", func(*simulation, time.Duration) {}},
+	{"rollback", (*simulation).scheduleRollback},
+	{"rollback", (*simulation).scheduleRollback},
+	{"failed disks", func(s *simulation, start time.Duration) { s.scheduleDiskDamage(start, "fail", s.failDisk) }},
+	{"empty disks", func(s *simulation, start time.Duration) { s.scheduleDiskDamage(start, "empty", s.emptyDisk) }},
+	{"corrupt disks", func(s *simulation, start time.Duration) { s.scheduleDiskDamage(start, "corrupt", s.corruptDisk) }},
+	{"lost zone", (*simulation).scheduleZoneLoss},
+}
+
+// scheduleRollback copies the disks of a running machine, and later restarts it on the copies.
+func (s *simulation) scheduleRollback(start time.Duration) {
+	s.schedule(start, func() {
+		victim := s.pickLeader()
+		s.cluster.logger.Warn("FAULT copy disks", "victim", victim.name)
+		var copies []*disk.Disk
+		for _, original := range victim.disks {
+			copies = append(copies, original.CloneAfterPowerLoss(nil))
+		}
+		s.schedule(start+pick(s.random, 50*time.Millisecond, time.Second, 5*time.Second), func() {
+			s.cluster.logger.Warn("FAULT roll back", "victim", victim.name)
+			restart := s.kill([]*machine{victim})
+			victim.disks = copies
+			restart()
+		})
+	})
+}
+
+// scheduleDiskDamage damages up to three disks, at different times.
+func (s *simulation) scheduleDiskDamage(start time.Duration, name string, inflict func(victim *machine, diskIndex int)) {
+	for range 1 + s.random.IntN(3) {
+		victim, diskIndex := pick(s.random, s.cluster.listStorageMachines()...), s.random.IntN(2)
+		s.schedule(start+drawDuration(s.random, 0, 3*time.Second), func() {
+			s.cluster.logger.Warn("FAULT "+name+" disk", "victim", victim.name, "disk", diskIndex)
+			inflict(victim, diskIndex)
+		})
+	}
+}
+
+func (*simulation) failDisk(victim *machine, diskIndex int) { victim.disks[diskIndex].Fail() }
+
+func (s *simulation) emptyDisk(victim *machine, diskIndex int) {
+	restart := s.kill([]*machine{victim})
+	victim.disks[diskIndex] = disk.NewMemory()
+	restart()
+}
+
+func (s *simulation) corruptDisk(victim *machine, diskIndex int) {
+	target := victim.disks[diskIndex]
+	path := target.Path()
+	// Half the time the labels are spared, since the node refuses a disk without one at its next start.
+	if choice := s.random.Float64(); choice < 0.5 && target.Err() == nil && target.StalledFor() == 0 {
+		path = pickDataDirectory(target, 2*choice)
+	}
+	_, err := target.Corrupt(path, pick[int64](s.random, 2000, 50_000), s.random.Uint64())
+	require.NoError(s.t, err)
+}
+
+// pickDataDirectory returns the directory at the given fraction of the disk's directories.
+func pickDataDirectory(target *disk.Disk, fraction float64) string {
+	backend := target.FS().Unwrap() // Injected faults must not affect the injector.
+	names, _ := backend.List(target.Path())
+	names = slices.DeleteFunc(names, func(name string) bool {
+		info, err := backend.Stat(target.Join(name))
+		return err != nil || !info.IsDir()
+	})
+	if len(names) == 0 {
+		return target.Path()
+	}
+	return target.Join(names[int(fraction*float64(len(names)))])
+}
+
+// scheduleZoneLoss destroys a zone and one disk elsewhere at once. The zone stays down until the
+// data has been read back without it.
+func (s *simulation) scheduleZoneLoss(start time.Duration) {
+	s.schedule(start, func() { s.destroyZoneAndDisk() })
+}
+
+func (s *simulation) destroyZoneAndDisk() {
+	zone := pick(s.random, zones...)
+	s.lostMachines = s.cluster.listZone(zone)
+	victim := pick(s.random, slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool { return other.zone == zone })...)
+	diskIndex := s.random.IntN(2)
+	s.cluster.logger.Warn("FAULT destroy a zone and a disk", "zone", zone, "victim", victim.name, "disk", diskIndex)
+	s.crash(s.lostMachines, func(*disk.Disk) *disk.Disk { return disk.NewMemory() })
+	s.failDisk(victim, diskIndex)
+}
+
+// replaceHardware does an operator's work: it replaces failed disks and lost machines by empty ones.
+func (s *simulation) replaceHardware() {
+	s.lostMachines = nil
+	for _, target := range s.cluster.machines {
+		for diskIndex, installed := range target.disks {
+			if installed.Err() != nil {
+				s.cluster.logger.Warn("OPERATOR replace disk", "victim", target.name, "disk", diskIndex, "error", installed.Err())
+				s.emptyDisk(target, diskIndex)
+			}
+		}
+		s.cluster.start(target)
+	}
+}

@@ -1,0 +1,223 @@
+package simulation
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/history"
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+// All durations are virtual time.
+const (
+	faultPhaseDuration = 20 * time.Second
+	// progressTimeout is how soon after the last fault every gateway must serve every request.
+	progressTimeout = 30 * time.Second
+	// healthTimeout is how soon after the replacement of hardware full redundancy must be back.
+	healthTimeout = 3 * time.Minute
+)
+
+type event struct {
+	time time.Duration
+	run  func()
+}
+
+// simulation is the run of one seed. Its methods run on the test's main goroutine.
+type simulation struct {
+	t        *testing.T
+	random   *rand.Rand
+	cluster  *cluster
+	workload *workload
+	damage   damage
+	// status is the latest that any machine could obtain.
+	status atomic.Pointer[admin.Status]
+	// events are those of the fault phase that have not run yet.
+	events []event
+	// lostMachines stay down until replaceHardware.
+	lostMachines []*machine
+	duration     time.Duration
+}
+
+func newSimulation(t *testing.T, seed uint64) *simulation {
+	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	s.cluster = newCluster(t, drawSettings(s.random, seed), seed)
+	s.workload = &workload{cluster: s.cluster, recorder: history.NewRecorder()}
+	s.damage = damages[seed%uint64(len(damages))]
+	return s
+}
+
+func (s *simulation) execute() {
+	defer func(start time.Time) { s.duration = time.Since(start) }(time.Now())
+	defer s.cluster.stop()
+	s.formCluster()
+	s.runFaultPhase()
+
+	s.cluster.logger.Warn("PHASE the faults have stopped")
+	s.checkProgress()
+	s.readEverything()
+	s.cluster.logger.Warn("PHASE replace hardware")
+	s.waitUntilHealthy()
+
+	// Nothing that the final reads return can come from a cache or from an unsynced write.
+	s.cluster.logger.Warn("PHASE restart")
+	s.crash(s.cluster.machines, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(nil) })()
+	s.checkProgress()
+	s.readEverything()
+}
+
+// waitUntil retries attempt until it succeeds, and fails the test after timeout.
+func (s *simulation) waitUntil(description string, timeout time.Duration, attempt func() error) {
+	deadline := time.Now().Add(timeout)
+	for err := attempt(); err != nil; err = attempt() {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("timeout after %v waiting until %s: %v", timeout, description, err)
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
+}
+
+func (s *simulation) formCluster() {
+	s.waitUntilHealthy()
+	for _, bucket := range buckets {
+		s.waitUntil("the buckets exist", progressTimeout, func() error {
+			err := call(s.cluster.machines[0], func(objects *object.Service) error { return objects.CreateBucket(s.t.Context(), bucket) })
+			if errors.Is(err, object.ErrBucketExists) {
+				return nil
+			}
+			return err
+		})
+	}
+}
+
+func (s *simulation) waitUntilHealthy() {
+	s.waitUntil("the cluster is healthy", healthTimeout, func() error {
+		s.replaceHardware()
+		status, err := s.cluster.machines[0].getStatus(s.t.Context())
+		if err != nil {
+			return err
+		}
+		if !status.Healthy || len(status.Nodes) != len(s.cluster.machines) {
+			return fmt.Errorf("%d nodes, problems: %q", len(status.Nodes), status.Problems)
+		}
+		s.status.Store(status)
+		return nil
+	})
+}
+
+func (s *simulation) schedule(time time.Duration, run func()) {
+	s.events = append(s.events, event{time, run})
+}
+
+// runFaultPhase runs the workload under overlapping faults. Each seed uses a random subset of the
+// kinds of fault, which reaches states that the full set would always interrupt.
+func (s *simulation) runFaultPhase() {
+	ctx, stopClients := context.WithCancel(s.t.Context())
+	defer s.workload.clients.Wait()
+	defer stopClients()
+	s.workload.startClients(ctx, s.random)
+	s.workload.startClient(ctx, s.random, time.Second, func(random *rand.Rand) {
+		if status, err := s.workload.pickGateway(random).getStatus(ctx); err == nil {
+			s.status.Store(status)
+		}
+	})
+
+	var enabledFaults []fault
+	for _, index := range s.random.Perm(len(transientFaults))[:2+s.random.IntN(len(transientFaults)-1)] {
+		enabledFaults = append(enabledFaults, transientFaults[index])
+	}
+	maxGap := pick(s.random, time.Second, 3*time.Second, 5*time.Second)
+	for start := 2 * time.Second; start < faultPhaseDuration; start += drawDuration(s.random, 0, maxGap) {
+		chosen := pick(s.random, enabledFaults...)
+		end := start + drawDuration(s.random, 0, pick(s.random, 300*time.Millisecond, 2*time.Second, 6*time.Second))
+		s.schedule(start, func() {
+			victims := s.pickVictims()
+			s.cluster.logger.Warn("FAULT "+chosen.name, "victims", getNames(victims), "duration", end-start)
+			s.schedule(end, chosen.inject(s, victims))
+		})
+	}
+	s.damage.schedule(s, drawDuration(s.random, 2*time.Second, faultPhaseDuration-5*time.Second))
+
+	for startTime := time.Now(); len(s.events) > 0; {
+		slices.SortStableFunc(s.events, func(left, right event) int { return cmp.Compare(left.time, right.time) })
+		next := s.events[0]
+		s.events = s.events[1:]
+		time.Sleep(time.Until(startTime.Add(next.time)))
+		next.run()
+	}
+	time.Sleep(time.Second)
+}
+
+// checkProgress requires every gateway that is up to write to, read from and list every bucket.
+func (s *simulation) checkProgress() {
+	ctx := s.t.Context()
+	gateways := s.cluster.listOthers(s.lostMachines)
+	s.waitUntil("every gateway serves requests", progressTimeout, func() error {
+		var group errgroup.Group
+		for _, gateway := range gateways {
+			random := forkRandom(s.random)
+			group.Go(func() (err error) {
+				for _, bucket := range buckets {
+					key := bucket + "/progress/" + gateway.name
+					err = cmp.Or(err, s.workload.put(ctx, gateway, random, history.Request{Key: key}),
+						s.workload.get(ctx, gateway, key, 0), s.workload.list(ctx, gateway, bucket+"/", "", 1000))
+					if err != nil {
+						return fmt.Errorf("%s: %w", key, err)
+					}
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	})
+}
+
+// readEverything adds a read of every key to the history, whose check then proves durability.
+func (s *simulation) readEverything() {
+	keys := s.workload.listWrittenKeys()
+	require.NotEmpty(s.t, keys)
+	gateways := s.cluster.listOthers(s.lostMachines)
+	s.waitUntil("every key is readable", progressTimeout, func() error {
+		var group errgroup.Group
+		for _, key := range keys {
+			gateway := pick(s.random, gateways...)
+			group.Go(func() error {
+				if err := s.workload.get(s.t.Context(), gateway, key, 0); err != nil {
+					return fmt.Errorf("%s through %s: %w", key, gateway.name, err)
+				}
+				return nil
+			})
+		}
+		return group.Wait()
+	})
+}
+
+// summarize shows what the run has exercised.
+func (s *simulation) summarize(operations []history.Operation) string {
+	outcomeCounts := map[history.Outcome]int{}
+	for _, operation := range operations {
+		outcomeCounts[operation.Response.Outcome]++
+	}
+	var counters []string
+	sums := s.cluster.sumCounters()
+	for _, name := range slices.Sorted(maps.Keys(sums)) {
+		if sums[name] > 0 {
+			counters = append(counters, fmt.Sprintf("%s=%.0f", strings.TrimSuffix(strings.TrimPrefix(name, "tyto_"), "_total"), sums[name]))
+		}
+	}
+	return fmt.Sprintf("%+v, damage: %s, virtual time: %v, outcomes: %v\ncounters: %s",
+		s.cluster.settings, s.damage.name, s.duration.Round(time.Second), outcomeCounts, strings.Join(counters, " "))
+}

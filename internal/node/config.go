@@ -57,12 +57,11 @@ type Config struct {
 	// Domains are the suffixes of virtual-hosted bucket names.
 	Domains []string
 
-	CacheBytes         int64
-	Coherence          coherence.Mode
-	JournalTiming      journal.Timing
-	VoterGracePeriod   time.Duration
-	EpochInterval      time.Duration
-	CompactionInterval time.Duration
+	CacheBytes       int64
+	Coherence        coherence.Mode
+	JournalTiming    journal.Timing
+	VoterGracePeriod time.Duration
+	EpochInterval    time.Duration
 	// Tune, if not nil, receives a pointer to each component's configuration, such as a
 	// *journal.Config, and may change it. The simulation shrinks sizes and intervals with it.
 	Tune func(componentConfig any)

@@ -82,10 +82,10 @@ func (n *Node) startServices(view *topology.View) *services {
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)
 		n.startLoop(s.keepStoreOpen)
-		n.startLoop(compaction.NewService(compaction.Config{
+		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
-			GetStore: s.store.Load, Interval: config.CompactionInterval, Logger: logger, Registerer: registerer,
-		}).Run)
+			GetStore: s.store.Load, Logger: logger, Registerer: registerer,
+		})).Run)
 	}
 	for _, watched := range n.listWorkingDisks() {
 		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, view, watched) })

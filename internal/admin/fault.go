@@ -8,7 +8,9 @@ type FaultAction string
 const (
 	// FaultIsolate cuts the node off from the other nodes. S3 clients still reach it.
 	FaultIsolate FaultAction = "isolate"
-	// FaultHeal ends isolation, and makes slow and full disks normal again.
+	// FaultSlowZoneLinks delays what the node sends to nodes in other zones.
+	FaultSlowZoneLinks FaultAction = "slow-zone-links"
+	// FaultHeal ends isolation and link delay, and makes slow and full disks normal again.
 	FaultHeal FaultAction = "heal"
 	// FaultFailDisk makes every operation on a disk fail, until the node restarts.
 	FaultFailDisk FaultAction = "fail-disk"
@@ -28,7 +30,7 @@ type Fault struct {
 	Action FaultAction `json:"action"`
 	// Disk is the index of a data disk, from 0, or JournalDisk.
 	Disk string `json:"disk,omitempty"`
-	// DelayMilliseconds is the delay of FaultSlowDisk. 0 selects the default.
+	// DelayMilliseconds is the delay of FaultSlowDisk or FaultSlowZoneLinks. 0 selects the default.
 	DelayMilliseconds int `json:"delay_milliseconds,omitempty"`
 }
 

@@ -40,14 +40,14 @@ func newFaultCommand() *cobra.Command {
 		command.AddCommand(action)
 		return action
 	}
-	addProcessAction := func(name, summary string, apply func(*devcluster.Cluster, context.Context, string) error) {
-		addAction(name+" NODE|ZONE|all", 1, summary, func(ctx context.Context, cluster *devcluster.Cluster, arguments []string) error {
+	addProcessAction := func(name, summary string, apply func(*devcluster.Cluster, context.Context, string) error) *cobra.Command {
+		return addAction(name+" NODE|ZONE|all", 1, summary, func(ctx context.Context, cluster *devcluster.Cluster, arguments []string) error {
 			return apply(cluster, ctx, arguments[0])
 		})
 	}
-	addNetworkAction := func(action admin.FaultAction, summary string) {
-		addProcessAction(string(action), summary, func(cluster *devcluster.Cluster, ctx context.Context, target string) error {
-			return cluster.Inject(ctx, target, admin.Fault{Action: action})
+	addNetworkAction := func(action admin.FaultAction, summary string) *cobra.Command {
+		return addProcessAction(string(action), summary, func(cluster *devcluster.Cluster, ctx context.Context, target string) error {
+			return cluster.Inject(ctx, target, admin.Fault{Action: action, DelayMilliseconds: int(delay.Milliseconds())})
 		})
 	}
 	addDiskAction := func(action admin.FaultAction, summary string) *cobra.Command {
@@ -62,7 +62,9 @@ func newFaultCommand() *cobra.Command {
 	addProcessAction("resume", "Send SIGCONT", (*devcluster.Cluster).Resume)
 	addProcessAction("restart", "Kill if running, then start", (*devcluster.Cluster).Restart)
 	addNetworkAction(admin.FaultIsolate, "Cut off from all other nodes; S3 clients still connect")
-	addNetworkAction(admin.FaultHeal, "End isolation and the slow-disk and fill-disk faults")
+	addNetworkAction(admin.FaultSlowZoneLinks, "Delay what is sent to nodes in other zones").
+		Flags().DurationVar(&delay, "delay", 0, "one-way delay, in whole milliseconds (default 1ms)")
+	addNetworkAction(admin.FaultHeal, "End isolation and the slow-zone-links, slow-disk and fill-disk faults")
 	addDiskAction(admin.FaultFailDisk, "Fail every operation on a disk until the node restarts")
 	addDiskAction(admin.FaultCorruptDisk, "Flip bits in the files of a disk")
 	addDiskAction(admin.FaultFillDisk, "Fail writes to a disk for lack of space")

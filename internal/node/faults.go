@@ -13,6 +13,7 @@ import (
 
 const (
 	defaultDiskDelay = 200 * time.Millisecond
+	defaultLinkDelay = time.Millisecond
 	// corruptionStride is small enough to damage every block of every object.
 	corruptionStride = 4096
 )
@@ -24,7 +25,10 @@ func (n *Node) InjectFault(fault admin.Fault) error {
 	case admin.FaultIsolate:
 		n.transport.SetIsolated(true)
 		return nil
+	case admin.FaultSlowZoneLinks:
+		return n.delayZoneLinks(cmp.Or(time.Duration(fault.DelayMilliseconds)*time.Millisecond, defaultLinkDelay))
 	case admin.FaultHeal:
+		n.transport.SetDelays(nil)
 		n.transport.SetIsolated(false)
 		for _, healed := range n.disks {
 			healed.ClearFaults()
@@ -47,6 +51,21 @@ func (n *Node) InjectFault(fault admin.Fault) error {
 	default:
 		return &control.RefusalError{Reason: fmt.Sprintf("unknown fault %q", fault.Action)}
 	}
+	return nil
+}
+
+func (n *Node) delayZoneLinks(delay time.Duration) error {
+	running := n.services.Load()
+	if running == nil {
+		return &control.RefusalError{Reason: "the node has not joined the cluster, so it knows no zones"}
+	}
+	delays := make(map[string]time.Duration)
+	for _, other := range running.view.Snapshot().Nodes {
+		if other.Zone != running.view.Self().GetZone() {
+			delays[other.Address] = delay
+		}
+	}
+	n.transport.SetDelays(delays)
 	return nil
 }
 

@@ -88,6 +88,7 @@ func (c *client) dial() error {
 	if err := c.startTLS(raw, tls.Client); err != nil {
 		return err
 	}
+	c.socket.peerAddress.Store(&c.peer.address)
 	address := text(c.transport.address)
 	hello, err := appendFrame(nil, frameHeader{kind: kindHello, status: uint8(c.class)}, address, len(address))
 	if err != nil {

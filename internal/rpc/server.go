@@ -68,6 +68,7 @@ func (s *server) acceptHello(raw net.Conn) error {
 		return fmt.Errorf("invalid first frame: kind %d, class %d", header.kind, header.status)
 	}
 	s.peer.Address = string(address)
+	s.socket.peerAddress.Store(&s.peer.Address)
 	s.setClass(Class(header.status))
 	s.sentLast.Store(false)
 	return nil

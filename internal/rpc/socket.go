@@ -3,6 +3,7 @@ package rpc
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // socket sits between TLS and the network. It buffers both directions, because crypto/tls makes
@@ -17,6 +18,10 @@ type socket struct {
 
 	// writeThrough is set during the handshake, which has no point at which to flush.
 	writeThrough bool
+
+	peerAddress atomic.Pointer[string]
+	// delayLine is nil unless a delay was injected. Only the goroutine that flushes sets it.
+	delayLine chan delayedWrite
 
 	// mutex guards output. The reading goroutine also writes, when TLS sends an alert.
 	mutex  sync.Mutex
@@ -73,6 +78,13 @@ func (s *socket) flush() error {
 	if output == nil {
 		return nil
 	}
+	if delay := s.getDelay(); delay > 0 || s.delayLine != nil {
+		return s.writeLater(output, delay)
+	}
+	return s.write(output)
+}
+
+func (s *socket) write(output *buffer) error {
 	defer output.release()
 	if err := s.owner.waitWhileIsolated(); err != nil {
 		return err

@@ -63,6 +63,7 @@ type Transport struct {
 	lastConnectionID atomic.Uint64
 	// healed is not nil while the transport is isolated, and is closed when that ends.
 	healed  atomic.Pointer[chan struct{}]
+	delays  atomic.Pointer[map[string]time.Duration]
 	workers workerPool
 	// waiters belongs to the transport because a channel cannot leave its testing/synctest bubble.
 	waiters sync.Pool

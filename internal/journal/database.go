@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -67,16 +68,31 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 	options.Experimental.FileCacheShards = 4
 	options.EnsureDefaults()
 
-	db, err := pebble.Open(path.Join(config.Directory, databaseDirectory), options)
+	directory := path.Join(config.Directory, databaseDirectory)
+	err := config.Disk.MakeDirectory(directory)
+	if err == nil {
+		options.Lock, err = pebble.LockDirectory(directory, config.Disk.FS())
+	}
 	if err != nil {
-		return nil, classifyError(err)
+		return nil, err
+	}
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		// Pebble marks only some damage as corruption. With the lock held, and on a disk that works,
+		// every error comes from the contents of the files.
+		if config.Disk.Err() == nil && !errors.Is(err, disk.ErrFull) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		return nil, errors.Join(err, options.Lock.Close())
 	}
 	opened := &database{DB: db, options: options, fs: guard, drained: make(chan struct{}, 1)}
 	if err := opened.checkIdentity(config.StoreID); err != nil {
-		return nil, errors.Join(err, db.Close())
+		return nil, errors.Join(err, opened.close())
 	}
 	return opened, nil
 }
+
+func (d *database) close() error { return errors.Join(d.Close(), d.options.Lock.Close()) }
 
 // classifyError adds ErrCorrupt to an error that damaged or missing files caused.
 func classifyError(err error) error {

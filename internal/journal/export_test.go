@@ -4,3 +4,6 @@ package journal
 func (r *Replica) NewUnprovenReader() Reader {
 	return &stateReader{source: r.group.store.db.DB, shard: r.Shard()}
 }
+
+// DeliverMethod lets a test play the other replicas of a shard.
+var DeliverMethod = deliverMethod

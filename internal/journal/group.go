@@ -50,6 +50,8 @@ type group struct {
 	replicatedIndex uint64
 	evictableIndex  uint64
 	isLoading       bool
+	// No snapshot to a store starts before its snapshotAfter.
+	snapshotAfter map[topology.StoreID]clock.Instant
 
 	// The worker's tasks.
 	applyQueue      []*raftpb.Entry
@@ -73,7 +75,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	g := &group{
 		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
 		state: state, log: log, recovery: newRecovery(), wake: make(chan struct{}, 1),
-		election: election{lastContact: s.openedAt, lastHeard: s.now},
+		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
 	s.groups[g.id] = g
 	return g
@@ -196,9 +198,7 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 	case Kind_KIND_REPORT:
 		g.handleReport(from, message)
 	case Kind_KIND_MISSING:
-		if g.leadership != nil && message.Term == g.log.term {
-			g.startSnapshot(from)
-		}
+		g.handleMissing(from)
 	case Kind_KIND_RESIGNATION:
 		g.handleResignation(message)
 	}
@@ -221,7 +221,7 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	} else if message.isRaft(raftpb.MsgVoteResp) {
 		isAccepted = g.acceptVoteResponse(message)
 	} else if g.leadership != nil && g.checkLeaderDeadlines() && message.Term == g.log.term {
-		g.noteFollowerResponse(from, message)
+		isAccepted = g.acceptFollowerResponse(from, message)
 	}
 	if !isAccepted {
 		return

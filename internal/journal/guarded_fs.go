@@ -5,9 +5,13 @@ import (
 	"io/fs"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// failedReadDelay is the backoff that Pebble lacks when it retries a compaction whose reads fail.
+const failedReadDelay = 5 * time.Millisecond
 
 // guardedFS keeps write errors from Pebble, which would exit the process or retry without backoff.
 // The first one is reported to onFailure. From then on every write is discarded and appears to
@@ -51,6 +55,21 @@ func (g *guardedFS) guardOpen(open func() (vfs.File, error)) (vfs.File, error) {
 	return &guardedFile{File: file, guard: g}, nil
 }
 
+func (g *guardedFS) delayRead() {
+	if g.isDiscarding.Load() {
+		time.Sleep(failedReadDelay)
+	}
+}
+
+func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	g.delayRead()
+	file, err := g.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedFile{File: file, guard: g}, nil
+}
+
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return g.guardOpen(func() (vfs.File, error) { return g.FS.Create(name, category) })
 }
@@ -88,6 +107,11 @@ func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
 type guardedFile struct {
 	vfs.File
 	guard *guardedFS
+}
+
+func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.guard.delayRead()
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -88,20 +89,25 @@ type testCluster struct {
 	application *keyValueApplication
 }
 
+func startCluster(t *testing.T, config journaltest.Config) *testCluster {
+	c := &testCluster{test: t, application: &keyValueApplication{}}
+	configure := config.Configure
+	config.NewApplication = func(*node) journal.Application { return c.application }
+	config.Configure = func(node *node, config *journal.Config) {
+		config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name)
+		if configure != nil {
+			configure(node, config)
+		}
+	}
+	c.Cluster = journaltest.Start(t, config)
+	return c
+}
+
 // runCluster runs body in virtual time, on a cluster whose shards all have leaders.
 func runCluster(t *testing.T, config journaltest.Config, body func(*testing.T, *testCluster)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{test: t, application: &keyValueApplication{}}
-		configure := config.Configure
-		config.NewApplication = func(*node) journal.Application { return c.application }
-		config.Configure = func(node *node, config *journal.Config) {
-			config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name)
-			if configure != nil {
-				configure(node, config)
-			}
-		}
-		c.Cluster = journaltest.Start(t, config)
+		c := startCluster(t, config)
 		for _, shard := range c.Map.Shards {
 			c.WaitForLeader(shard.Id)
 		}
@@ -236,4 +242,27 @@ func makeRandomBytes(count int) []byte {
 	data := make([]byte, count)
 	_, _ = rand.Read(data) // It never fails.
 	return data
+}
+
+// listFiles returns the sorted paths of the files with suffix in a subdirectory of a node's store.
+func (c *testCluster) listFiles(node *node, directory, suffix string) (paths []string) {
+	names, err := node.Disk.FS().List(node.Disk.Join("journal", directory))
+	require.NoError(c.test, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, suffix) {
+			paths = append(paths, node.Disk.Join("journal", directory, name))
+		}
+	}
+	slices.Sort(paths)
+	return paths
+}
+
+// replaceVoter retries until newStore has replaced oldStore.
+func (c *testCluster) replaceVoter(shard topology.ShardID, oldStore, newStore topology.StoreID) {
+	c.test.Helper()
+	c.WaitUntil("the voter is replaced", func() bool {
+		ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		return c.getLeaderReplica(shard).ReplaceVoter(ctx, oldStore, newStore) == nil
+	})
 }

@@ -30,7 +30,7 @@ const (
 	Kind_KIND_POLL Kind = 1
 	// The sender's term, last log position and applied state.
 	Kind_KIND_REPORT Kind = 2
-	// Answers a heartbeat for a shard of which the store has no replica.
+	// Answers a heartbeat or a poll for a shard of which the store has no replica.
 	Kind_KIND_MISSING Kind = 3
 	// The leader of term has stepped down.
 	Kind_KIND_RESIGNATION Kind = 4

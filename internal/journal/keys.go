@@ -9,11 +9,12 @@ import (
 
 // The first byte of each database key.
 const (
-	identityPrefix = 0x00 // Alone: the format version and the store ID.
-	bootstrapMark  = 0x01 // Alone: present once Bootstrap has run.
-	statePrefix    = 0x02 // Followed by a shard ID: its ShardState.
-	localPrefix    = 0x03 // Followed by a shard ID and a shard-local key.
-	tablePrefix    = 0x10 // Plus a Table, followed by an application key.
+	identityPrefix  = 0x00 // Alone: the format version and the store ID.
+	bootstrapMark   = 0x01 // Alone: present once Bootstrap has run.
+	statePrefix     = 0x02 // Followed by a shard ID: its ShardState.
+	localPrefix     = 0x03 // Followed by a shard ID and a shard-local key.
+	tombstonePrefix = 0x04 // Followed by a shard ID: the generation that removed the replica.
+	tablePrefix     = 0x10 // Plus a Table, followed by an application key.
 )
 
 // span is the range [lower, upper) of database keys.
@@ -23,6 +24,10 @@ func (s span) isEmpty() bool { return bytes.Compare(s.lower, s.upper) >= 0 }
 
 func makeStateKey(shard topology.ShardID) []byte {
 	return binary.BigEndian.AppendUint64([]byte{statePrefix}, shard)
+}
+
+func makeTombstoneKey(shard topology.ShardID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{tombstonePrefix}, shard)
 }
 
 func appendLocalKey(buffer []byte, shard topology.ShardID, key []byte) []byte {

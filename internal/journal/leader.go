@@ -53,8 +53,6 @@ type follower struct {
 	isStalled         bool
 	// hasLostEntries is true if the follower's log is shorter than the library has recorded.
 	hasLostEntries bool
-	// No snapshot starts before snapshotAfter.
-	snapshotAfter clock.Instant
 }
 
 func (g *group) startLeadership() {
@@ -200,10 +198,10 @@ func (g *group) requestRound() clock.Instant {
 	return round
 }
 
-func (g *group) noteFollowerResponse(from topology.StoreID, response *Message) {
+func (g *group) acceptFollowerResponse(from topology.StoreID, response *Message) bool {
 	l := g.leadership
 	if from == g.store.ID() || !g.state.isMember(from) {
-		return
+		return true
 	}
 	f := l.getFollower(from)
 	switch {
@@ -215,9 +213,11 @@ func (g *group) noteFollowerResponse(from topology.StoreID, response *Message) {
 		g.confirmRounds()
 	case response.isRaft(raftpb.MsgAppResp) && response.Reject:
 		f.hasLostEntries = response.Index <= g.getProgress()[from].Match
+		return !f.hasLostEntries // The library would repeat the same append without a pause.
 	case response.isRaft(raftpb.MsgAppResp):
 		f.hasLostEntries = false
 	}
+	return true
 }
 
 // sendVerification makes a restarted follower compare its log with what it acknowledged earlier.

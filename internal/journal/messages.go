@@ -93,8 +93,8 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 		for _, message := range envelope.Messages {
 			if group := s.groups[message.ShardId]; group != nil {
 				group.handleMessage(envelope.FromStore, message)
-			} else if message.isRaft(raftpb.MsgHeartbeat) {
-				s.send(envelope.FromStore, &Message{ShardId: message.ShardId, Kind: Kind_KIND_MISSING, Term: message.Term})
+			} else if message.isRaft(raftpb.MsgHeartbeat) || message.Kind == Kind_KIND_POLL {
+				s.send(envelope.FromStore, &Message{ShardId: message.ShardId, Kind: Kind_KIND_MISSING})
 			}
 		}
 	})

@@ -63,8 +63,8 @@ func (r *snapshotReceiver) handleRequest(ctx context.Context, _ rpc.Peer, reques
 	if response.IsInstalled, err = r.checkSnapshot(request.State, nil); response.IsInstalled || err != nil {
 		return response, err
 	}
-	if len(request.File) == 0 && !request.IsCommit {
-		return response, nil
+	if err := checkTombstone(store.db, request.State.Shard); err != nil || len(request.File) == 0 && !request.IsCommit {
+		return response, err
 	}
 	snapshot, err := r.storeFile(ctx, request)
 	if err != nil || !request.IsCommit {

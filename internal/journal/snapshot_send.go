@@ -27,14 +27,24 @@ const (
 // errSnapshotInstalled ends a snapshot that the receiver does not need.
 var errSnapshotInstalled = errors.New("snapshot is installed")
 
-// startSnapshot sends the applied state to a follower in the background, within the store's limit.
+// handleMissing gives a replica to a member that has none. That is the leader's job, but a split can
+// leave too few replicas to elect one, because a store that catches up by snapshot skips the split.
+// Any applied state is committed, so any replica can send it.
+func (g *group) handleMissing(from topology.StoreID) {
+	leaderlessFor := g.store.now.Sub(max(g.election.lastHeard, g.getRecoveryStart()))
+	isLeaderless := leaderlessFor > g.getTiming().ElectionTimeout+4*g.getRankDelay()
+	if g.leadership != nil || isLeaderless && g.getNewestState() == g.state {
+		g.startSnapshot(from)
+	}
+}
+
+// startSnapshot sends the applied state to a member in the background, within the store's limit.
 func (g *group) startSnapshot(to topology.StoreID) {
 	l, store := g.leadership, g.store
-	if !g.state.isMember(to) || store.outgoingSnapshots >= maxOutgoingSnapshots || store.now < l.getFollower(to).snapshotAfter {
+	if !g.state.isMember(to) || store.outgoingSnapshots >= maxOutgoingSnapshots || store.now < g.snapshotAfter[to] {
 		return
 	}
-	f := l.getFollower(to)
-	f.snapshotAfter = math.MaxInt64
+	g.snapshotAfter[to] = math.MaxInt64
 	store.outgoingSnapshots++
 	store.startWorker(func() error {
 		index, err := store.sendSnapshot(store.ctx, g.id, to)
@@ -43,8 +53,8 @@ func (g *group) startSnapshot(to topology.StoreID) {
 		}
 		store.update(func() {
 			store.outgoingSnapshots--
-			f.snapshotAfter = store.now.Add(3 * g.getTiming().HeartbeatInterval)
-			if err == nil && g.leadership == l {
+			g.snapshotAfter[to] = store.now.Add(3 * g.getTiming().HeartbeatInterval)
+			if err == nil && l != nil && g.leadership == l {
 				// The index is committed, so this acknowledgment can count towards no commit.
 				g.handleRaftMessage(to, &Message{RaftType: int32(raftpb.MsgAppResp), Term: l.term, Index: index})
 			}

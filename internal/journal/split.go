@@ -33,6 +33,10 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 		if !g.isMembershipSettled() || g.leadership.isChangingVoters {
 			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
 		}
+		// Each new replica needs the reports of five others before it takes part (I3).
+		if healthyCount := len(g.listSuccessors(0)); 2*healthyCount < len(shard.Voters) {
+			return fmt.Errorf("%w: shard %d has only %d healthy followers", ErrBusy, g.id, healthyCount)
+		}
 		return nil
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -187,4 +188,19 @@ func readShardStates(iterator *pebble.Iterator, bounds span) (map[topology.Shard
 		states[state.Shard.Id] = state
 		return nil
 	})
+}
+
+// setTombstone keeps snapshots up to generation from creating a removed replica again. Otherwise an
+// outdated replica could rebuild a majority of an old membership.
+func setTombstone(batch *pebble.Batch, shard topology.ShardID, generation uint64) error {
+	return batch.Set(makeTombstoneKey(shard), binary.AppendUvarint(nil, generation), nil)
+}
+
+// checkTombstone returns an error if the store's replica was removed in or after shard's generation.
+func checkTombstone(source pebble.Reader, shard *topology.Shard) error {
+	value, found, err := getValue(source, makeTombstoneKey(shard.Id))
+	if generation, _ := binary.Uvarint(value); found && shard.Generation <= generation {
+		return fmt.Errorf("journal: the replica of shard %d was removed in generation %d", shard.Id, generation)
+	}
+	return err
 }

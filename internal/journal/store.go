@@ -274,7 +274,7 @@ func (s *Store) supervise() {
 	if isClosed {
 		err = s.db.Flush() // Spares the next start a replay.
 	}
-	if err = errors.Join(err, s.db.Close()); err != nil && isClosed {
+	if err = errors.Join(err, s.db.close()); err != nil && isClosed {
 		s.config.Logger.Warn("closing the journal database failed", "error", err)
 	}
 }

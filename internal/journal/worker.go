@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -246,10 +247,16 @@ func (w *worker) applyMembershipChange(entry *raftpb.Entry) error {
 
 func (w *worker) removeReplica() error {
 	g, store := w.group, w.group.store
-	store.update(func() { store.publishReplica(g.id, nil) })
+	var generation uint64
+	if !store.update(func() {
+		store.publishReplica(g.id, nil)
+		generation = g.getNewestState().Shard.Generation
+	}) {
+		return nil
+	}
 	w.closeMachine()
 	err := store.db.writeDurably(func(batch *pebble.Batch) error {
-		return deleteSpans(batch, listShardSpans(g.state.Shard)...)
+		return errors.Join(deleteSpans(batch, listShardSpans(g.state.Shard)...), setTombstone(batch, g.id, generation))
 	})
 	if err != nil {
 		return err

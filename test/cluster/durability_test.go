@@ -1,0 +1,125 @@
+package cluster_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/internal/history"
+	"github.com/tyto-store/tyto/internal/workload"
+	"github.com/tyto-store/tyto/test/clustertest"
+)
+
+// writeHeavy keeps writes and deletes in flight at the moment of a crash.
+var writeHeavy = workload.Config{Workload: "steady", Mix: "4:4:1"}
+
+func TestAcknowledgedWritesSurviveKillOfEveryNode(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.StartLoad(writeHeavy)
+	for range 2 {
+		cluster.Apply(cluster.Kill, devcluster.AllNodes)
+		load.Stop()
+		cluster.Apply(cluster.Restart, devcluster.AllNodes)
+		load.Verify()
+		load.Resume()
+		load.WaitForProgress(cluster.GetNodes(devcluster.AllNodes))
+	}
+	load.Verify()
+}
+
+func restartNodes(cluster *clustertest.Cluster, nodes []devcluster.Node) {
+	for _, node := range nodes {
+		cluster.Apply(cluster.Restart, node.Name)
+	}
+}
+
+func TestAcknowledgedWritesSurviveLossOfZoneAndDataDisk(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.StartLoad(writeHeavy)
+	// All nodes stop at once, so that nothing is copied after the loss and no cache survives it.
+	cluster.Apply(cluster.Kill, devcluster.AllNodes)
+	load.Stop()
+	require.NoError(t, os.RemoveAll(cluster.GetNodes("b2")[0].Disks[0]))
+	restartNodes(cluster, cluster.GetOtherNodes("a"))
+	load.Verify()
+
+	load.Resume()
+	load.WaitForProgress(cluster.GetOtherNodes("a"))
+	load.Verify()
+}
+
+func TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.StartLoad(writeHeavy)
+	leader := cluster.GetNodes(cluster.GetObjectLeaders()...)[0]
+	zone := cluster.GetOtherNodes(leader.Zone)[0].Zone
+	cluster.Apply(cluster.Kill, leader.Name, zone)
+	require.NoError(t, cluster.ReplaceDisk(t.Context(), leader.Name, admin.JournalDisk))
+	load.WaitForProgress(cluster.GetOtherNodes(zone))
+	load.Verify()
+
+	// A restarted voter needs five others, so the survivors can restart once the lost voter is replaced.
+	cluster.WaitForStatus(func(status *admin.Status) error {
+		for _, shard := range status.Shards {
+			if shard.LiveVoters != 6 {
+				return fmt.Errorf("shard %d has %d live voters, expected 6", shard.ID, shard.LiveVoters)
+			}
+		}
+		return nil
+	})
+	cluster.Apply(cluster.Kill, devcluster.AllNodes)
+	restartNodes(cluster, cluster.GetOtherNodes(zone))
+	load.Verify()
+}
+
+func TestServiceContinuesWhenZoneAndDiskFailUnderLoad(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.StartLoad(writeHeavy)
+	cluster.Apply(cluster.Kill, "b")
+	cluster.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: admin.JournalDisk}, "a3")
+	load.WaitForProgress(cluster.GetOtherNodes("b"))
+	cluster.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: "1"}, "c1")
+	load.WaitForProgress(cluster.GetOtherNodes("b"))
+	load.Verify()
+}
+
+func TestCorruptReplicasAreNeverServed(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.PrepareLoad(workload.Config{Sizes: "full", Objects: 100, Mix: "1:0:0"})
+	// The restart empties the caches, so that every read goes to a disk.
+	corruptAndRestart := func(targets ...string) {
+		for _, disk := range []string{"0", "1"} {
+			cluster.InjectFault(admin.Fault{Action: admin.FaultCorruptDisk, Disk: disk}, targets...)
+		}
+		cluster.Apply(cluster.Restart, devcluster.AllNodes)
+		cluster.Apply(cluster.WaitUntilReady, devcluster.AllNodes)
+	}
+
+	t.Log("up to three of the four first copies are corrupt: every object is readable")
+	corruptAndRestart("a", "b1")
+	load.Verify()
+
+	t.Log("every copy is corrupt: reads fail")
+	corruptAndRestart(devcluster.AllNodes)
+	since := time.Now()
+	load.Start(clustertest.GetDefaultRate())
+	clustertest.WaitUntil(t, func() error {
+		failureCount := 0
+		for _, result := range load.GetResults(since) {
+			if result.Kind == history.Get && result.Status >= 500 {
+				failureCount++
+			}
+		}
+		if failureCount < 100 && load.CheckAnswers() == nil {
+			return fmt.Errorf("%d reads have failed, expected 100", failureCount)
+		}
+		return nil
+	})
+	load.Stop()
+	require.NoError(t, load.CheckAnswers())
+}

@@ -66,7 +66,7 @@ func (b *body) fetchChunk() error {
 		}
 		b.closeStream()
 		switch {
-		case err == io.EOF && b.position == b.streamEnd:
+		case errors.Is(err, io.EOF) && b.position == b.streamEnd:
 		case errors.Is(err, extent.ErrLocationGone) && attempt < maxAttempts:
 			attempt++
 			if err := b.resolveAgain(); err != nil {
@@ -138,7 +138,7 @@ func (b *body) Read(buffer []byte) (int, error) {
 
 func (b *body) WriteTo(writer io.Writer) (total int64, err error) {
 	for {
-		if err := b.fill(); err == io.EOF {
+		if err := b.fill(); errors.Is(err, io.EOF) {
 			return total, nil
 		} else if err != nil {
 			return total, err

@@ -46,7 +46,7 @@ func runInClusterAlone(t *testing.T, test func(*fixture)) {
 		clusterMap := f.cluster.Map.CloneVT()
 		clusterMap.Version++
 		for _, node := range clusterMap.Nodes {
-			node.Disks = []*topology.Disk{{Id: topology.DiskID(node.Id)}}
+			node.Disks = []*topology.Disk{{Id: node.Id}}
 		}
 		f.cluster.Map = clusterMap
 		table := f.cluster.AddGateway().Client
@@ -55,7 +55,7 @@ func runInClusterAlone(t *testing.T, test func(*fixture)) {
 			store := extent.NewStore(extent.StoreConfig{Transport: node.Transport, View: node.View, Table: table, RecentBytes: -1})
 			t.Cleanup(store.Close)
 			f.disks = append(f.disks, disk.NewMemory())
-			require.NoError(t, store.AddDisk(topology.DiskID(node.ID), f.disks[len(f.disks)-1]))
+			require.NoError(t, store.AddDisk(node.ID, f.disks[len(f.disks)-1]))
 		}
 		for _, shard := range clusterMap.Shards {
 			f.cluster.WaitForLeader(shard.Id)

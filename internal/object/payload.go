@@ -68,7 +68,7 @@ type payloadReader struct {
 	stall    stallTimer
 	digester digester
 	size     int64
-	// err is the first error that Read returned. The payload is complete only if it is io.EOF.
+	// err is the first error that Read returned.
 	err error
 }
 
@@ -87,8 +87,12 @@ func (r *payloadReader) Read(buffer []byte) (int, error) {
 	switch {
 	case r.size > MaxPayloadSize:
 		r.err = ErrEntityTooLarge
-	case declaredSize != UnknownSize && (r.size > declaredSize || r.err == io.EOF && r.size < declaredSize):
+	case declaredSize != UnknownSize && (r.size > declaredSize || r.isComplete() && r.size < declaredSize):
 		r.err = ErrIncompleteBody
 	}
 	return count, r.err
+}
+
+func (r *payloadReader) isComplete() bool {
+	return r.err == io.EOF //nolint:errorlint // An error that only wraps io.EOF is not a clean end.
 }

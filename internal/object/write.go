@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
-	"io"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -112,7 +111,7 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 		part.Segments = written.Segments
 	}
 	switch {
-	case reader.err != nil && reader.err != io.EOF:
+	case reader.err != nil && !reader.isComplete():
 		return WriteOutput{}, reader.err
 	case err != nil:
 		return WriteOutput{}, toStorageFailure(err)

@@ -1,0 +1,93 @@
+"""The AWS CLI, rclone and s5cmd."""
+
+import hashlib
+import json
+import os
+import random
+from pathlib import Path
+
+from cluster import MIB, Endpoint, run_program
+
+
+def hash_tree(directory: Path) -> dict[str, str]:
+    return {
+        str(path.relative_to(directory)): hashlib.sha256(path.read_bytes()).hexdigest()
+        for path in directory.rglob("*")
+        if path.is_file()
+    }
+
+
+def run_aws(endpoint: Endpoint, *arguments: str | Path) -> str:
+    return run_program("aws", "--endpoint-url", endpoint.url, *arguments)
+
+
+def run_s5cmd(endpoint: Endpoint, *arguments: str | Path) -> str:
+    return run_program("s5cmd", "--endpoint-url", endpoint.url, *arguments)
+
+
+def run_rclone(endpoint: Endpoint, *arguments: str | Path) -> str:
+    settings = ["--s3-provider", "Other", "--s3-env-auth", "--s3-endpoint", endpoint.url]
+    return run_program("rclone", "--config", os.devnull, *settings, *arguments)
+
+
+def test_aws_cli_syncs_copies_and_removes(
+    writer: Endpoint, reader: Endpoint, source_directory: Path, tmp_path: Path
+) -> None:
+    expected = hash_tree(source_directory)
+    run_aws(writer, "s3", "mb", "s3://aws-cli")
+    run_aws(writer, "s3", "sync", source_directory, "s3://aws-cli/first")
+    assert run_aws(reader, "s3", "sync", source_directory, "s3://aws-cli/first") == "", (
+        "nothing is uploaded twice"
+    )
+
+    listing = json.loads(
+        run_aws(reader, "s3api", "list-objects-v2", "--bucket", "aws-cli", "--page-size", "3")
+    )
+    assert [entry["Key"] for entry in listing["Contents"]] == sorted(f"first/{name}" for name in expected)
+
+    run_aws(writer, "s3", "mv", "--recursive", "s3://aws-cli/first", "s3://aws-cli/second")
+    assert run_aws(reader, "s3", "ls", "s3://aws-cli").split() == ["PRE", "second/"]
+    run_aws(reader, "s3", "sync", "s3://aws-cli/second", tmp_path / "downloaded")
+    assert hash_tree(tmp_path / "downloaded") == expected
+
+    run_aws(writer, "s3", "rb", "--force", "s3://aws-cli")
+    assert "aws-cli" not in run_aws(reader, "s3", "ls")
+
+
+def test_rclone_syncs_checks_and_purges(
+    writer: Endpoint, reader: Endpoint, bucket: str, source_directory: Path, tmp_path: Path
+) -> None:
+    # rclone switches to multipart at 200 MiB.
+    (source_directory / "multipart.bin").write_bytes(random.Random(3).randbytes(MIB) * 201)
+    run_rclone(writer, "sync", source_directory, f":s3:{bucket}/first")
+    run_rclone(reader, "check", source_directory, f":s3:{bucket}/first")
+    run_rclone(reader, "check", "--download", source_directory, f":s3:{bucket}/first")
+
+    (source_directory / "multipart.bin").unlink()
+    (source_directory / "a1").write_bytes(b"changed")
+    os.utime(source_directory / "a b", (1e9, 1e9))
+    run_rclone(writer, "sync", source_directory, f":s3:{bucket}/first")
+    run_rclone(writer, "move", f":s3:{bucket}/first", f":s3:{bucket}/second")
+    run_rclone(reader, "copy", f":s3:{bucket}/second", tmp_path / "downloaded")
+    assert hash_tree(tmp_path / "downloaded") == hash_tree(source_directory)
+    assert (tmp_path / "downloaded" / "a b").stat().st_mtime == 1e9
+
+    run_rclone(writer, "purge", f":s3:{bucket}")
+    assert bucket not in run_rclone(reader, "lsd", ":s3:")
+
+
+def test_s5cmd_copies_and_removes(
+    writer: Endpoint, reader: Endpoint, bucket: str, source_directory: Path, tmp_path: Path
+) -> None:
+    # s5cmd uses parts of 50 MiB.
+    (source_directory / "multipart.bin").write_bytes(random.Random(4).randbytes(MIB) * 51)
+    expected = hash_tree(source_directory)
+    run_s5cmd(writer, "cp", f"{source_directory}/", f"s3://{bucket}/first/")
+    assert len(run_s5cmd(reader, "ls", f"s3://{bucket}/first/*").splitlines()) == len(expected)
+
+    run_s5cmd(writer, "mv", f"s3://{bucket}/first/*", f"s3://{bucket}/second/")
+    run_s5cmd(reader, "cp", f"s3://{bucket}/second/*", f"{tmp_path}/downloaded/")
+    assert hash_tree(tmp_path / "downloaded") == expected
+
+    run_s5cmd(writer, "rm", f"s3://{bucket}/*")
+    assert reader.list_keys(bucket) == []

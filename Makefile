@@ -2,10 +2,28 @@ export CGO_ENABLED ?= 0
 export AWS_EC2_METADATA_DISABLED := true
 INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 
-.PHONY: build test lint generate
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
+
+.PHONY: release build test lint generate
 
 build:
 	go build -o bin/tyto ./cmd/tyto
+
+# Static binaries with the manual, the deployment files and shell completion, as dist/*.tar.gz.
+release:
+	rm -rf dist
+	mkdir -p dist/completion
+	for shell in bash zsh fish; do go run ./cmd/tyto completion $$shell >dist/completion/tyto.$$shell || exit; done
+	set -e; for platform in linux-amd64 linux-arm64 darwin-arm64; do \
+		name=tyto-$(VERSION)-$$platform; \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o dist/$$name/tyto \
+			-ldflags '-s -X github.com/tyto-store/tyto/internal/cli.version=$(VERSION)' ./cmd/tyto; \
+		cp -R README.md LICENSE CHANGELOG.md docs deploy dist/completion dist/$$name; \
+		tar -czf dist/$$name.tar.gz -C dist $$name; \
+		rm -r dist/$$name; \
+	done
+	rm -r dist/completion
+	cd dist && sha256sum *.tar.gz >SHA256SUMS
 
 test:
 	go test ./...

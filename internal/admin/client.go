@@ -39,7 +39,7 @@ func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]
 	if err != nil {
 		return nil, err
 	}
-	request.SetBasicAuth(userName, DerivePassword(c.Token))
+	request.SetBasicAuth(UserName, DerivePassword(c.Token))
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {

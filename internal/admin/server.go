@@ -20,14 +20,16 @@ import (
 )
 
 const (
-	userName        = "admin"
+	// UserName is the user of HTTP basic authentication.
+	UserName        = "admin"
 	maxRequestBytes = 1 << 20
 )
 
 // Backend is the part of a running node that the API calls.
 type Backend interface {
-	// GetControlClient fails until the node has joined a cluster.
+	// GetControlClient and GetInspector fail until the node has joined a cluster.
 	GetControlClient() (*control.Client, error)
+	GetInspector() (Inspector, error)
 	// CheckReady returns nil if the node can serve S3 requests.
 	CheckReady() error
 	InjectFault(fault Fault) error
@@ -57,6 +59,12 @@ func NewHandler(config Config) http.Handler {
 	s := &server{config}
 	private := http.NewServeMux()
 	private.Handle("GET /v1/status", handleJSON(s.getStatus))
+	private.Handle("GET /v1/traffic", handleJSON(s.getTraffic))
+	private.Handle("GET /v1/object", handleJSON(s.inspectObject))
+	private.HandleFunc("GET /{$}", serveConsole)
+	private.HandleFunc("GET /{file}", serveConsole)
+	private.Handle("POST /v1/decommission/{name}", handleJSON(s.decommissionNode))
+	private.Handle("DELETE /v1/decommission/{name}", handleJSON(s.cancelDecommission))
 	private.Handle("GET /v1/keys", handleJSON(s.listKeys))
 	private.Handle("POST /v1/keys", handleJSON(s.createKey))
 	private.Handle("DELETE /v1/keys/{id}", handleJSON(s.revokeKey))
@@ -78,7 +86,7 @@ func NewHandler(config Config) http.Handler {
 func requirePassword(expected string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		user, password, _ := request.BasicAuth()
-		if user != userName || !hmac.Equal([]byte(password), []byte(expected)) {
+		if user != UserName || !hmac.Equal([]byte(password), []byte(expected)) {
 			writer.Header().Set("WWW-Authenticate", `Basic realm="tyto"`)
 			http.Error(writer, "the admin password is missing or belongs to another join token", http.StatusUnauthorized)
 			return

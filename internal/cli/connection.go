@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -13,31 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/devcluster"
 )
 
-const (
-	tokenVariable       = "TYTO_TOKEN"
-	minTokenLength      = 16
-	defaultAdminAddress = "127.0.0.1:9600"
-)
-
-// readToken returns the join token from path, or from the environment if path is empty. It is never
-// taken from a flag, because other users can read a process's arguments.
-func readToken(path string) (string, error) {
-	token := os.Getenv(tokenVariable)
-	if path != "" {
-		content, err := os.ReadFile(path)
-		if err != nil {
-			return "", fmt.Errorf("--token-file: %w", err)
-		}
-		token = string(content)
-	} else if token == "" {
-		return "", errors.New("the join token is missing: set --token-file or " + tokenVariable)
-	}
-	token = strings.TrimSpace(strings.TrimPrefix(token, "\uFEFF"))
-	if len(token) < minTokenLength {
-		return "", fmt.Errorf("the join token has %d characters: expected at least %d", len(token), minTokenLength)
-	}
-	return token, nil
-}
+const defaultAdminAddress = "127.0.0.1:9600"
 
 // adminConnection holds the flags that select the cluster for an operator's command.
 type adminConnection struct {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +16,7 @@ const defaultDevDirectory = "tyto-dev"
 
 func newDevCommand() *cobra.Command {
 	var config devcluster.Config
+	var isDemo bool
 	command := &cobra.Command{
 		Use:   "dev [flags] [-- server flags]",
 		Short: "Run a three-zone cluster on this machine",
@@ -33,15 +36,25 @@ func newDevCommand() *cobra.Command {
 			if config.Binary, err = os.Executable(); err != nil {
 				return err
 			}
+			if isDemo && !command.Flags().Changed("dir") {
+				if config.Directory, err = os.MkdirTemp("", "tyto-demo-"); err != nil {
+					return err
+				}
+				defer os.RemoveAll(config.Directory)
+				config.BasePort = cmp.Or(config.BasePort, devcluster.AnyBasePort)
+			}
 			cluster, err := devcluster.Start(command.Context(), config)
 			if err != nil {
 				return err
 			}
-			if description, err := cluster.Describe(); err == nil {
+			description, err := cluster.Describe()
+			if err == nil && isDemo {
+				err = runDemo(command.Context(), cluster, description, command.OutOrStdout())
+			} else if err == nil {
 				printConnectionHelp(command.OutOrStdout(), cluster, description)
+				<-command.Context().Done()
 			}
-			<-command.Context().Done()
-			return cluster.Stop()
+			return errors.Join(err, cluster.Stop())
 		},
 	}
 	flags := command.Flags()
@@ -49,6 +62,7 @@ func newDevCommand() *cobra.Command {
 	flags.IntVar(&config.Nodes, "nodes", 0, "number of nodes (default 9)")
 	flags.IntVar(&config.Disks, "disks", 0, "data disks per node (default 2)")
 	flags.IntVar(&config.BasePort, "base-port", 0, "S3 port of the first node; the next 900 ports are reserved, and -1 selects free ones (default 9000)")
+	flags.BoolVar(&isDemo, "demo", false, "run checked traffic through a zone failure, then exit; without --dir, in a temporary directory")
 	return command
 }
 
@@ -64,6 +78,7 @@ func printConnectionHelp(output io.Writer, cluster *devcluster.Cluster, descript
 
 Endpoints and credentials: %[7]s
 Health: tyto status --dir %[8]s
+Web console: tyto console --dir %[8]s
 Press Ctrl-C to stop. The data is kept.
 `, len(description.Nodes), first.S3Endpoint, last.S3Endpoint,
 		description.AccessKey, description.SecretKey, description.Region, cluster.GetDescriptionPath(), cluster.Directory)

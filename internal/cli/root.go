@@ -33,7 +33,12 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newBenchCommand(),
+		newConsoleCommand(),
+		newDecommissionCommand(),
 		newDevCommand(),
+		newInspectCommand(),
+		newTokenCommand(),
+		newVersionCommand(),
 		newFaultCommand(),
 		newKeyCommand(),
 		newServerCommand(),

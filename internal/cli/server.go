@@ -43,6 +43,7 @@ type serverOptions struct {
 	cacheSize       string
 	coherence       string
 	logLevel        slog.Level
+	logAsJSON       bool
 	faultInjection  bool
 }
 
@@ -51,11 +52,14 @@ func newServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "server",
 		Short:   "Run one node",
+		Long:    "Runs one node. A flag that is not given is taken from its environment variable, such as TYTO_S3_LISTEN\nfor --s3-listen, or else from the --config file.",
 		Example: "  tyto server --zone a --disk /mnt/d0 --disk /mnt/d1 --journal-disk /mnt/ssd \\\n    --token-file /etc/tyto/token --join host1:9300,host4:9300,host7:9300",
 		Args:    cobra.NoArgs,
+		PreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command.Flags()) },
 		RunE:    func(command *cobra.Command, _ []string) error { return options.runServer(command.Context()) },
 	}
 	flags, config := command.Flags(), &options.config
+	flags.String(configFlag, "", "YAML file whose keys are the names of these flags")
 	flags.StringVar(&config.Zone, "zone", "", "failure zone of this node (required)")
 	flags.StringVar(&config.Name, "name", "", "unique name of this node (default: the name on its disks, or its advertised address)")
 	flags.StringArrayVar(&options.diskPaths, "disk", nil, "directory of a data disk; repeat for each disk. Without disks the node is a gateway only")
@@ -74,6 +78,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(), "how a cached record is proven current: lease, validate or quorum")
 	flags.DurationVar(&config.VoterGracePeriod, "voter-grace-period", control.DefaultVoterGracePeriod, "downtime after which a node's voters move to other nodes of its zone")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.BoolVar(&options.logAsJSON, "log-json", false, "log JSON lines instead of key=value lines")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "let the admin API inject faults, which can destroy data; for tests only")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
@@ -171,8 +176,11 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	o.config.Registerer = registry
-	o.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: o.logLevel}))
+	o.config.Registerer, o.config.Gatherer = registry, registry
+	logOptions := &slog.HandlerOptions{Level: o.logLevel}
+	if o.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, logOptions)); o.logAsJSON {
+		o.config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, logOptions))
+	}
 	go paceGarbageCollector(ctx)
 
 	server, err := node.Start(o.config)

@@ -977,6 +977,169 @@ func (x *ReportsResponse) GetControllerNode() uint32 {
 	return 0
 }
 
+// Traffic holds one gateway's counters since it started.
+type Traffic struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Requests       float64                `protobuf:"fixed64,1,opt,name=requests,proto3" json:"requests,omitempty"`
+	ServerErrors   float64                `protobuf:"fixed64,2,opt,name=server_errors,json=serverErrors,proto3" json:"server_errors,omitempty"`
+	SentBytes      float64                `protobuf:"fixed64,3,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	ReceivedBytes  float64                `protobuf:"fixed64,4,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	LeaseHits      float64                `protobuf:"fixed64,5,opt,name=lease_hits,json=leaseHits,proto3" json:"lease_hits,omitempty"`
+	ValidatedReads float64                `protobuf:"fixed64,6,opt,name=validated_reads,json=validatedReads,proto3" json:"validated_reads,omitempty"`
+	// Bytes that missed the byte cache.
+	FetchedBytes  float64             `protobuf:"fixed64,7,opt,name=fetched_bytes,json=fetchedBytes,proto3" json:"fetched_bytes,omitempty"`
+	Latencies     []*LatencyHistogram `protobuf:"bytes,8,rep,name=latencies,proto3" json:"latencies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_internal_control_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Traffic) GetRequests() float64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *Traffic) GetServerErrors() float64 {
+	if x != nil {
+		return x.ServerErrors
+	}
+	return 0
+}
+
+func (x *Traffic) GetSentBytes() float64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *Traffic) GetReceivedBytes() float64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *Traffic) GetLeaseHits() float64 {
+	if x != nil {
+		return x.LeaseHits
+	}
+	return 0
+}
+
+func (x *Traffic) GetValidatedReads() float64 {
+	if x != nil {
+		return x.ValidatedReads
+	}
+	return 0
+}
+
+func (x *Traffic) GetFetchedBytes() float64 {
+	if x != nil {
+		return x.FetchedBytes
+	}
+	return 0
+}
+
+func (x *Traffic) GetLatencies() []*LatencyHistogram {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
+}
+
+type LatencyHistogram struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Operation string                 `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	// Seconds.
+	UpperBounds      []float64 `protobuf:"fixed64,2,rep,packed,name=upper_bounds,json=upperBounds,proto3" json:"upper_bounds,omitempty"`
+	CumulativeCounts []uint64  `protobuf:"varint,3,rep,packed,name=cumulative_counts,json=cumulativeCounts,proto3" json:"cumulative_counts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LatencyHistogram) Reset() {
+	*x = LatencyHistogram{}
+	mi := &file_internal_control_control_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyHistogram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyHistogram) ProtoMessage() {}
+
+func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
+func (*LatencyHistogram) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *LatencyHistogram) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *LatencyHistogram) GetUpperBounds() []float64 {
+	if x != nil {
+		return x.UpperBounds
+	}
+	return nil
+}
+
+func (x *LatencyHistogram) GetCumulativeCounts() []uint64 {
+	if x != nil {
+		return x.CumulativeCounts
+	}
+	return nil
+}
+
 var File_internal_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_control_proto_rawDesc = "" +
@@ -1063,7 +1226,22 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0fcontroller_node\x18\x04 \x01(\rR\x0econtrollerNode\x1a]\n" +
 	"\x0fHeartbeatsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.tyto.control.HeartbeatRequestR\x05value:\x028\x01B-Z+github.com/tyto-store/tyto/internal/controlb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2\x1e.tyto.control.HeartbeatRequestR\x05value:\x028\x01\"\xbb\x02\n" +
+	"\aTraffic\x12\x1a\n" +
+	"\brequests\x18\x01 \x01(\x01R\brequests\x12#\n" +
+	"\rserver_errors\x18\x02 \x01(\x01R\fserverErrors\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x03 \x01(\x01R\tsentBytes\x12%\n" +
+	"\x0ereceived_bytes\x18\x04 \x01(\x01R\rreceivedBytes\x12\x1d\n" +
+	"\n" +
+	"lease_hits\x18\x05 \x01(\x01R\tleaseHits\x12'\n" +
+	"\x0fvalidated_reads\x18\x06 \x01(\x01R\x0evalidatedReads\x12#\n" +
+	"\rfetched_bytes\x18\a \x01(\x01R\ffetchedBytes\x12<\n" +
+	"\tlatencies\x18\b \x03(\v2\x1e.tyto.control.LatencyHistogramR\tlatencies\"\x80\x01\n" +
+	"\x10LatencyHistogram\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\tR\toperation\x12!\n" +
+	"\fupper_bounds\x18\x02 \x03(\x01R\vupperBounds\x12+\n" +
+	"\x11cumulative_counts\x18\x03 \x03(\x04R\x10cumulativeCountsB-Z+github.com/tyto-store/tyto/internal/controlb\x06proto3"
 
 var (
 	file_internal_control_control_proto_rawDescOnce sync.Once
@@ -1077,7 +1255,7 @@ func file_internal_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_control_proto_rawDescData
 }
 
-var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_control_control_proto_goTypes = []any{
 	(*Registration)(nil),       // 0: tyto.control.Registration
 	(*DiskReport)(nil),         // 1: tyto.control.DiskReport
@@ -1092,38 +1270,41 @@ var file_internal_control_control_proto_goTypes = []any{
 	(*ChangeResponse)(nil),     // 10: tyto.control.ChangeResponse
 	(*ReportsRequest)(nil),     // 11: tyto.control.ReportsRequest
 	(*ReportsResponse)(nil),    // 12: tyto.control.ReportsResponse
-	nil,                        // 13: tyto.control.ReportsResponse.HeartbeatsEntry
-	(topology.DiskState)(0),    // 14: tyto.topology.DiskState
-	(*topology.Shard)(nil),     // 15: tyto.topology.Shard
-	(*topology.Map)(nil),       // 16: tyto.topology.Map
-	(*topology.MapDelta)(nil),  // 17: tyto.topology.MapDelta
-	(*topology.Liveness)(nil),  // 18: tyto.topology.Liveness
-	(*topology.AccessKey)(nil), // 19: tyto.topology.AccessKey
+	(*Traffic)(nil),            // 13: tyto.control.Traffic
+	(*LatencyHistogram)(nil),   // 14: tyto.control.LatencyHistogram
+	nil,                        // 15: tyto.control.ReportsResponse.HeartbeatsEntry
+	(topology.DiskState)(0),    // 16: tyto.topology.DiskState
+	(*topology.Shard)(nil),     // 17: tyto.topology.Shard
+	(*topology.Map)(nil),       // 18: tyto.topology.Map
+	(*topology.MapDelta)(nil),  // 19: tyto.topology.MapDelta
+	(*topology.Liveness)(nil),  // 20: tyto.topology.Liveness
+	(*topology.AccessKey)(nil), // 21: tyto.topology.AccessKey
 }
 var file_internal_control_control_proto_depIdxs = []int32{
 	1,  // 0: tyto.control.Registration.disks:type_name -> tyto.control.DiskReport
-	14, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
-	15, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
+	16, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
+	17, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
 	0,  // 3: tyto.control.HeartbeatRequest.registration:type_name -> tyto.control.Registration
 	2,  // 4: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
 	5,  // 5: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
-	16, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
-	17, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
-	18, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
+	18, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
+	19, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
+	20, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
 	3,  // 9: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
 	0,  // 10: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
-	16, // 11: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
-	19, // 12: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
+	18, // 11: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
+	21, // 12: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
 	5,  // 13: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
 	5,  // 14: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	16, // 15: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	13, // 16: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
-	4,  // 17: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 15: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	15, // 16: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	14, // 17: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
+	4,  // 18: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_control_proto_init() }
@@ -1144,7 +1325,7 @@ func file_internal_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_control_proto_rawDesc), len(file_internal_control_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

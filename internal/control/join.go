@@ -82,7 +82,7 @@ func (j *Joiner) handleJoin(ctx context.Context, _ rpc.Peer, request *JoinReques
 	}
 	// The first members get the map without the controller, which cannot exist before they have it.
 	clusterMap := view.Snapshot().Map
-	if node := findNodeByName(clusterMap, registration.GetName()); node != nil && node.StoreId != 0 &&
+	if node := clusterMap.FindNodeByName(registration.GetName()); node != nil && node.StoreId != 0 &&
 		node.StoreId == getStoreID(node.Id, registration.StoreNonce) {
 		return &JoinResponse{Name: j.name, Map: clusterMap}, nil
 	}

@@ -101,7 +101,7 @@ func (c *plannedCluster) requireThreeNodesPerZone(shard *topology.Shard) {
 func (c *plannedCluster) countVoters(name string) int {
 	count := 0
 	for _, shard := range c.clusterMap.Shards {
-		if slices.Contains(shard.Voters, findNodeByName(c.clusterMap, name).StoreId) {
+		if slices.Contains(shard.Voters, c.clusterMap.FindNodeByName(name).StoreId) {
 			count++
 		}
 	}
@@ -132,7 +132,7 @@ func TestPlannerKeepsVotersOfLostZone(t *testing.T) {
 func TestPlannerWaitsForGracePeriod(t *testing.T) {
 	cluster := newPlannedCluster(t, 4, 8)
 	cluster.converge()
-	downNode := findNodeByName(cluster.clusterMap, "c4").Id
+	downNode := cluster.clusterMap.FindNodeByName("c4").Id
 	cluster.downtimes[downNode] = 30 * time.Second
 	cluster.converge()
 	require.Equal(t, 6, cluster.countVoters("c4"))
@@ -164,7 +164,7 @@ func TestPlannerKeepsZoneLayoutUnderAnyChange(t *testing.T) {
 		cluster := newPlannedCluster(t, rapid.IntRange(3, 5).Draw(t, "nodes per zone"), rapid.IntRange(1, 12).Draw(t, "shards"))
 		for range 8 {
 			registration := newRegistration(rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "zone"), rapid.IntRange(1, 6).Draw(t, "number"))
-			switch node := findNodeByName(cluster.clusterMap, registration.Name); {
+			switch node := cluster.clusterMap.FindNodeByName(registration.Name); {
 			case node == nil || rapid.Bool().Draw(t, "new store"):
 				applyRegistration(cluster.clusterMap, registration)
 			case rapid.Bool().Draw(t, "drain"):

@@ -16,15 +16,6 @@ func newRefusal(format string, arguments ...any) error {
 	return &RefusalError{Reason: fmt.Sprintf(format, arguments...)}
 }
 
-func findNodeByName(clusterMap *topology.Map, name string) *topology.Node {
-	for _, node := range clusterMap.Nodes {
-		if node.Name == name {
-			return node
-		}
-	}
-	return nil
-}
-
 func findDiskByLabel(node *topology.Node, label string) *topology.Disk {
 	for _, disk := range node.Disks {
 		if disk.Label == label {
@@ -78,7 +69,7 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration, isU
 		len(zones) >= topology.ZoneCount && !slices.Contains(zones, registration.Zone) {
 		return newRefusal("node %q has zone %q, but the zones of the cluster are %q", registration.Name, registration.Zone, zones)
 	}
-	node := findNodeByName(clusterMap, registration.Name)
+	node := clusterMap.FindNodeByName(registration.Name)
 	if id := registration.NodeId; id != 0 && id <= clusterMap.LastNodeId && id != node.GetId() {
 		return newRefusal("node %q was decommissioned: empty its disks to add it as a new node", registration.Name)
 	}
@@ -99,7 +90,7 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration, isU
 
 // applyRegistration modifies clusterMap so that it reflects registration.
 func applyRegistration(clusterMap *topology.Map, registration *Registration) {
-	node := findNodeByName(clusterMap, registration.Name)
+	node := clusterMap.FindNodeByName(registration.Name)
 	if node == nil {
 		clusterMap.LastNodeId++
 		node = &topology.Node{Id: clusterMap.LastNodeId, Name: registration.Name, Zone: registration.Zone}

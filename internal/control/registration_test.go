@@ -39,7 +39,7 @@ func TestRegistrationRefusals(t *testing.T) {
 
 func TestMissingDiskFailsAndReturnsWithItsID(t *testing.T) {
 	clusterMap := newPlannedCluster(t, 3, 1).clusterMap
-	node := findNodeByName(clusterMap, "a1")
+	node := clusterMap.FindNodeByName("a1")
 	original := node.Disks[0].CloneVT()
 
 	replaced := newRegistration("a", 1)

@@ -69,6 +69,8 @@ type Config struct {
 	Clock      clock.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// Gatherer, if not nil, has the metrics of Registerer. The console shows them.
+	Gatherer prometheus.Gatherer
 }
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9\[][A-Za-z0-9._:\]-]{0,254}$`)

@@ -8,11 +8,12 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -84,7 +85,7 @@ func (n *Node) start() (err error) {
 	n.identity.clusterID = cmp.Or(n.identity.clusterID, savedMap.GetClusterId())
 	n.writeLabels()
 	if len(n.disks) > 0 {
-		n.storeDirectory.Store(n.chooseStoreDirectory(n.findSelf(savedMap)))
+		n.storeDirectory.Store(n.chooseStoreDirectory(savedMap.FindNodeByName(n.identity.name)))
 	}
 	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.config.Join)
 	n.transport.Start()
@@ -104,16 +105,8 @@ func (n *Node) startTask(task func(ctx context.Context) error) {
 // startLoop runs a task that cannot fail until the node closes.
 func (n *Node) startLoop(loop func(ctx context.Context)) { n.tasks.Go(func() { loop(n.ctx) }) }
 
-func (n *Node) findSelf(clusterMap *topology.Map) *topology.Node {
-	index := slices.IndexFunc(clusterMap.GetNodes(), func(node *topology.Node) bool { return node.Name == n.identity.name })
-	if index < 0 {
-		return nil
-	}
-	return clusterMap.Nodes[index]
-}
-
 func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (err error) {
-	if n.findSelf(clusterMap) == nil {
+	if clusterMap.FindNodeByName(n.identity.name) == nil {
 		if clusterMap, err = joiner.Join(n.ctx, n.buildRegistration(), n.logger); err != nil {
 			return err
 		}
@@ -124,7 +117,7 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 		}
 		n.writeLabels()
 	}
-	view := topology.NewView(n.findSelf(clusterMap).Id, clusterMap)
+	view := topology.NewView(clusterMap.FindNodeByName(n.identity.name).Id, clusterMap)
 	n.logger.Info("joined the cluster", "cluster", clusterMap.ClusterId, "name", n.identity.name, "node_id", view.SelfID())
 	started := n.startServices(view)
 	joiner.SetMembership(view, started.controlClient)
@@ -183,6 +176,14 @@ func (n *Node) GetControlClient() (*control.Client, error) {
 		return started.controlClient, nil
 	}
 	return nil, errNotJoined
+}
+
+// GetInspector implements admin.Backend.
+func (n *Node) GetInspector() (admin.Inspector, error) {
+	if started := n.services.Load(); started != nil {
+		return admin.Inspector{View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view)}, nil
+	}
+	return admin.Inspector{}, errNotJoined
 }
 
 // CheckReady implements admin.Backend.

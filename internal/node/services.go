@@ -79,6 +79,9 @@ func (n *Node) startServices(view *topology.View) *services {
 	s.controlClient = control.NewClient(n.transport, s.metadataClient)
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
 	n.startTask(s.agent.Run)
+	if config.Gatherer != nil {
+		control.ServeTraffic(n.transport, config.Gatherer)
+	}
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)
 		n.startLoop(s.keepStoreOpen)

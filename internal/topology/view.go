@@ -14,6 +14,16 @@ func (s *Shard) Contains(key []byte) bool {
 	return bytes.Compare(key, s.StartKey) >= 0 && (len(s.EndKey) == 0 || bytes.Compare(key, s.EndKey) < 0)
 }
 
+// FindNodeByName returns the node with the given name, or nil. The map may be nil.
+func (m *Map) FindNodeByName(name string) *Node {
+	for _, node := range m.GetNodes() {
+		if node.Name == name {
+			return node
+		}
+	}
+	return nil
+}
+
 // Snapshot is an indexed Map. Neither it nor anything that it returns may be modified.
 type Snapshot struct {
 	*Map

@@ -1,0 +1,16 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t tyto .
+FROM golang:1.26 AS build
+WORKDIR /source
+COPY go.mod go.sum ./
+RUN go mod download
+COPY cmd cmd
+COPY internal internal
+RUN CGO_ENABLED=0 go build -trimpath -o /tyto ./cmd/tyto
+
+FROM scratch
+COPY --from=build /tyto /tyto
+USER 65532:65532
+# S3, RPC between nodes, admin.
+EXPOSE 9000 9300 9600
+ENTRYPOINT ["/tyto"]
+CMD ["server"]

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// DrainProgress is what a node that is being decommissioned still holds.
+type DrainProgress struct {
+	Voters  int `json:"voters"`
+	Extents int `json:"extents"`
+	// Removed is true once the node is no longer part of the cluster.
+	Removed bool `json:"removed"`
+}
+
+// Decommission starts to move a node's voters and extents to other nodes, and removes the node if
+// it holds nothing. The caller repeats it until the node is removed.
+func (c Client) Decommission(ctx context.Context, name string) (DrainProgress, error) {
+	return callJSON[DrainProgress](ctx, c, http.MethodPost, "/v1/decommission/"+url.PathEscape(name), nil)
+}
+
+// CancelDecommission lets a draining node take voters and extents again.
+func (c Client) CancelDecommission(ctx context.Context, name string) error {
+	_, err := c.Fetch(ctx, http.MethodDelete, "/v1/decommission/"+url.PathEscape(name), nil)
+	return err
+}
+
+func (s *server) findRequestedNode(request *http.Request) (*topology.Map, *topology.Node, error) {
+	reports, err := s.getReports(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	node := reports.Map.FindNodeByName(request.PathValue("name"))
+	if node == nil {
+		return nil, nil, &control.RefusalError{Reason: fmt.Sprintf("the cluster has no node named %q", request.PathValue("name"))}
+	}
+	return reports.Map, node, nil
+}
+
+func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress DrainProgress, err error) {
+	clusterMap, node, err := s.findRequestedNode(request)
+	if err != nil {
+		return progress, err
+	}
+	inspector, err := s.Backend.GetInspector()
+	if err != nil {
+		return progress, err
+	}
+	// The change returns when the nodes that are up know of it, so none adds an extent after the scan.
+	if err := s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: node.Id}}); err != nil {
+		return progress, err
+	}
+	progress.Voters = control.CountVoters(clusterMap, node.Id)
+	err = inspector.Metadata.ScanExtents(request.Context(), nil, func(row *extent.Row) error {
+		if slices.ContainsFunc(node.Disks, func(disk *topology.Disk) bool { return slices.Contains(row.Disks, disk.Id) }) {
+			progress.Extents++
+		}
+		return nil
+	})
+	if err != nil || progress.Voters > 0 || progress.Extents > 0 {
+		return progress, err
+	}
+	progress.Removed = true
+	return progress, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_RemoveNode{RemoveNode: node.Id}})
+}
+
+func (s *server) cancelDecommission(request *http.Request, _ struct{}) (struct{}, error) {
+	_, node, err := s.findRequestedNode(request)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_UndrainNode{UndrainNode: node.Id}})
+}

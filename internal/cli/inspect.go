@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/tyto-store/tyto/internal/admin"
+)
+
+func newInspectCommand() *cobra.Command {
+	var connection adminConnection
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "inspect BUCKET/KEY",
+		Short: "Show an object's shard and replicas, and verify each replica's checksums",
+		Args:  cobra.ExactArgs(1),
+		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
+			bucket, key, _ := strings.Cut(strings.TrimPrefix(arguments[0], "s3://"), "/")
+			if bucket == "" || key == "" {
+				return fmt.Errorf("argument %q: expected BUCKET/KEY", arguments[0])
+			}
+			inspection, err := client.InspectObject(command.Context(), bucket, key)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				return printJSON(command.OutOrStdout(), inspection)
+			}
+			table := newTable(command.OutOrStdout())
+			fmt.Fprintf(table, "%q: %s, modified %s, in shard %d (leader %s)\n", bucket+"/"+key,
+				humanize.IBytes(inspection.Size), inspection.Modified.Format(time.RFC3339), inspection.Shard, inspection.Leader)
+			fmt.Fprintln(table, "\nEXTENT\tSTATE\tBYTES\tZONE\tNODE\tDISK\tCHECKSUMS")
+			for _, extent := range inspection.Extents {
+				for _, replica := range extent.Replicas {
+					fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n",
+						extent.ID, extent.State, extent.Bytes, replica.Zone, replica.Node, replica.Disk, replica.Checksums)
+				}
+			}
+			return table.Flush()
+		}),
+	}
+	connection.addFlags(command)
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}

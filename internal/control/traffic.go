@@ -1,0 +1,79 @@
+package control
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Traffic is collected on demand and not in heartbeats, so it costs nothing while nobody watches.
+var trafficMethod = rpc.NewMethod[rpc.Empty, Traffic](0x0410, rpc.ClassMetadata)
+
+const trafficTimeout = 500 * time.Millisecond
+
+// ServeTraffic answers other nodes with a summary of gatherer's metrics.
+func ServeTraffic(transport *rpc.Transport, gatherer prometheus.Gatherer) {
+	trafficMethod.Handle(transport, func(context.Context, rpc.Peer, *rpc.Empty) (*Traffic, error) {
+		return summarizeTraffic(gatherer)
+	})
+}
+
+func summarizeTraffic(gatherer prometheus.Gatherer) (*Traffic, error) {
+	families, err := gatherer.Gather()
+	traffic := &Traffic{}
+	totals := map[string]*float64{
+		"tyto_s3_requests_total":               &traffic.Requests,
+		"tyto_s3_sent_bytes_total":             &traffic.SentBytes,
+		"tyto_s3_received_bytes_total":         &traffic.ReceivedBytes,
+		"tyto_coherence_lease_hits_total":      &traffic.LeaseHits,
+		"tyto_coherence_validated_reads_total": &traffic.ValidatedReads,
+		"tyto_extent_fetched_bytes_total":      &traffic.FetchedBytes,
+	}
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if total := totals[family.GetName()]; total != nil {
+				*total += metric.Counter.GetValue()
+			}
+			for _, label := range metric.Label {
+				switch {
+				case family.GetName() == "tyto_s3_requests_total" && label.GetName() == "status" && strings.HasPrefix(label.GetValue(), "5"):
+					traffic.ServerErrors += metric.Counter.GetValue()
+				case family.GetName() == "tyto_s3_request_duration_seconds" && label.GetName() == "operation":
+					histogram := &LatencyHistogram{Operation: label.GetValue()}
+					for _, bucket := range metric.Histogram.Bucket {
+						histogram.UpperBounds = append(histogram.UpperBounds, bucket.GetUpperBound())
+						histogram.CumulativeCounts = append(histogram.CumulativeCounts, bucket.GetCumulativeCount())
+					}
+					traffic.Latencies = append(traffic.Latencies, histogram)
+				}
+			}
+		}
+	}
+	return traffic, err
+}
+
+// CollectTraffic returns the traffic of each of nodes that answers promptly, by name.
+func (c *Client) CollectTraffic(ctx context.Context, nodes []*topology.Node) map[string]*Traffic {
+	ctx, cancel := context.WithTimeout(ctx, trafficTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	collected := map[string]*Traffic{}
+	for _, node := range nodes {
+		calls.Go(func() {
+			if traffic, err := trafficMethod.Call(ctx, c.transport, node.Address, &rpc.Empty{}); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				collected[node.Name] = traffic
+			}
+		})
+	}
+	calls.Wait()
+	return collected
+}

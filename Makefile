@@ -28,6 +28,10 @@ release:
 test:
 	go test ./...
 
+# See scripts/bench.sh. Example: make bench PEERS="../peers/ceph.sh" BENCH_FLAGS="--sizes full"
+bench: build
+	scripts/bench.sh bin/tyto $(PEERS) -- $(BENCH_FLAGS)
+
 lint: bin/golangci-lint
 	go vet ./...
 	bin/golangci-lint run

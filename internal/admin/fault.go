@@ -8,9 +8,12 @@ type FaultAction string
 const (
 	// FaultIsolate cuts the node off from the other nodes. S3 clients still reach it.
 	FaultIsolate FaultAction = "isolate"
-	// FaultSlowZoneLinks delays what the node sends to nodes in other zones.
+	// FaultSlowZoneLinks delays what the node sends to nodes in other zones, or to Fault.Peers. A
+	// delay of seconds is a one-way partition.
 	FaultSlowZoneLinks FaultAction = "slow-zone-links"
-	// FaultHeal ends isolation and link delay, and makes slow and full disks normal again.
+	// FaultStepClock sets the node's calendar time to the true time plus Fault.OffsetSeconds.
+	FaultStepClock FaultAction = "step-clock"
+	// FaultHeal ends isolation, link delay and a clock offset, and makes slow and full disks normal again.
 	FaultHeal FaultAction = "heal"
 	// FaultFailDisk makes every operation on a disk fail, until the node restarts.
 	FaultFailDisk FaultAction = "fail-disk"
@@ -32,6 +35,9 @@ type Fault struct {
 	Disk string `json:"disk,omitempty"`
 	// DelayMilliseconds is the delay of FaultSlowDisk or FaultSlowZoneLinks. 0 selects the default.
 	DelayMilliseconds int `json:"delay_milliseconds,omitempty"`
+	// Peers holds the names or zones of the nodes to which FaultSlowZoneLinks applies.
+	Peers         []string `json:"peers,omitempty"`
+	OffsetSeconds int      `json:"offset_seconds,omitempty"`
 }
 
 func (s *server) injectFault(_ *http.Request, fault Fault) (struct{}, error) {

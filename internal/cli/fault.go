@@ -16,7 +16,8 @@ type applyFault func(ctx context.Context, cluster *devcluster.Cluster, arguments
 
 func newFaultCommand() *cobra.Command {
 	var directory string
-	var delay time.Duration
+	var delay, offset time.Duration
+	var peers []string
 	command := &cobra.Command{
 		Use:     "fault",
 		Short:   "Inject a fault into a `tyto dev` cluster",
@@ -45,9 +46,11 @@ func newFaultCommand() *cobra.Command {
 			return apply(cluster, ctx, arguments[0])
 		})
 	}
-	addNetworkAction := func(action admin.FaultAction, summary string) *cobra.Command {
+	addNodeAction := func(action admin.FaultAction, summary string) *cobra.Command {
 		return addProcessAction(string(action), summary, func(cluster *devcluster.Cluster, ctx context.Context, target string) error {
-			return cluster.Inject(ctx, target, admin.Fault{Action: action, DelayMilliseconds: int(delay.Milliseconds())})
+			return cluster.Inject(ctx, target, admin.Fault{
+				Action: action, DelayMilliseconds: int(delay.Milliseconds()), Peers: peers, OffsetSeconds: int(offset.Seconds()),
+			})
 		})
 	}
 	addDiskAction := func(action admin.FaultAction, summary string) *cobra.Command {
@@ -61,10 +64,13 @@ func newFaultCommand() *cobra.Command {
 	addProcessAction("pause", "Send SIGSTOP", (*devcluster.Cluster).Pause)
 	addProcessAction("resume", "Send SIGCONT", (*devcluster.Cluster).Resume)
 	addProcessAction("restart", "Kill if running, then start", (*devcluster.Cluster).Restart)
-	addNetworkAction(admin.FaultIsolate, "Cut off from all other nodes; S3 clients still connect")
-	addNetworkAction(admin.FaultSlowZoneLinks, "Delay what is sent to nodes in other zones").
-		Flags().DurationVar(&delay, "delay", 0, "one-way delay, in whole milliseconds (default 1ms)")
-	addNetworkAction(admin.FaultHeal, "End isolation and the slow-zone-links, slow-disk and fill-disk faults")
+	addNodeAction(admin.FaultIsolate, "Cut off from all other nodes; S3 clients still connect")
+	linkFlags := addNodeAction(admin.FaultSlowZoneLinks, "Delay what is sent to nodes in other zones").Flags()
+	linkFlags.DurationVar(&delay, "delay", 0, "one-way delay, in whole milliseconds (default 1ms)")
+	linkFlags.StringSliceVar(&peers, "to", nil, "delay only what is sent to these nodes or zones")
+	addNodeAction(admin.FaultStepClock, "Make the calendar time wrong").
+		Flags().DurationVar(&offset, "offset", time.Minute, "difference from the true time, in whole seconds")
+	addNodeAction(admin.FaultHeal, "End isolation and the slow-zone-links, step-clock, slow-disk and fill-disk faults")
 	addDiskAction(admin.FaultFailDisk, "Fail every operation on a disk until the node restarts")
 	addDiskAction(admin.FaultCorruptDisk, "Flip bits in the files of a disk")
 	addDiskAction(admin.FaultFillDisk, "Fail writes to a disk for lack of space")

@@ -93,7 +93,7 @@ func (c *Config) applyDefaults() error {
 	c.VoterGracePeriod = cmp.Or(c.VoterGracePeriod, control.DefaultVoterGracePeriod)
 	c.EpochInterval = cmp.Or(c.EpochInterval, control.DefaultEpochInterval)
 	if c.Clock == nil {
-		c.Clock = clock.System{}
+		c.Clock = new(clock.OffsetSystem)
 	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)

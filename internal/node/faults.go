@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
 )
 
@@ -26,8 +28,12 @@ func (n *Node) InjectFault(fault admin.Fault) error {
 		n.transport.SetIsolated(true)
 		return nil
 	case admin.FaultSlowZoneLinks:
-		return n.delayZoneLinks(cmp.Or(time.Duration(fault.DelayMilliseconds)*time.Millisecond, defaultLinkDelay))
+		return n.delayZoneLinks(cmp.Or(time.Duration(fault.DelayMilliseconds)*time.Millisecond, defaultLinkDelay), fault.Peers)
+	case admin.FaultStepClock:
+		n.setClockOffset(time.Duration(fault.OffsetSeconds) * time.Second)
+		return nil
 	case admin.FaultHeal:
+		n.setClockOffset(0)
 		n.transport.SetDelays(nil)
 		n.transport.SetIsolated(false)
 		for _, healed := range n.disks {
@@ -54,14 +60,22 @@ func (n *Node) InjectFault(fault admin.Fault) error {
 	return nil
 }
 
-func (n *Node) delayZoneLinks(delay time.Duration) error {
+// setClockOffset does nothing if Config.Clock was given, since its owner controls it.
+func (n *Node) setClockOffset(offset time.Duration) {
+	if system, isSystem := n.config.Clock.(*clock.OffsetSystem); isSystem {
+		system.SetOffset(offset)
+	}
+}
+
+func (n *Node) delayZoneLinks(delay time.Duration, peers []string) error {
 	running := n.services.Load()
 	if running == nil {
 		return &control.RefusalError{Reason: "the node has not joined the cluster, so it knows no zones"}
 	}
 	delays := make(map[string]time.Duration)
 	for _, other := range running.view.Snapshot().Nodes {
-		if other.Zone != running.view.Self().GetZone() {
+		isDefaultPeer := len(peers) == 0 && other.Zone != running.view.Self().GetZone()
+		if isDefaultPeer || slices.Contains(peers, other.Name) || slices.Contains(peers, other.Zone) {
 			delays[other.Address] = delay
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"net/http/httputil"
 )
 
-// response holds the header fields that the checks use. Parsing only these costs a fifth of a
-// general parser.
+// response holds the header fields that the checks use. A general parser took 6% of the
+// generator's CPU time.
 type response struct {
 	status int
 	// contentLength is unknownSize if the header is missing.

@@ -148,7 +148,7 @@ func (w *worker) createBucket() bool {
 }
 
 // findElement returns the text after the first occurrence of an XML start tag, and the input after
-// that text. It returns nil twice if there is none. encoding/xml would need a millisecond per listing.
+// that text. It returns nil twice if there is none. Unlike encoding/xml, it does not allocate.
 func findElement(document []byte, startTag string) (text, rest []byte) {
 	// Searching for "<", the most frequent byte, would stop at every tag.
 	for offset := 1; offset < len(document); offset++ {

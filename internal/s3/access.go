@@ -24,10 +24,11 @@ func (c *call) authenticate() error {
 	if !found {
 		return newError("InvalidAccessKeyId", "The access key does not exist, or was revoked.")
 	}
-	if err := c.server.verifier.Verify(&c.request, &c.authorization, accessKey.Secret, c.started); err != nil {
+	now := c.server.config.Clock.Wall()
+	if err := c.server.verifier.Verify(&c.request, &c.authorization, accessKey.Secret, now); err != nil {
 		return err
 	}
-	if accessKey.IsExpired(c.started) {
+	if accessKey.IsExpired(now) {
 		return newError("InvalidAccessKeyId", "The access key has expired.")
 	}
 	c.accessKey = accessKey

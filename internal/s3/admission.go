@@ -1,46 +1,170 @@
 package s3
 
-import "sync/atomic"
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
+// journal/overload.md has the measurements behind these values.
 const (
-	maxActiveReads  = 16384
-	maxActiveWrites = 8192
-	// maxBufferedBytes bounds the request bodies that are held in memory whole.
-	maxBufferedBytes = 256 << 20
+	// maxActiveRequests bounds the requests of one gate in any state, and with them their memory.
+	maxActiveRequests = 16384
+	// slotsPerThread is several times the concurrency at which a scheduler thread is saturated.
+	slotsPerThread = 128
+	// overloadDelay is how long demand may exceed the slots before they are enforced. It is longer than
+	// a failover, so the requests that pile up behind one are delayed but not refused.
+	overloadDelay = 2 * time.Second
+	// A request holds its slot for one or two slotPeriods at most. After that it is waiting for a slow
+	// client or a failed shard rather than using the node, and must not keep others out.
+	slotPeriod = 125 * time.Millisecond
+	// queueTimeout also paces refusals, each of which costs a fifth of a request's CPU. Together with
+	// the timeout of package object, it is under five seconds.
+	queueTimeout = 400 * time.Millisecond
+	// Once the oldest waiter has waited for maxFairWait, the newest goes first, so that the requests that
+	// do get served are served quickly.
+	maxFairWait = 50 * time.Millisecond
 )
 
 // limit counts a resource that requests hold.
 type limit struct{ used atomic.Int64 }
 
-func (l *limit) tryAcquire(amount, capacity int64) bool {
-	if l.used.Add(amount) > capacity {
+func (l *limit) tryAcquire(amount, capacity int64) (used int64, isAcquired bool) {
+	if used = l.used.Add(amount); used > capacity {
 		l.release(amount)
-		return false
 	}
-	return true
+	return used, used <= capacity
 }
 
 func (l *limit) release(amount int64) { l.used.Add(-amount) }
 
-// admission refuses work beyond what the node can hold. Reads and writes have separate limits, so
-// stalled writes do not stop reads.
-type admission struct{ reads, writes, bufferedBytes limit }
+// gate admits requests. Unless overload is sustained, that costs one atomic addition each way.
+type gate struct {
+	slotCount int
+	origin    time.Time
+	// demand counts the requests that are admitted or waiting.
+	demand limit
+	// relaxedAt is about the last time, since origin, at which demand fitted into the slots.
+	relaxedAt atomic.Int64
 
-func (c *call) admit() error {
-	active, capacity := &c.server.admission.reads, int64(maxActiveReads)
-	if c.operation.isWrite() {
-		active, capacity = &c.server.admission.writes, maxActiveWrites
-	}
-	if !active.tryAcquire(1, capacity) {
-		return errSlowDown
-	}
-	c.admitted = active
-	return nil
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// period numbers the current slotPeriod, from 1.
+	period int64
+	// current and previous count the slots that were taken in this period and in the one before.
+	current, previous int
+	// waiters holds *waiter, oldest first.
+	waiters list.List
 }
 
-func (c *call) leaveAdmission() {
-	if c.admitted != nil {
-		c.admitted.release(1)
-		c.admitted = nil
+type waiter struct {
+	arrival time.Time
+	// granted receives the period of the waiter's slot.
+	granted chan int64
+}
+
+// ticket is an admission. The zero value is none.
+type ticket struct {
+	gate *gate
+	// period is that of the slot, or 0 if the request needed none.
+	period int64
+}
+
+func newGate(slotCount int) *gate { return &gate{slotCount: slotCount, origin: time.Now()} }
+
+// enter admits a request that arrived at now, or refuses it within queueTimeout.
+func (g *gate) enter(now time.Time) (_ ticket, isAdmitted bool) {
+	demand, isAdmitted := g.demand.tryAcquire(1, maxActiveRequests)
+	if !isAdmitted {
+		return ticket{}, false
 	}
+	elapsed := now.Sub(g.origin)
+	sinceRelaxed := elapsed - time.Duration(g.relaxedAt.Load())
+	if demand <= int64(g.slotCount) {
+		if sinceRelaxed > overloadDelay/100 {
+			g.relaxedAt.Store(int64(elapsed))
+		}
+	} else if sinceRelaxed > overloadDelay {
+		period := g.waitForSlot(now)
+		if period == 0 {
+			g.demand.release(1)
+			return ticket{}, false
+		}
+		return ticket{g, period}, true
+	}
+	return ticket{gate: g}, true
+}
+
+// waitForSlot returns the period of the slot, or 0 after queueTimeout.
+func (g *gate) waitForSlot(now time.Time) (period int64) {
+	self := &waiter{arrival: now, granted: make(chan int64, 1)}
+	g.mutex.Lock()
+	element := g.waiters.PushBack(self)
+	g.grantSlotsLocked()
+	g.mutex.Unlock()
+	select {
+	case period = <-self.granted:
+		return period
+	case <-time.After(queueTimeout):
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.grantSlotsLocked()
+	if len(self.granted) > 0 {
+		return <-self.granted
+	}
+	g.waiters.Remove(element)
+	return 0
+}
+
+func (g *gate) grantSlotsLocked() {
+	now := time.Now()
+	period := int64(now.Sub(g.origin)/slotPeriod) + 1
+	for range min(period-g.period, 2) {
+		g.current, g.previous = 0, g.current
+	}
+	g.period = period
+	for g.waiters.Len() > 0 && g.current+g.previous < g.slotCount {
+		next := g.waiters.Front()
+		if now.Sub(next.Value.(*waiter).arrival) > maxFairWait {
+			next = g.waiters.Back()
+		}
+		g.current++
+		g.waiters.Remove(next).(*waiter).granted <- period
+	}
+}
+
+// leave ends the admission. It may be called again.
+func (t *ticket) leave() {
+	g, period := t.gate, t.period
+	if *t = (ticket{}); g == nil {
+		return
+	}
+	g.demand.release(1)
+	if period == 0 {
+		return
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	switch period {
+	case g.period:
+		g.current--
+	case g.period - 1:
+		g.previous--
+	}
+	g.grantSlotsLocked()
+}
+
+// admit queues reads and writes apart, so that saturated disks do not stop reads.
+func (c *call) admit() error {
+	selected := c.server.readGate
+	if c.operation.isWrite() {
+		selected = c.server.writeGate
+	}
+	var isAdmitted bool
+	if c.ticket, isAdmitted = selected.enter(c.started); !isAdmitted {
+		return errSlowDown
+	}
+	return nil
 }

@@ -96,6 +96,8 @@ func (b *body) hasDeclaredTrailers() bool {
 const (
 	minBufferSizeBits = 12
 	maxBufferSizeBits = 22
+	// maxBufferedBytes bounds the buffers that are in use.
+	maxBufferedBytes = 256 << 20
 )
 
 var bufferPools [maxBufferSizeBits - minBufferSizeBits + 1]sync.Pool
@@ -114,7 +116,7 @@ func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte,
 		maxSize = int(source.size)
 	}
 	class := getSizeClass(maxSize)
-	if !c.server.admission.bufferedBytes.tryAcquire(1<<(class+minBufferSizeBits), maxBufferedBytes) {
+	if _, isAcquired := c.server.bufferedBytes.tryAcquire(1<<(class+minBufferSizeBits), maxBufferedBytes); !isAcquired {
 		return nil, errSlowDown
 	}
 	if c.bodyBuffer, _ = bufferPools[class].Get().(*[]byte); c.bodyBuffer == nil {
@@ -141,7 +143,7 @@ func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte,
 
 func (c *call) releaseBodyBuffer() {
 	if c.bodyBuffer != nil {
-		c.server.admission.bufferedBytes.release(int64(len(*c.bodyBuffer)))
+		c.server.bufferedBytes.release(int64(len(*c.bodyBuffer)))
 		bufferPools[getSizeClass(len(*c.bodyBuffer))].Put(c.bodyBuffer)
 		c.bodyBuffer = nil
 	}

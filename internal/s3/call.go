@@ -38,8 +38,7 @@ type call struct {
 	operation     *operation
 	bucket, key   string
 
-	// admitted is the limit that the call counts against, or nil.
-	admitted *limit
+	ticket ticket
 	// bodyBuffer holds a small request body until finish.
 	bodyBuffer *[]byte
 	// scratch is for formatting one header value or the response body.
@@ -52,7 +51,7 @@ type call struct {
 func (c *call) start(server *Server, exchange *httpserver.Exchange) {
 	*c = call{
 		server: server, objects: server.config.Objects, exchange: exchange, ctx: context.Background(),
-		started: server.config.Clock.Wall(), operation: unknownOperation, scratch: c.scratch,
+		started: time.Now(), operation: unknownOperation, scratch: c.scratch,
 		request: sigv4.Request{Method: exchange.Method, Path: exchange.Path, Headers: exchange.Headers, Query: c.request.Query[:0]},
 	}
 	c.scratch = binary.BigEndian.AppendUint64(c.scratch[:0], server.lastRequestID.Add(1))
@@ -91,9 +90,9 @@ func (c *call) dispatch() (err error) {
 }
 
 func (c *call) finish() {
-	c.leaveAdmission()
+	c.ticket.leave()
 	c.releaseBodyBuffer()
-	c.server.metrics.observe(c, c.server.config.Clock.Wall().Sub(c.started))
+	c.server.metrics.observe(c, time.Since(c.started))
 	if cap(c.scratch) > maxRetainedScratchSize {
 		c.scratch = nil
 	}
@@ -188,7 +187,7 @@ func (c *call) parseCountParameter(name string, fallback int) (int, error) {
 // beginResponse records the outcome. It leaves admission first, so a client that is slow to read its
 // response holds nothing that another request needs.
 func (c *call) beginResponse(status int, length int64) {
-	c.leaveAdmission()
+	c.ticket.leave()
 	c.status, c.sentBytes = status, length
 }
 

@@ -38,14 +38,9 @@ type recordingStore struct {
 	get     object.GetOutput
 	list    object.ListOutput
 	buckets []object.Bucket
-	// onCall, if set, runs in every call.
-	onCall func()
 }
 
 func (s *recordingStore) record(arguments ...any) error {
-	if s.onCall != nil {
-		s.onCall()
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.calls = append(s.calls, arguments)

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,12 +53,13 @@ type Config struct {
 
 // Server serves the S3 API. It is safe for concurrent use.
 type Server struct {
-	config    Config
-	http      *httpserver.Server
-	verifier  sigv4.Verifier
-	admission admission
-	metrics   *metrics
-	calls     sync.Pool
+	config              Config
+	http                *httpserver.Server
+	verifier            sigv4.Verifier
+	readGate, writeGate *gate
+	bufferedBytes       limit
+	metrics             *metrics
+	calls               sync.Pool
 	// lastRequestID starts at a random value, so that IDs differ between nodes and restarts.
 	lastRequestID atomic.Uint64
 	// errorLogLimiter keeps an outage from writing one log line per request.
@@ -73,6 +75,8 @@ func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
+	slotCount := slotsPerThread * runtime.GOMAXPROCS(0)
+	s.readGate, s.writeGate = newGate(slotCount), newGate(slotCount)
 	s.calls.New = func() any { return new(call) }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -63,7 +64,7 @@ func (a *allocator) run() {
 	for {
 		snapshot := a.writer.config.View.Snapshot()
 		a.refill()
-		if sleep(a.writer.ctx, minRefillInterval) != nil {
+		if !clock.Sleep(a.writer.ctx, minRefillInterval) {
 			return
 		}
 		select {
@@ -192,7 +193,7 @@ func (a *allocator) refill() {
 	excessCount := len(a.standbys) - maxStandbys
 	a.standbys = slices.DeleteFunc(a.standbys, func(standby *openExtent) bool {
 		excessCount--
-		isObsolete := excessCount >= 0 || standby.getAge() > standbyLifetime || ID(standby.row.Id).Epoch() < snapshot.OldestActiveEpoch
+		isObsolete := excessCount >= 0 || standby.getAge() > standbyLifetime || standby.isObsolete(snapshot)
 		if isObsolete {
 			standby.retire()
 		}
@@ -249,7 +250,7 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 	now, self := time.Now(), a.writer.config.View.Self()
 	row := &Row{
 		FormatVersion: RowFormatVersion, Id: uint64(NewID(snapshot.Epoch)),
-		WriterNode: self.GetId(), WriterIncarnation: self.GetIncarnation(), CreatedTime: a.writer.config.Clock.Wall().Unix(),
+		WriterNode: self.GetId(), WriterIncarnation: a.writer.config.Incarnation, CreatedTime: a.writer.config.Clock.Wall().Unix(),
 	}
 	for _, zone := range zones {
 		disks := snapshot.ChooseWriteDisks(zone, func(node *topology.Node, disk *topology.Disk) int {

@@ -25,6 +25,8 @@ const (
 	BlockSize = 64 << 10
 	// MaxSegmentSize is the largest payload of one frame.
 	MaxSegmentSize = 4 << 20
+	// MaxBatchSize bounds one append to a write replica, and so the end of it that can be torn.
+	MaxBatchSize = MaxSegmentSize + 2*BlockSize
 	// RowFormatVersion is the version of Row that this build reads and writes.
 	RowFormatVersion = 1
 

@@ -165,9 +165,8 @@ type Row struct {
 	// The disks that hold, or are receiving, a replica. It starts as write_disks and the fifth copy.
 	Disks []uint32 `protobuf:"varint,5,rep,packed,name=disks,proto3" json:"disks,omitempty"`
 	// The subset of disks whose replica is not known to have every byte below length intact.
-	// Meaningless until the length is final.
 	IncompleteDisks []uint32 `protobuf:"varint,6,rep,packed,name=incomplete_disks,json=incompleteDisks,proto3" json:"incomplete_disks,omitempty"`
-	// 0 until it is final (I10); see HasFinalLength.
+	// Until it is final (I10; see HasFinalLength), this is only the prefix that repair has verified.
 	Length            uint64 `protobuf:"varint,7,opt,name=length,proto3" json:"length,omitempty"`
 	WriterNode        uint32 `protobuf:"varint,8,opt,name=writer_node,json=writerNode,proto3" json:"writer_node,omitempty"`
 	WriterIncarnation uint64 `protobuf:"varint,9,opt,name=writer_incarnation,json=writerIncarnation,proto3" json:"writer_incarnation,omitempty"`
@@ -180,7 +179,9 @@ type Row struct {
 	// Belongs to the Table, for compare-and-set.
 	Version uint64 `protobuf:"varint,13,opt,name=version,proto3" json:"version,omitempty"`
 	// The length of this open extent is final, but an upload still holds uncommitted bytes in it.
-	Stopped       bool `protobuf:"varint,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The disks that answered when repair last tried, and failed, to make the length final.
+	ExaminedDisks []uint32 `protobuf:"varint,15,rep,packed,name=examined_disks,json=examinedDisks,proto3" json:"examined_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +314,13 @@ func (x *Row) GetStopped() bool {
 	return false
 }
 
+func (x *Row) GetExaminedDisks() []uint32 {
+	if x != nil {
+		return x.ExaminedDisks
+	}
+	return nil
+}
+
 // Sample lets compaction estimate the garbage of an extent without reading it.
 type Sample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +445,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xd5\x03\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xfc\x03\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -456,7 +464,8 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\vclosed_time\x18\f \x01(\x03R\n" +
 	"closedTime\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x18\n" +
-	"\astopped\x18\x0e \x01(\bR\astopped\";\n" +
+	"\astopped\x18\x0e \x01(\bR\astopped\x12%\n" +
+	"\x0eexamined_disks\x18\x0f \x03(\rR\rexaminedDisks\";\n" +
 	"\x06Sample\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\"m\n" +
 	"\fSampledFrame\x12\x1b\n" +

@@ -109,6 +109,12 @@ func (f *fifthCopy) send(isBackground bool) {
 	}
 }
 
+func (f *fifthCopy) hasFailed() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isBroken
+}
+
 // finish sends what is waiting, and reports whether the disk has every batch.
 func (f *fifthCopy) finish() bool {
 	f.mutex.Lock()

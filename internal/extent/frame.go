@@ -169,3 +169,6 @@ func stampBatch(batch []byte, id ID, offset uint64) {
 }
 
 func alignUp(size int) int { return (size + alignment - 1) &^ (alignment - 1) }
+
+// AlignDown returns the last offset up to length at which a batch can end.
+func AlignDown(length uint64) uint64 { return length &^ (alignment - 1) }

@@ -34,8 +34,9 @@ var (
 const (
 	writeReplicaCount = 2 * topology.CopiesPerWriteZone
 
-	maxLinger     = 6 * time.Millisecond
-	appendTimeout = 15 * time.Second
+	idleCheckInterval = 500 * time.Millisecond
+	maxLinger         = 6 * time.Millisecond
+	appendTimeout     = 15 * time.Second
 	// allocationTimeout bounds the wait for a usable extent. It outlasts a leader failover.
 	allocationTimeout = 3500 * time.Millisecond
 	// silentHedgeDelay applies while no replica has answered, when overload is as likely as a failure.
@@ -93,14 +94,15 @@ func (l *lane) run() {
 	defer l.timer.Stop()
 	defer l.queue.close()
 	defer l.retireExtent()
-	idleTicker := time.NewTicker(min(time.Second, l.writer.config.MaxExtentAge))
+	idleTicker := time.NewTicker(idleCheckInterval)
 	defer idleTicker.Stop()
 	for {
 		select {
 		case <-l.queue.signal:
 			l.sendBatch()
 		case <-idleTicker.C:
-			if l.retireIfExhausted(); l.extent == nil {
+			if l.extent != nil && (l.extent.isExhausted() || l.extent.needsRepair()) {
+				l.retireExtent()
 				l.batch = nil
 			}
 		case <-l.writer.ctx.Done():
@@ -113,12 +115,6 @@ func (l *lane) retireExtent() {
 	if l.extent != nil {
 		l.extent.retire()
 		l.extent = nil
-	}
-}
-
-func (l *lane) retireIfExhausted() {
-	if l.extent != nil && l.extent.isExhausted() {
-		l.retireExtent()
 	}
 }
 
@@ -243,7 +239,9 @@ func (l *lane) replicateBatch() error {
 // chooseExtent returns the lane's extent unless a standby is on healthier disks. It avoids the disks
 // that pending attempts still wait for.
 func (l *lane) chooseExtent(pending []*attempt) (*openExtent, error) {
-	l.retireIfExhausted()
+	if l.extent != nil && l.extent.isExhausted() {
+		l.retireExtent()
+	}
 	current := l.extent
 	l.extent = nil
 	var excluded []topology.DiskID
@@ -260,7 +258,7 @@ func (l *lane) startAttempt(extent *openExtent) *attempt {
 	results, now := l.results, time.Now()
 	started := &attempt{extent: extent, startedAt: now, hedgeAt: now.Add(max(silentHedgeDelay, l.profile.minHedgeDelay))}
 	if extent.firstAppendAt.IsZero() {
-		extent.firstAppendAt = now
+		extent.firstAppendAt, extent.rotationCount = now, l.writer.rotationCount.Load()
 	}
 	stampBatch(l.batch, ID(extent.row.Id), extent.length)
 	request := &AppendRequest{

@@ -37,6 +37,7 @@ type openExtent struct {
 	fifth       fifthCopy
 
 	firstAppendAt time.Time
+	rotationCount uint64 // The writer's at firstAppendAt.
 	length        uint64 // Acknowledged by all write replicas.
 	sampler       sampler
 
@@ -66,7 +67,21 @@ func (e *openExtent) hasOutlivedLease() bool { return e.getAge() > extentLease }
 
 func (e *openExtent) isExhausted() bool {
 	return e.length >= uint64(e.writer.config.MaxExtentSize) || time.Since(e.firstAppendAt) >= e.writer.config.MaxExtentAge ||
-		e.hasOutlivedLease()
+		e.hasOutlivedLease() || e.rotationCount != e.writer.rotationCount.Load()
+}
+
+// isObsolete reports whether the extent's epoch has ended, or one of its disks has failed.
+func (e *openExtent) isObsolete(snapshot *topology.Snapshot) bool {
+	return ID(e.row.Id).Epoch() < snapshot.OldestActiveEpoch || slices.ContainsFunc(e.row.Disks, func(id topology.DiskID) bool {
+		disk, _ := snapshot.FindDisk(id)
+		return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
+	})
+}
+
+// needsRepair reports whether repair, which waits for a final length, could add a missing copy now.
+func (e *openExtent) needsRepair() bool {
+	return e.isObsolete(e.writer.config.View.Snapshot()) ||
+		e.fifth.hasFailed() && e.writer.health.getCondition(e.fifth.disk, time.Now()) == conditionHealthy
 }
 
 func (e *openExtent) release() {
@@ -95,9 +110,11 @@ func (e *openExtent) finish(ctx context.Context) error {
 		if row.HasFinalLength() {
 			return row // Repair fixed a length, which covers every acknowledged byte.
 		}
-		row.Stopped, row.Length = true, e.length
+		row.Stopped, row.Length, row.ExaminedDisks = true, e.length, nil
+		reported := row.IncompleteDisks
 		row.IncompleteDisks = slices.DeleteFunc(slices.Clone(row.Disks), func(disk topology.DiskID) bool {
-			return e.length == 0 || slices.Contains(row.WriteDisks, disk) || hasFifthCopy && disk == e.fifth.disk
+			hasAcknowledged := slices.Contains(row.WriteDisks, disk) || hasFifthCopy && disk == e.fifth.disk
+			return e.length == 0 || hasAcknowledged && !slices.Contains(reported, disk)
 		})
 		return row
 	}
@@ -137,7 +154,7 @@ func (e *openExtent) updateRow(ctx context.Context, maxAttempts int, update func
 		if err == nil || errors.Is(err, ErrNotFound) || errors.Is(err, errForeignRow) {
 			return nil
 		}
-		if attempt == maxAttempts || sleep(ctx, tableRetryInterval) != nil {
+		if attempt == maxAttempts || !clock.Sleep(ctx, tableRetryInterval) {
 			return err
 		}
 	}

@@ -42,7 +42,7 @@ func (s *scanSource) get(ctx context.Context, offset uint64, length int, limit u
 		}
 		// Reads stay aligned, and the unconsumed end of the window is not read twice.
 		var carried []byte
-		next := offset &^ (alignment - 1)
+		next := AlignDown(offset)
 		if end := s.windowOffset + uint64(len(s.window)); offset < end {
 			carried, next = s.window[offset-s.windowOffset:], end
 		}

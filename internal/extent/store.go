@@ -245,36 +245,28 @@ func (s *Store) checkUnreferenced(ctx context.Context, request *ReplicaRequest) 
 	return nil
 }
 
-// RemoveOrphans deletes the local replicas that the extent table does not list, and returns their
-// number. It calls pace before each lookup, and stops at an error of pace or of the table.
-func (s *Store) RemoveOrphans(ctx context.Context, pace func(context.Context) error) (int, error) {
+// Replica names the copy of an extent on one disk.
+type Replica struct {
+	Extent ID
+	Disk   topology.DiskID
+}
+
+// ListReplicas returns the replicas, and the fences without one, on the local disks that answer.
+func (s *Store) ListReplicas(ctx context.Context) []Replica {
 	s.mutex.RLock()
 	volumes := maps.Clone(s.volumes)
 	s.mutex.RUnlock()
-	removedCount := 0
-	for diskID, target := range volumes {
-		ids, err := target.listExtents(ctx)
+	var replicas []Replica
+	for diskID, source := range volumes {
+		ids, err := source.listExtents(ctx)
 		if err != nil {
 			s.config.Logger.Debug("cannot list extents", "disk", diskID, "error", err)
 		}
 		for _, id := range ids {
-			if err := pace(ctx); err != nil {
-				return removedCount, err
-			}
-			// The first lookup keeps the table's latency away from the appends to a live replica.
-			request := &ReplicaRequest{Disk: diskID, ExtentId: uint64(id)}
-			err := s.checkUnreferenced(ctx, request)
-			if err == nil {
-				err = target.runExclusive(ctx, id, func() error { return s.serveDelete(ctx, target, request, nil) })
-			}
-			if err == nil {
-				removedCount++
-			} else if errors.Is(err, ErrUnavailable) {
-				return removedCount, err
-			}
+			replicas = append(replicas, Replica{id, diskID})
 		}
 	}
-	return removedCount, nil
+	return replicas
 }
 
 // serveRead answers from memory on the connection's goroutine, and from a file on another.

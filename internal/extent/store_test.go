@@ -2,7 +2,6 @@ package extent_test
 
 import (
 	"bytes"
-	"context"
 	"testing"
 	"time"
 
@@ -103,28 +102,19 @@ func TestOnlyUnlistedReplicasAreDeleted(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		object := writeFiveCopies(gateway, 100)
 		id, fifth := object.GetExtent(), object.Segments[0].Disks[4]
-		removeOrphans := func() (int, error) {
-			return gateway.Store.RemoveOrphans(t.Context(), func(context.Context) error { return nil })
-		}
 		err := gateway.Client.DeleteReplica(t.Context(), fifth, id)
 		require.True(t, extent.HasStatus(err, extent.Status_STATUS_REFERENCED), "error: %v", err)
-		count, err := removeOrphans()
-		require.NoError(t, err)
-		require.Zero(t, count)
 
 		require.NoError(t, cluster.Table.UpdateExtent(t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
 			row.Disks = row.WriteDisks
 			return row, nil
 		}))
 		cluster.Table.IsUnavailable.Store(true)
-		_, err = removeOrphans()
-		require.ErrorIs(t, err, extent.ErrUnavailable)
-		require.NotEmpty(t, cluster.ReadReplica(fifth, id))
+		require.Error(t, gateway.Client.DeleteReplica(t.Context(), fifth, id))
+		require.Equal(t, []extent.Replica{{Extent: id, Disk: fifth}}, gateway.Store.ListReplicas(t.Context()))
 
 		cluster.Table.IsUnavailable.Store(false)
-		count, err = removeOrphans()
-		require.NoError(t, err)
-		require.Equal(t, 1, count)
-		require.Nil(t, cluster.ReadReplica(fifth, id))
+		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), fifth, id))
+		require.Empty(t, gateway.Store.ListReplicas(t.Context()))
 	})
 }

@@ -122,8 +122,8 @@ func (t *Throttle) wait(ctx context.Context, stream direction, byteCount int) er
 			return err
 		}
 		if phase := t.getProbePhase(); hasForeground && phase < probeDuration {
-			if err := sleep(ctx, probeDuration-phase); err != nil {
-				return err
+			if !clock.Sleep(ctx, probeDuration-phase) {
+				return ctx.Err()
 			}
 		}
 	}
@@ -173,15 +173,4 @@ func (t *Throttle) adjustLocked(elapsed time.Duration) {
 		limiter.SetLimit(rate.Limit(t.rate))
 	}
 	t.adjustedAt, t.usedBytes = time.Now(), [directionCount]int{}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,8 @@ type WriterConfig struct {
 	View      *topology.View
 	Table     Table
 	Clock     clock.Clock
+	// Incarnation identifies the process. The map may still name the previous one.
+	Incarnation uint64
 	// Cache receives the blocks of small bodies.
 	Cache      *Cache
 	Throttle   *Throttle
@@ -66,6 +69,9 @@ type Writer struct {
 
 	smallQueue, bulkQueue, backgroundQueue *appendQueue
 	smallBudget, bulkBudget                *semaphore.Weighted
+
+	// rotationCount is the number of calls of RotateExtents.
+	rotationCount atomic.Uint64
 
 	// Lanes stop with ctx. Extents are closed under finishContext, which ends a little later.
 	ctx, finishContext   context.Context
@@ -132,6 +138,9 @@ func (w *Writer) Close() {
 // OldestEpoch returns a lower bound on the epoch of every extent that a write, now or later, may
 // still be committed into.
 func (w *Writer) OldestEpoch() uint32 { return w.allocator.getOldestEpoch() }
+
+// RotateExtents makes the writer leave the extents that it is appending to within a second.
+func (w *Writer) RotateExtents() { w.rotationCount.Add(1) }
 
 // Written is a durable byte sequence (I9) that no record references yet.
 type Written struct {

@@ -232,6 +232,7 @@ func (n *Node) CutPower() {
 // StartWriter completes config, starts the node's writer, and waits for its standby extents.
 func (n *Node) StartWriter(config extent.WriterConfig) *extent.Writer {
 	config.Transport, config.View, config.Table, config.Clock = n.Transport, n.View, n.cluster.Table, n.Clock
+	config.Incarnation = n.View.Self().Incarnation
 	n.Writer = extent.NewWriter(config)
 	time.Sleep(100 * time.Millisecond)
 	return n.Writer

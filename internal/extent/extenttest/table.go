@@ -62,6 +62,7 @@ func (t *Table) UpdateExtent(ctx context.Context, id extent.ID, update func(*ext
 		if err == nil && row == nil {
 			delete(t.rows, id)
 		} else if err == nil {
+			row.Version++
 			t.rows[id] = row.CloneVT()
 		}
 		return err

@@ -1,0 +1,211 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// Scans take at most a fraction 1/scanIdleFactor of the time, however large the table is.
+	scanInterval   = time.Second
+	scanIdleFactor = 10
+	// maxSummaryWait bounds the wait for a fresh scan. After it, the previous one is reported.
+	maxSummaryWait = 2 * time.Second
+
+	// A stream moves one small window at a time, so a node needs several to fill its link.
+	tasksPerNode = 3
+	maxTasks     = 512
+
+	minRetryDelay = time.Second
+	maxRetryDelay = 30 * time.Second
+)
+
+// coordinator repairs the extents of the shards that the node leads.
+type coordinator struct {
+	*Service
+	planner  atomic.Pointer[planner]
+	progress rateMeter
+	// scanSignal asks for a scan, and taskSignal reports the end of a task.
+	scanSignal, taskSignal chan struct{}
+	// lengthChecks belongs to the goroutine that scans.
+	lengthChecks map[topology.ShardID]map[topology.DiskID]lengthCheck
+
+	mutex sync.Mutex // Guards the fields below.
+	// queue has the most urgent extents of the last scan that have not been started.
+	queue   []candidate
+	running map[extent.ID]runningTask
+	// failures has the extents of the last scan whose last task failed.
+	failures map[extent.ID]failure
+	// transfers counts the running copies that each node takes part in.
+	transfers map[topology.NodeID]int
+	summaries map[topology.ShardID]*Summary
+	// nextScan is closed when a scan that has not started yet has ended.
+	nextScan         chan struct{}
+	mustCheckLengths bool
+}
+
+type runningTask struct {
+	shard  topology.ShardID
+	cancel context.CancelFunc
+}
+
+type failure struct {
+	retryAt         time.Time
+	delay           time.Duration
+	isUnrecoverable bool
+}
+
+func newCoordinator(service *Service) *coordinator {
+	return &coordinator{
+		Service: service, scanSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1), nextScan: make(chan struct{}),
+		running: make(map[extent.ID]runningTask), failures: make(map[extent.ID]failure), transfers: make(map[topology.NodeID]int),
+	}
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+func (c *coordinator) run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.scanContinuously(ctx) })
+	for {
+		select {
+		case <-c.taskSignal:
+			c.startTasks(ctx, &tasks)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *coordinator) scanContinuously(ctx context.Context) {
+	for ctx.Err() == nil {
+		c.mutex.Lock()
+		done, mustCheckLengths := c.nextScan, c.mustCheckLengths
+		c.nextScan, c.mustCheckLengths = make(chan struct{}), false
+		c.mutex.Unlock()
+		if mustCheckLengths {
+			c.lengthChecks = nil
+		}
+		result := c.scanShards(ctx)
+		c.installScan(result)
+		close(done)
+
+		idleTime := scanIdleFactor * result.getCost()
+		timer := time.NewTimer(max(scanInterval, idleTime))
+		signal := c.scanSignal
+		if idleTime > scanInterval {
+			signal = nil
+		}
+		select {
+		case <-timer.C:
+		case <-signal:
+		case <-ctx.Done():
+		}
+		timer.Stop()
+	}
+}
+
+func (c *coordinator) installScan(result *scan) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queue, c.summaries = result.candidates, result.summaries
+	maps.DeleteFunc(c.failures, func(id extent.ID, _ failure) bool { return !result.retried[id] })
+	for _, task := range c.running {
+		if !slices.ContainsFunc(result.shards, func(shard *topology.Shard) bool { return shard.Id == task.shard }) {
+			task.cancel()
+		}
+	}
+	notify(c.taskSignal)
+}
+
+func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
+	limit := min(tasksPerNode*len(c.config.View.Snapshot().Nodes), maxTasks)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for ; len(c.queue) > 0; c.queue = c.queue[1:] {
+		next := c.queue[0]
+		// Urgent extents have slots of their own, so they do not wait for long copies of safer ones.
+		if len(c.running) >= limit && (next.copyCount >= minReachableCopies || len(c.running) >= 2*limit) {
+			return
+		}
+		if _, isRunning := c.running[next.id]; isRunning {
+			continue
+		}
+		taskContext, cancel := context.WithCancel(ctx)
+		c.running[next.id] = runningTask{next.shard, cancel}
+		tasks.Go(func() {
+			defer cancel()
+			c.finishTask(next.id, c.repairExtent(taskContext, next.id))
+		})
+	}
+}
+
+func (c *coordinator) finishTask(id extent.ID, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer notify(c.taskSignal)
+	delete(c.running, id)
+	if err == nil || errors.Is(err, context.Canceled) {
+		delete(c.failures, id)
+		return
+	}
+	previous := c.failures[id]
+	delay := min(max(2*previous.delay, minRetryDelay), maxRetryDelay)
+	current := failure{retryAt: time.Now().Add(delay), delay: delay, isUnrecoverable: extent.HasStatus(err, extent.Status_STATUS_CORRUPT)}
+	c.failures[id] = current
+	if current.isUnrecoverable && !previous.isUnrecoverable {
+		c.config.Logger.Error("every replica of an extent has lost the same block", "extent", id)
+	} else if delay == maxRetryDelay && previous.delay < delay {
+		c.config.Logger.Warn("the repair of an extent keeps failing", "extent", id, "error", err)
+	}
+}
+
+func (c *coordinator) serveSummary(ctx context.Context, _ rpc.Peer, request *SummaryRequest) (*SummaryResponse, error) {
+	c.mutex.Lock()
+	done := c.nextScan
+	c.mustCheckLengths = c.mustCheckLengths || request.CheckLengths
+	c.mutex.Unlock()
+	notify(c.scanSignal)
+	var timeout <-chan time.Time
+	if !request.CheckLengths {
+		timeout = time.After(maxSummaryWait)
+	}
+	select {
+	case <-done:
+	case <-timeout:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	response := (&SummaryResponse{Shards: c.summaries}).CloneVT()
+	for _, summary := range response.Shards {
+		summary.BytesPerSecond = c.progress.getRate() / float64(len(response.Shards))
+	}
+	return response, nil
+}
+
+func (c *coordinator) getUnderReplicatedBytes() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	total := uint64(0)
+	for _, summary := range c.summaries {
+		total += summary.UnderReplicatedBytes
+	}
+	return float64(total)
+}

@@ -1,0 +1,104 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	summaryTimeout = maxSummaryWait + time.Second
+	// rotationDelay lets the writers close their extents, which a scrub would otherwise skip.
+	rotationDelay = 1500 * time.Millisecond
+)
+
+// GetSummary returns the redundancy of the whole cluster. getLeader names the leader of a shard, or 0.
+// With an error, the summary lacks some shards.
+func (s *Service) GetSummary(ctx context.Context, getLeader func(topology.ShardID) topology.NodeID) (*Summary, error) {
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	return s.collectSummaries(ctx, getLeader, &SummaryRequest{})
+}
+
+func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.ShardID) topology.NodeID, request *SummaryRequest) (*Summary, error) {
+	shardsByLeader := make(map[topology.NodeID][]topology.ShardID)
+	for _, shard := range s.config.View.Snapshot().Shards {
+		if !keys.GetExtentSpan().Intersect(routing.GetSpan(shard)).IsEmpty() {
+			leader := getLeader(shard.Id)
+			shardsByLeader[leader] = append(shardsByLeader[leader], shard.Id)
+		}
+	}
+	total := &Summary{BytesByCopyCount: make([]uint64, topology.ExtentCopies+1)}
+	var failures []error
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for leader, shards := range shardsByLeader {
+		calls.Go(func() {
+			var response *SummaryResponse
+			if leader != 0 {
+				response, _ = summaryMethod.Call(ctx, s.config.Transport, s.config.View.GetAddress(leader), request)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, shard := range shards {
+				if summary := response.GetShards()[shard]; summary != nil {
+					total.add(summary)
+				} else {
+					failures = append(failures, fmt.Errorf("the extents of shard %d have not been scanned", shard))
+				}
+			}
+		})
+	}
+	calls.Wait()
+	return total, errors.Join(failures...)
+}
+
+func (s *Summary) add(other *Summary) {
+	for count, byteCount := range other.BytesByCopyCount {
+		s.BytesByCopyCount[min(count, topology.ExtentCopies)] += byteCount
+	}
+	s.UnderReplicatedBytes += other.UnderReplicatedBytes
+	s.PendingBytes += other.PendingBytes
+	s.UnsealedCount += other.UnsealedCount
+	s.UnrecoverableCount += other.UnrecoverableCount
+	s.BytesPerSecond += other.BytesPerSecond
+	s.UncheckedDiskCount = max(s.UncheckedDiskCount, other.UncheckedDiskCount)
+}
+
+// NodeScrub is the outcome of a scrub on one node. Report is nil exactly if Err is not.
+type NodeScrub struct {
+	Node   *topology.Node
+	Report *ScrubReport
+	Err    error
+}
+
+// Scrub verifies every replica and journal store of nodes now, and returns when all are done. It also
+// queues the repair of absent replicas, which no node finds in its own inventory.
+func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScrub, error) {
+	for _, node := range s.config.View.Snapshot().Nodes {
+		// The extents of a writer that misses this are counted as skipped.
+		_ = rotateMethod.Send(s.config.Transport, node.Address, &rpc.Empty{})
+	}
+	if !clock.Sleep(ctx, rotationDelay) {
+		return nil, ctx.Err()
+	}
+	results := make([]NodeScrub, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			report, err := scrubMethod.Call(ctx, s.config.Transport, node.Address, &rpc.Empty{})
+			results[index] = NodeScrub{Node: node, Report: report, Err: err}
+		})
+	}
+	calls.Wait()
+	_, err := s.collectSummaries(ctx, s.config.View.GetLeaderHint, &SummaryRequest{CheckLengths: true})
+	return results, err
+}

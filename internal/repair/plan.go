@@ -1,0 +1,212 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// zoneGraceFactor lengthens the grace period while a whole zone is down: its copies cannot be
+	// rebuilt in a third zone, and the attempt would move a large part of the cluster's data.
+	zoneGraceFactor = 8
+	// minReachableCopies is the number of copies below which no grace period applies.
+	minReachableCopies = 3
+)
+
+// diskStatus says what a copy on a disk is worth.
+type diskStatus int
+
+const (
+	// diskLost has failed, or has been unreachable for longer than the grace period.
+	diskLost diskStatus = iota
+	// diskAway is unreachable, and expected to return.
+	diskAway
+	// diskDraining is readable, and its copies are to move elsewhere.
+	diskDraining
+	// diskFull is readable, and takes no more bytes.
+	diskFull
+	diskActive
+)
+
+// writerStatus says whether the writer of an open extent will close it.
+type writerStatus int
+
+const (
+	writerAlive writerStatus = iota
+	// writerSilent is unreachable. It is stopped from appending, and may still commit.
+	writerSilent
+	writerDead
+)
+
+// planner decides the next step for an extent. It does no I/O.
+type planner struct {
+	snapshot *topology.Snapshot
+	disks    map[topology.DiskID]diskStatus
+}
+
+func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) time.Duration, gracePeriod time.Duration) *planner {
+	isZoneUp := make(map[string]bool)
+	for _, node := range snapshot.Nodes {
+		isZoneUp[node.Zone] = isZoneUp[node.Zone] || len(node.Disks) > 0 && getDowntime(node.Id) == 0
+	}
+	p := &planner{snapshot: snapshot, disks: make(map[topology.DiskID]diskStatus)}
+	for _, node := range snapshot.Nodes {
+		downtime, grace := getDowntime(node.Id), gracePeriod
+		if !isZoneUp[node.Zone] {
+			grace *= zoneGraceFactor
+		}
+		for _, disk := range node.Disks {
+			switch {
+			case disk.State == topology.DiskState_DISK_STATE_FAILED, downtime > grace, downtime > 0 && node.Draining:
+				p.disks[disk.Id] = diskLost
+			case downtime > 0:
+				p.disks[disk.Id] = diskAway
+			case node.Draining:
+				p.disks[disk.Id] = diskDraining
+			case disk.State == topology.DiskState_DISK_STATE_FULL:
+				p.disks[disk.Id] = diskFull
+			default:
+				p.disks[disk.Id] = diskActive
+			}
+		}
+	}
+	return p
+}
+
+type stepKind int
+
+const (
+	stepNone stepKind = iota
+	stepSeal
+	// stepAdd lists a new disk as incomplete, stepRestore fills it, and stepDrop unlists a disk.
+	stepAdd
+	stepRestore
+	stepDrop
+)
+
+type step struct {
+	kind stepKind
+	disk topology.DiskID
+}
+
+func filterDisks(disks []topology.DiskID, keep func(topology.DiskID) bool) []topology.DiskID {
+	return slices.DeleteFunc(slices.Clone(disks), func(disk topology.DiskID) bool { return !keep(disk) })
+}
+
+func removeDisk(disks []topology.DiskID, removed topology.DiskID) []topology.DiskID {
+	return filterDisks(disks, func(disk topology.DiskID) bool { return disk != removed })
+}
+
+func (p *planner) isReachable(disk topology.DiskID) bool { return p.disks[disk] >= diskDraining }
+
+func isComplete(row *extent.Row, disk topology.DiskID) bool {
+	return !slices.Contains(row.IncompleteDisks, disk)
+}
+
+// listIntactDisks returns the reachable disks that have every byte of row.
+func (p *planner) listIntactDisks(row *extent.Row) []topology.DiskID {
+	return filterDisks(row.Disks, func(disk topology.DiskID) bool { return p.isReachable(disk) && isComplete(row, disk) })
+}
+
+// listKeptDisks returns the disks that have a copy that is to stay, or will have one without a new disk.
+func (p *planner) listKeptDisks(row *extent.Row) []topology.DiskID {
+	return filterDisks(row.Disks, func(disk topology.DiskID) bool {
+		status := p.disks[disk]
+		return status == diskActive || status == diskAway || status == diskFull && isComplete(row, disk)
+	})
+}
+
+func (p *planner) isFullyReplicated(disks []topology.DiskID) bool {
+	return p.snapshot.CountPlacedCopies(disks) >= topology.ExtentCopies
+}
+
+// planStep returns the next step for row. cost ranks the disks for a new copy.
+func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.DiskCost) step {
+	if row.HasFinalLength() {
+		if row.State == extent.State_STATE_OPEN && writer == writerDead {
+			return step{kind: stepSeal}
+		}
+		if next := p.planCopy(row, cost); next.kind != stepNone {
+			return next
+		}
+		return p.planDrop(row)
+	}
+	// Without a final length nothing is dropped (I10).
+	if next := p.planCopy(row, cost); next.kind != stepNone || writer == writerAlive && len(row.ExaminedDisks) == 0 {
+		return next
+	}
+	candidates := row.WriteDisks
+	if len(row.ExaminedDisks) == 0 {
+		candidates = row.Disks
+	}
+	if slices.ContainsFunc(candidates, func(disk topology.DiskID) bool {
+		return p.isReachable(disk) && !slices.Contains(row.ExaminedDisks, disk)
+	}) {
+		return step{kind: stepSeal}
+	}
+	return step{}
+}
+
+func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
+	if row.Length == 0 || !slices.ContainsFunc(row.Disks, p.isReachable) {
+		return step{}
+	}
+	for _, disk := range row.IncompleteDisks {
+		if p.disks[disk] == diskActive {
+			return step{stepRestore, disk}
+		}
+	}
+	existing := p.listKeptDisks(row)
+	if len(p.listIntactDisks(row)) < minReachableCopies {
+		existing = filterDisks(existing, p.isReachable)
+	}
+	if p.isFullyReplicated(existing) {
+		return step{}
+	}
+	added := p.snapshot.ChooseRepairDisk(existing, func(node *topology.Node, disk *topology.Disk) int {
+		if p.disks[disk.Id] != diskActive || slices.Contains(row.Disks, disk.Id) {
+			return -1
+		}
+		return cost(node, disk)
+	})
+	if added == 0 {
+		return step{}
+	}
+	return step{stepAdd, added}
+}
+
+// planDrop unlists a disk only when five other copies are durable and recorded (I12).
+func (p *planner) planDrop(row *extent.Row) step {
+	if len(row.Disks) <= topology.ExtentCopies {
+		return step{}
+	}
+	kept := p.listKeptDisks(row)
+	durable := filterDisks(kept, func(disk topology.DiskID) bool { return isComplete(row, disk) })
+	reachable := filterDisks(durable, p.isReachable)
+	// The newest go first, because the placement hints in records name the oldest.
+	for _, disk := range slices.Backward(row.Disks) {
+		if p.disks[disk] == diskLost && p.isFullyReplicated(durable) || p.isFullyReplicated(removeDisk(reachable, disk)) {
+			return step{stepDrop, disk}
+		}
+	}
+	return step{}
+}
+
+// countPendingCopies returns the number of copies that the steps for row will make.
+func (p *planner) countPendingCopies(row *extent.Row) int {
+	row = row.CloneVT()
+	for count := 0; ; count++ {
+		next := p.planCopy(row, func(*topology.Node, *topology.Disk) int { return 0 })
+		switch next.kind {
+		case stepAdd:
+			row.Disks = append(row.Disks, next.disk)
+		case stepRestore:
+			row.IncompleteDisks = removeDisk(row.IncompleteDisks, next.disk)
+		default:
+			return count
+		}
+	}
+}

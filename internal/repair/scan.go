@@ -1,0 +1,140 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	maxQueueLength = 8192
+	// rowCost estimates the time to read and assess one row. Measured time would include the waits
+	// for failed nodes, and so delay the next scan just when it is needed.
+	rowCost = 5 * time.Microsecond
+	// scanTimeout bounds the wait for each page, so that a lost shard does not hold up the others.
+	scanTimeout = 10 * time.Second
+	pageSize    = 4096
+)
+
+// candidate is an extent that needs a step.
+type candidate struct {
+	id        extent.ID
+	shard     topology.ShardID
+	copyCount int
+}
+
+// scan is one pass over the rows of the shards that the node leads.
+type scan struct {
+	coordinator *coordinator
+	plan        *planner
+	writers     *writerChecker
+	shards      []*topology.Shard
+
+	rowCount   int
+	candidates []candidate // Fewest copies first, once the scan has ended.
+	retried    map[extent.ID]bool
+	summaries  map[topology.ShardID]*Summary // Lacks a shard whose scan failed.
+}
+
+func (s *scan) getCost() time.Duration { return time.Duration(s.rowCount) * rowCost }
+
+func (c *coordinator) scanShards(ctx context.Context) *scan {
+	s := &scan{coordinator: c, shards: c.config.GetLedShards(), retried: make(map[extent.ID]bool), summaries: make(map[topology.ShardID]*Summary)}
+	previousChecks := c.lengthChecks
+	c.lengthChecks = make(map[topology.ShardID]map[topology.DiskID]lengthCheck)
+	if len(s.shards) == 0 {
+		return s
+	}
+	s.plan, s.writers = newPlanner(c.config.View.Snapshot(), c.config.View.GetDowntime, c.config.GracePeriod), c.newWriterChecker()
+	c.planner.Store(s.plan)
+	for _, shard := range s.shards {
+		checker := newLengthChecker(c.Service, s.plan, previousChecks[shard.Id])
+		c.lengthChecks[shard.Id] = previousChecks[shard.Id]
+		if err := s.scanShard(ctx, shard, checker); err != nil {
+			c.config.Logger.Debug("cannot scan the extent table", "shard", shard.Id, "error", err)
+			continue
+		}
+		c.lengthChecks[shard.Id], s.summaries[shard.Id].UncheckedDiskCount = checker.finish(s.getCost())
+	}
+	s.trimCandidates()
+	return s
+}
+
+func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *lengthChecker) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(scanTimeout, cancel)
+	defer watchdog.Stop()
+	summary := &Summary{BytesByCopyCount: make([]uint64, topology.ExtentCopies+1)}
+	var page []*extent.Row
+	assessPage := func() {
+		watchdog.Stop()
+		checker.checkRows(ctx, page)
+		for _, row := range page {
+			s.assessRow(ctx, shard.Id, row, summary)
+		}
+		page = page[:0]
+		watchdog.Reset(scanTimeout)
+	}
+	err := s.coordinator.config.Table.ScanExtents(ctx, shard, func(row *extent.Row) error {
+		if page = append(page, row); len(page) == pageSize {
+			assessPage()
+		}
+		return nil
+	})
+	if err == nil {
+		assessPage()
+		s.summaries[shard.Id] = summary
+	}
+	return err
+}
+
+func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *extent.Row, summary *Summary) {
+	s.rowCount++
+	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
+	summary.BytesByCopyCount[min(len(intact), topology.ExtentCopies)] += row.Length
+	if !s.plan.isFullyReplicated(intact) {
+		summary.UnderReplicatedBytes += row.Length
+	}
+	writer := s.writers.getStatus(ctx, row)
+	next := s.plan.planStep(row, writer, func(*topology.Node, *topology.Disk) int { return 0 })
+	if !row.HasFinalLength() && (next.kind == stepSeal || len(row.ExaminedDisks) == 0 && (writer != writerAlive || s.hasLostCopy(row))) {
+		summary.UnsealedCount++
+	}
+	if next.kind == stepNone {
+		return
+	}
+	summary.PendingBytes += row.Length * uint64(s.plan.countPendingCopies(row))
+	s.coordinator.mutex.Lock()
+	lastFailure, hasFailed := s.coordinator.failures[id]
+	s.coordinator.mutex.Unlock()
+	if hasFailed {
+		s.retried[id] = true
+	}
+	if lastFailure.isUnrecoverable {
+		summary.UnrecoverableCount++
+	}
+	if time.Now().Before(lastFailure.retryAt) {
+		return
+	}
+	if s.candidates = append(s.candidates, candidate{id, shard, len(intact)}); len(s.candidates) >= 2*maxQueueLength {
+		s.trimCandidates()
+	}
+}
+
+// hasLostCopy reports whether a live writer's extent has a copy that needs repair once it is closed.
+func (s *scan) hasLostCopy(row *extent.Row) bool {
+	return len(row.IncompleteDisks) > 0 || slices.ContainsFunc(row.Disks, func(id topology.DiskID) bool {
+		disk, _ := s.plan.snapshot.FindDisk(id)
+		return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
+	})
+}
+
+func (s *scan) trimCandidates() {
+	slices.SortStableFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(a.copyCount, b.copyCount) })
+	s.candidates = s.candidates[:min(len(s.candidates), maxQueueLength)]
+}

@@ -1,0 +1,94 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// sealQuorum is the number of nodes that must fence a write replica before a length is final (I10).
+// Each has every acknowledged byte, unless its disk was rolled back; so one may have been.
+const sealQuorum = 2
+
+// seal fences the writer out of an extent, and records the longest prefix that verifies.
+func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, writer writerStatus) error {
+	finish := func(row *extent.Row) {
+		row.Stopped, row.ExaminedDisks = true, nil
+		if writer == writerDead {
+			row.State, row.ClosedTime = extent.State_STATE_SEALED, c.config.Clock.Wall().Unix()
+		}
+	}
+	if row.HasFinalLength() {
+		return c.updateRow(ctx, row, finish)
+	}
+	lengths := c.fenceReplicas(ctx, plan, row)
+	examined := slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
+	if !slices.ContainsFunc(examined, func(disk topology.DiskID) bool {
+		return !slices.Contains(row.ExaminedDisks, disk) && (len(row.ExaminedDisks) == 0 || slices.Contains(row.WriteDisks, disk))
+	}) {
+		return fmt.Errorf("no further replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
+	}
+	longest := examined[0]
+	request := &extent.RestoreRequest{Disk: longest, ExtentId: row.Id, Length: extent.AlignDown(lengths[longest]), Sources: examined}
+	length, err := c.client.Restore(ctx, request, func(uint64, uint64) {})
+	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+		return err
+	}
+	isFinal := isLengthFinal(plan.snapshot, row, lengths, length)
+	err = c.updateRow(ctx, row, func(row *extent.Row) {
+		row.ExaminedDisks = slices.Compact(slices.Sorted(slices.Values(append(row.ExaminedDisks, examined...))))
+		if isFinal || length > row.Length {
+			// A replica of the right length can still end with a torn write, so each is verified.
+			row.Length = length
+			row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return length > 0 && disk != longest })
+		}
+		if isFinal {
+			finish(row)
+		}
+	})
+	if err == nil && isFinal {
+		c.sealedExtents.Inc()
+	}
+	return err
+}
+
+// fenceReplicas returns the length of each replica that is now fenced.
+func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *extent.Row) map[topology.DiskID]uint64 {
+	lengths := make(map[topology.DiskID]uint64)
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, disk := range filterDisks(row.Disks, plan.isReachable) {
+		calls.Go(func() {
+			if length, err := c.client.Fence(ctx, disk, extent.ID(row.Id)); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				lengths[disk] = length
+			}
+		})
+	}
+	calls.Wait()
+	return lengths
+}
+
+// isLengthFinal reports whether no acknowledged byte lies, or can come to lie, beyond verifiedLength.
+// lengths has the fenced replicas.
+func isLengthFinal(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) bool {
+	witnesses := make(map[*topology.Node]bool)
+	isTornWrite := true
+	for _, disk := range row.WriteDisks {
+		length, isFenced := lengths[disk]
+		if _, node := snapshot.FindDisk(disk); isFenced && length <= verifiedLength {
+			witnesses[node] = true
+		}
+		isTornWrite = isTornWrite && isFenced && length <= verifiedLength+extent.MaxBatchSize
+	}
+	// Bytes that do not verify may be acknowledged and corrupt, with an intact copy out of reach. They
+	// count as a torn write only if they could be the last batch and all four write replicas lack them.
+	return len(witnesses) >= sealQuorum || isTornWrite
+}

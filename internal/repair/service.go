@@ -1,0 +1,199 @@
+// Package repair keeps every extent at five intact copies.
+//
+// The leader of each shard of the extent table scans its rows, seals the extents of dead writers,
+// and has other nodes copy what is missing, fewest copies first. Every node scrubs its own disks and
+// removes its own orphan files. All progress is recorded in the extent table by compare-and-set, so
+// the work is restartable and a deposed leader does no harm. docs/repair.md describes the rules.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// DefaultGracePeriod is the default of Config.GracePeriod.
+	DefaultGracePeriod = 15 * time.Minute
+	// DefaultScrubPeriod is the default of Config.ScrubPeriod.
+	DefaultScrubPeriod = 14 * 24 * time.Hour
+
+	tableTimeout = 5 * time.Second
+	// maxDamageReports bounds the reports that wait for the table. Scrub finds what is dropped.
+	maxDamageReports = 256
+)
+
+var (
+	summaryMethod     = rpc.NewMethod[SummaryRequest, SummaryResponse](0x0501, rpc.ClassMetadata)
+	incarnationMethod = rpc.NewMethod[rpc.Empty, IncarnationResponse](0x0502, rpc.ClassMetadata)
+	rotateMethod      = rpc.NewMethod[rpc.Empty, rpc.Empty](0x0503, rpc.ClassMetadata)
+	scrubMethod       = rpc.NewMethod[rpc.Empty, ScrubReport](0x0504, rpc.ClassMetadata)
+)
+
+// Table is the extent table.
+type Table interface {
+	extent.Table
+	// ScanExtents visits the rows of shard. visit may block.
+	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
+}
+
+// Config configures a Service. The fields from GracePeriod on are optional.
+type Config struct {
+	Transport *rpc.Transport
+	View      *topology.View
+	Clock     clock.Clock
+	Table     Table
+	Store     *extent.Store
+	// Incarnation and RotateExtents belong to the node's extent.Writer.
+	Incarnation   uint64
+	RotateExtents func()
+	// GetLedShards returns the shards of the extent table that the node leads.
+	GetLedShards func() []*topology.Shard
+	// ScrubJournal verifies the node's journal store, if it has one.
+	ScrubJournal func(context.Context) error
+
+	// GracePeriod is the downtime after which a node's copies are rebuilt elsewhere.
+	GracePeriod time.Duration
+	// ScrubPeriod is the longest time that one pass over a node's replicas should take.
+	ScrubPeriod time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Service is one node's part in repair and scrub. It is safe for concurrent use.
+type Service struct {
+	config      Config
+	client      *extent.Client
+	coordinator *coordinator
+	damage      chan extent.Replica
+	// scrubSlot admits one requested scrub at a time.
+	scrubSlot chan struct{}
+
+	sealedExtents, completedReplicas, scrubbedBytes, damagedReplicas prometheus.Counter
+}
+
+// NewService registers the service's handlers.
+func NewService(config Config) *Service {
+	config.GracePeriod = cmp.Or(config.GracePeriod, DefaultGracePeriod)
+	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, DefaultScrubPeriod)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "tyto_repair_" + name + "_total", Help: help})
+	}
+	s := &Service{
+		config:            config,
+		client:            extent.NewClient(config.Transport, config.View),
+		damage:            make(chan extent.Replica, maxDamageReports),
+		scrubSlot:         make(chan struct{}, 1),
+		sealedExtents:     newCounter("sealed_extents", "Extents whose length repair made final."),
+		completedReplicas: newCounter("completed_replicas", "Replicas that repair created, completed or verified."),
+		scrubbedBytes:     newCounter("scrubbed_bytes", "Bytes of local replicas that scrub verified."),
+		damagedReplicas:   newCounter("damaged_replicas", "Replicas found to be corrupt, short or absent."),
+	}
+	s.coordinator = newCoordinator(s)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tyto_repair_under_replicated_bytes", Help: "Bytes with too few copies, in the shards that this node leads.",
+	}, s.coordinator.getUnderReplicatedBytes)
+	summaryMethod.Handle(config.Transport, s.coordinator.serveSummary)
+	scrubMethod.Handle(config.Transport, s.serveScrub)
+	incarnationMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*IncarnationResponse, error)) {
+		reply(&IncarnationResponse{Incarnation: config.Incarnation}, nil)
+	})
+	rotateMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*rpc.Empty, error)) {
+		config.RotateExtents()
+		reply(&rpc.Empty{}, nil)
+	})
+	return s
+}
+
+// Run does the background work until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context){s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.removeOrphansContinuously} {
+		loops.Go(func() { loop(ctx) })
+	}
+	loops.Wait()
+}
+
+// ReportDamage queues the repair of a replica that failed a read. It does not block.
+func (s *Service) ReportDamage(id extent.ID, disk topology.DiskID) {
+	select {
+	case s.damage <- extent.Replica{Extent: id, Disk: disk}:
+	default:
+	}
+}
+
+func (s *Service) recordDamageReports(ctx context.Context) {
+	// A damaged replica is often read many times before it is repaired.
+	recorded := make(map[extent.Replica]bool)
+	ticker := time.NewTicker(tableTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case replica := <-s.damage:
+			if !recorded[replica] {
+				recorded[replica] = s.markIncomplete(ctx, replica) == nil
+			}
+		case <-ticker.C:
+			clear(recorded)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+var (
+	errUnchanged = errors.New("the row needs no change")
+	errStaleRow  = errors.New("the row has changed")
+)
+
+// markIncomplete makes the leader verify and repair a replica. A false report costs only that.
+func (s *Service) markIncomplete(ctx context.Context, replica extent.Replica) error {
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
+	err := s.config.Table.UpdateExtent(ctx, replica.Extent, func(row *extent.Row) (*extent.Row, error) {
+		if !slices.Contains(row.Disks, replica.Disk) || slices.Contains(row.IncompleteDisks, replica.Disk) {
+			return nil, errUnchanged
+		}
+		row.IncompleteDisks = append(row.IncompleteDisks, replica.Disk)
+		return row, nil
+	})
+	if err == nil {
+		s.damagedReplicas.Inc()
+		s.config.Logger.Warn("a replica is damaged", "extent", replica.Extent, "disk", replica.Disk)
+	} else if errors.Is(err, errUnchanged) || errors.Is(err, extent.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+func (s *Service) getRow(ctx context.Context, id extent.ID) (*extent.Row, error) {
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
+	return s.config.Table.GetExtent(ctx, id)
+}
+
+// updateRow applies update if the row still has the version of basis, and else returns errStaleRow.
+func (s *Service) updateRow(ctx context.Context, basis *extent.Row, update func(*extent.Row)) error {
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
+	return s.config.Table.UpdateExtent(ctx, extent.ID(basis.Id), func(row *extent.Row) (*extent.Row, error) {
+		if row.Version != basis.Version {
+			return nil, errStaleRow
+		}
+		update(row)
+		return row, nil
+	})
+}

@@ -1,0 +1,125 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// maxSteps bounds one task. The next scan queues an extent that needs more.
+const maxSteps = 24
+
+// repairExtent takes steps, each planned from a fresh row, until the extent needs none.
+func (c *coordinator) repairExtent(ctx context.Context, id extent.ID) error {
+	for range maxSteps {
+		row, err := c.getRow(ctx, id)
+		if err == nil {
+			var isDone bool
+			if isDone, err = c.takeStep(ctx, row); isDone {
+				return nil
+			}
+		}
+		if errors.Is(err, extent.ErrNotFound) {
+			return nil
+		}
+		if err != nil && !errors.Is(err, errStaleRow) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *coordinator) takeStep(ctx context.Context, row *extent.Row) (isDone bool, err error) {
+	plan, writer := c.planner.Load(), c.newWriterChecker().getStatus(ctx, row)
+	// The destination counts as busy from the moment it is chosen, so concurrent tasks spread out.
+	c.mutex.Lock()
+	next := plan.planStep(row, writer, c.getCostLocked)
+	_, destination := plan.snapshot.FindDisk(next.disk)
+	c.transfers[destination.GetId()]++
+	c.mutex.Unlock()
+	defer c.addTransfers(destination.GetId(), -1)
+	switch next.kind {
+	case stepSeal:
+		return false, c.seal(ctx, plan, row, writer)
+	case stepAdd:
+		// The disk is listed first, or its node would remove the new file as an orphan.
+		return false, c.updateRow(ctx, row, func(row *extent.Row) {
+			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
+		})
+	case stepRestore:
+		return false, c.restoreReplica(ctx, plan, row, next.disk)
+	case stepDrop:
+		return false, c.dropReplica(ctx, row, next.disk)
+	default:
+		return true, nil
+	}
+}
+
+func (c *coordinator) getCostLocked(node *topology.Node, disk *topology.Disk) int {
+	if !c.client.IsReachable(disk.Id) {
+		return -1
+	}
+	return c.transfers[node.Id]
+}
+
+func (c *coordinator) addTransfers(node topology.NodeID, count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.transfers[node] += count
+}
+
+// rankSources puts intact copies first. Among them, a copy in the destination's zone wins unless
+// its node is busier than another.
+func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination topology.DiskID) []topology.DiskID {
+	_, origin := plan.snapshot.FindDisk(destination)
+	sources := removeDisk(row.Disks, destination)
+	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	intact := plan.listIntactDisks(row)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	getRank := func(disk topology.DiskID) int {
+		_, node := plan.snapshot.FindDisk(disk)
+		rank := 2 * c.transfers[node.GetId()]
+		if node.GetZone() != origin.GetZone() {
+			rank += 3
+		}
+		if !slices.Contains(intact, disk) {
+			rank += 1 << 20
+		}
+		return rank
+	}
+	slices.SortStableFunc(sources, func(a, b topology.DiskID) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return sources
+}
+
+func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) error {
+	request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: row.Length, Sources: c.rankSources(plan, row, disk)}
+	if len(request.Sources) > 0 {
+		_, source := plan.snapshot.FindDisk(request.Sources[0])
+		c.addTransfers(source.GetId(), 1)
+		defer c.addTransfers(source.GetId(), -1)
+	}
+	if _, err := c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) { c.progress.add(verifiedBytes) }); err != nil {
+		return err
+	}
+	c.completedReplicas.Inc()
+	return c.updateRow(ctx, row, func(row *extent.Row) { row.IncompleteDisks = removeDisk(row.IncompleteDisks, disk) })
+}
+
+func (c *coordinator) dropReplica(ctx context.Context, row *extent.Row, disk topology.DiskID) error {
+	err := c.updateRow(ctx, row, func(row *extent.Row) {
+		row.Disks, row.IncompleteDisks = removeDisk(row.Disks, disk), removeDisk(row.IncompleteDisks, disk)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.client.DeleteReplica(ctx, disk, extent.ID(row.Id)); err != nil {
+		c.config.Logger.Debug("a dropped replica stays as an orphan", "extent", extent.ID(row.Id), "disk", disk, "error", err)
+	}
+	return nil
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/repair"
 )
 
 const (
@@ -27,9 +28,10 @@ const (
 
 // Backend is the part of a running node that the API calls.
 type Backend interface {
-	// GetControlClient and GetInspector fail until the node has joined a cluster.
+	// The getters fail until the node has joined a cluster.
 	GetControlClient() (*control.Client, error)
 	GetInspector() (Inspector, error)
+	GetRepairService() (*repair.Service, error)
 	// CheckReady returns nil if the node can serve S3 requests.
 	CheckReady() error
 	InjectFault(fault Fault) error
@@ -65,6 +67,7 @@ func NewHandler(config Config) http.Handler {
 	private.HandleFunc("GET /{file}", serveConsole)
 	private.Handle("POST /v1/decommission/{name}", handleJSON(s.decommissionNode))
 	private.Handle("DELETE /v1/decommission/{name}", handleJSON(s.cancelDecommission))
+	private.Handle("POST /v1/scrub", handleJSON(s.scrub))
 	private.Handle("GET /v1/keys", handleJSON(s.listKeys))
 	private.Handle("POST /v1/keys", handleJSON(s.createKey))
 	private.Handle("DELETE /v1/keys/{id}", handleJSON(s.revokeKey))
@@ -142,9 +145,5 @@ func (s *server) changeMap(request *http.Request, change *control.ChangeRequest)
 }
 
 func (s *server) getStatus(request *http.Request, _ struct{}) (*Status, error) {
-	reports, err := s.getReports(request)
-	if err != nil {
-		return nil, err
-	}
-	return BuildStatus(reports), nil
+	return GetStatus(request.Context(), s.Backend)
 }

@@ -16,6 +16,7 @@ type Status struct {
 	Healthy              bool          `json:"healthy"`
 	Problems             []string      `json:"problems"`
 	UnderReplicatedBytes uint64        `json:"under_replicated_bytes"`
+	Redundancy           Redundancy    `json:"redundancy"`
 	MapVersion           uint64        `json:"map_version"`
 	Nodes                []NodeStatus  `json:"nodes"`
 	Shards               []ShardStatus `json:"shards"`
@@ -53,7 +54,7 @@ type ShardStatus struct {
 	SizeBytes  uint64           `json:"size_bytes"`
 }
 
-// BuildStatus summarizes the controller's reports.
+// BuildStatus summarizes the controller's reports, which do not cover the extents.
 func BuildStatus(reports *control.ReportsResponse) *Status {
 	snapshot := topology.NewSnapshot(reports.Map)
 	status := &Status{ClusterID: snapshot.ClusterId, MapVersion: snapshot.Version, Problems: []string{}}

@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 		newFaultCommand(),
 		newKeyCommand(),
+		newScrubCommand(),
 		newServerCommand(),
 		newStatusCommand(),
 	)

@@ -23,6 +23,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/node"
+	"github.com/tyto-store/tyto/internal/repair"
 )
 
 const (
@@ -77,6 +78,9 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(), "how a cached record is proven current: lease, validate or quorum")
 	flags.DurationVar(&config.VoterGracePeriod, "voter-grace-period", control.DefaultVoterGracePeriod, "downtime after which a node's voters move to other nodes of its zone")
+	flags.DurationVar(&config.RepairGracePeriod, "repair-grace-period", repair.DefaultGracePeriod, "downtime after which a node's copies are rebuilt elsewhere; eight times as long if its whole zone is down")
+	flags.BoolVar(&config.UnthrottledRepair, "unthrottled-repair", false, "let repair, scrub and compaction ignore the latency of client requests")
+	flags.DurationVar(&config.ScrubPeriod, "scrub-period", repair.DefaultScrubPeriod, "longest time for one pass of the continuous scrub")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&options.logAsJSON, "log-json", false, "log JSON lines instead of key=value lines")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "let the admin API inject faults, which can destroy data; for tests only")

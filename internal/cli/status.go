@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
+	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,7 +21,7 @@ func newStatusCommand() *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show the health of nodes, disks and shards",
+		Short: "Show the health of nodes, disks, shards and stored bytes",
 		Args:  cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
 			status, err := client.GetStatus(command.Context())
@@ -48,6 +51,8 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		fmt.Fprintf(table, "Cluster %s is degraded:\n  %s\n", status.ClusterID, strings.Join(status.Problems, "\n  "))
 	}
 
+	printRedundancy(table, status.Redundancy)
+
 	fmt.Fprintln(table, "\nNODE\tZONE\tADDRESS\tSTATE\tDISKS")
 	for _, node := range status.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", node.Name, node.Zone, node.Address, describeNodeState(node), describeDisks(node))
@@ -58,6 +63,24 @@ func printStatus(output io.Writer, status *admin.Status) error {
 			shard.LiveVoters, len(shard.Voters), humanize.IBytes(shard.SizeBytes), shard.StartKey)
 	}
 	return table.Flush()
+}
+
+func printRedundancy(table io.Writer, redundancy admin.Redundancy) {
+	fmt.Fprintln(table, "\nCOPIES\tDATA")
+	for count, byteCount := range slices.Backward(redundancy.BytesByCopyCount) {
+		if byteCount > 0 || count == len(redundancy.BytesByCopyCount)-1 {
+			fmt.Fprintf(table, "%d\t%s\n", count, humanize.IBytes(byteCount))
+		}
+	}
+	if redundancy.RepairPendingBytes == 0 {
+		return
+	}
+	fmt.Fprintf(table, "\nRepair has %s to copy", humanize.IBytes(redundancy.RepairPendingBytes))
+	if redundancy.RepairRemainingSeconds > 0 {
+		remaining := time.Duration(min(math.Ceil(redundancy.RepairRemainingSeconds), math.MaxInt32)) * time.Second
+		fmt.Fprintf(table, " at %s/s: about %v", humanize.IBytes(uint64(redundancy.RepairBytesPerSecond)), remaining)
+	}
+	fmt.Fprintln(table, ".")
 }
 
 func describeNodeState(node admin.NodeStatus) string {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -76,20 +78,15 @@ func (m *latencyMean) take() (time.Duration, bool) {
 }
 
 // NewThrottle returns the throttle that one node's Store, Writer and Reader share.
-func NewThrottle(source clock.Clock) *Throttle {
+func NewThrottle(source clock.Clock, registerer prometheus.Registerer) *Throttle {
 	throttle := &Throttle{clock: source, rate: initialBackgroundRate}
 	for index := range throttle.limiters {
 		throttle.limiters[index] = rate.NewLimiter(initialBackgroundRate, backgroundBurst)
 	}
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tyto_extent_background_limit_bytes_per_second", Help: "The present limit on repair, scrub and compaction, in each direction.",
+	}, func() float64 { return float64(throttle.limiters[directionRead].Limit()) })
 	return throttle
-}
-
-// Rate returns the current limit for each direction in bytes per second, or 0 for none.
-func (t *Throttle) Rate() float64 {
-	if t == nil {
-		return 0
-	}
-	return float64(t.limiters[directionRead].Limit())
 }
 
 func (t *Throttle) getProbePhase() time.Duration {

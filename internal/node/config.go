@@ -66,6 +66,12 @@ type Config struct {
 	// *journal.Config, and may change it. The simulation shrinks sizes and intervals with it.
 	Tune func(componentConfig any)
 
+	RepairGracePeriod time.Duration
+	ScrubPeriod       time.Duration
+	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
+	// links and disks. Turn it on when redundancy matters more than latency; see journal/repair-rate.md.
+	UnthrottledRepair bool
+
 	Clock      clock.Clock
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

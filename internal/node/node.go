@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -184,6 +185,14 @@ func (n *Node) GetInspector() (admin.Inspector, error) {
 		return admin.Inspector{View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view)}, nil
 	}
 	return admin.Inspector{}, errNotJoined
+}
+
+// GetRepairService implements admin.Backend.
+func (n *Node) GetRepairService() (*repair.Service, error) {
+	if started := n.services.Load(); started != nil {
+		return started.repair, nil
+	}
+	return nil, errNotJoined
 }
 
 // CheckReady implements admin.Backend.

@@ -82,15 +82,7 @@ func (c *testCluster) waitUntil(check func() error) {
 }
 
 func (c *testCluster) getStatus() (*admin.Status, error) {
-	client, err := c.nodes["c3"].GetControlClient()
-	if err != nil {
-		return nil, err
-	}
-	reports, err := client.GetReports(context.Background())
-	if err != nil {
-		return nil, err
-	}
-	return admin.BuildStatus(reports), nil
+	return admin.GetStatus(context.Background(), c.nodes["c3"])
 }
 
 func (c *testCluster) waitUntilHealthy() (status *admin.Status) {

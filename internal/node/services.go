@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/s3"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -29,6 +30,7 @@ type services struct {
 	extentStore    *extent.Store
 	extentWriter   *extent.Writer
 	extentReader   *extent.Reader
+	repair         *repair.Service
 	objects        *object.Service
 	s3Server       *s3.Server
 	controlClient  *control.Client
@@ -50,18 +52,28 @@ func (n *Node) startServices(view *topology.View) *services {
 		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache,
 		Logger: logger, Registerer: registerer,
 	})
-	throttle := extent.NewThrottle(config.Clock)
+	var throttle *extent.Throttle
+	if !config.UnthrottledRepair {
+		throttle = extent.NewThrottle(config.Clock, registerer)
+	}
 	s.extentStore = extent.NewStore(tune(n, extent.StoreConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		Logger: logger, Registerer: registerer,
 	}))
 	s.extentWriter = extent.NewWriter(tune(n, extent.WriterConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
-		Clock: config.Clock, Logger: logger, Registerer: registerer,
+		Incarnation: n.incarnation, Clock: config.Clock, Logger: logger, Registerer: registerer,
 	}))
+	s.repair = repair.NewService(tune(n, repair.Config{
+		Transport: n.transport, View: view, Clock: config.Clock, Table: s.metadataClient, Store: s.extentStore,
+		Incarnation: n.incarnation, RotateExtents: s.extentWriter.RotateExtents, ScrubJournal: s.scrubJournal,
+		GetLedShards: func() []*topology.Shard { return metadata.GetLedExtentShards(s.store.Load()) },
+		GracePeriod:  config.RepairGracePeriod, ScrubPeriod: config.ScrubPeriod, Logger: logger, Registerer: registerer,
+	}))
+	n.startLoop(s.repair.Run)
 	s.extentReader = extent.NewReader(extent.ReaderConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
-		Logger: logger, Registerer: registerer,
+		OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	s.objects = object.NewService(object.Config{
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock,
@@ -106,6 +118,13 @@ func (n *Node) startServices(view *topology.View) *services {
 func (s *services) setStore(store *journal.Store) {
 	s.store.Store(store)
 	s.metadataServer.SetStore(store)
+}
+
+func (s *services) scrubJournal(ctx context.Context) error {
+	if store := s.store.Load(); store != nil {
+		return store.Scrub(ctx)
+	}
+	return nil
 }
 
 func (s *services) describeNode() *control.HeartbeatRequest {

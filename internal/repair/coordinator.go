@@ -191,21 +191,9 @@ func (c *coordinator) serveSummary(ctx context.Context, _ rpc.Peer, request *Sum
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	response := (&SummaryResponse{Shards: c.summaries}).CloneVT()
+	response := (&SummaryResponse{Shards: c.GetLedSummaries()}).CloneVT()
 	for _, summary := range response.Shards {
 		summary.BytesPerSecond = c.progress.getRate() / float64(len(response.Shards))
 	}
 	return response, nil
-}
-
-func (c *coordinator) getUnderReplicatedBytes() float64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	total := uint64(0)
-	for _, summary := range c.summaries {
-		total += summary.UnderReplicatedBytes
-	}
-	return float64(total)
 }

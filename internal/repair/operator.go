@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.
 			shardsByLeader[leader] = append(shardsByLeader[leader], shard.Id)
 		}
 	}
-	total := &Summary{BytesByCopyCount: make([]uint64, topology.ExtentCopies+1)}
+	total := newSummary(math.MaxUint64)
 	var failures []error
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
@@ -61,7 +62,17 @@ func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.
 	return total, errors.Join(failures...)
 }
 
+func newSummary(mapVersion uint64) *Summary {
+	return &Summary{
+		MapVersion: mapVersion, BytesByCopyCount: make([]uint64, topology.ExtentCopies+1), DrainingReplicaCounts: make(map[uint32]uint64),
+	}
+}
+
 func (s *Summary) add(other *Summary) {
+	s.MapVersion = min(s.MapVersion, other.MapVersion)
+	for node, count := range other.DrainingReplicaCounts {
+		s.DrainingReplicaCounts[node] += count
+	}
 	for count, byteCount := range other.BytesByCopyCount {
 		s.BytesByCopyCount[min(count, topology.ExtentCopies)] += byteCount
 	}
@@ -99,6 +110,7 @@ func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScru
 		})
 	}
 	calls.Wait()
-	_, err := s.collectSummaries(ctx, s.config.View.GetLeaderHint, &SummaryRequest{CheckLengths: true})
-	return results, err
+	// A shard without a leader is checked as soon as it has one.
+	_, _ = s.collectSummaries(ctx, s.config.View.GetLeaderHint, &SummaryRequest{CheckLengths: true})
+	return results, ctx.Err()
 }

@@ -39,8 +39,12 @@ type Summary struct {
 	BytesPerSecond float64 `protobuf:"fixed64,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// Disks whose files have not been compared with the table since their node restarted.
 	UncheckedDiskCount uint32 `protobuf:"varint,7,opt,name=unchecked_disk_count,json=uncheckedDiskCount,proto3" json:"unchecked_disk_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The version of the map when the scan started; the lowest, over several shards.
+	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The replicas, also of open extents, that each draining node still has.
+	DrainingReplicaCounts map[uint32]uint64 `protobuf:"bytes,9,rep,name=draining_replica_counts,json=drainingReplicaCounts,proto3" json:"draining_replica_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -120,6 +124,20 @@ func (x *Summary) GetUncheckedDiskCount() uint32 {
 		return x.UncheckedDiskCount
 	}
 	return 0
+}
+
+func (x *Summary) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *Summary) GetDrainingReplicaCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.DrainingReplicaCounts
+	}
+	return nil
 }
 
 type SummaryRequest struct {
@@ -358,7 +376,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xc7\x02\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\x9b\x04\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -366,7 +384,13 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x0eunsealed_count\x18\x04 \x01(\x04R\runsealedCount\x12/\n" +
 	"\x13unrecoverable_count\x18\x05 \x01(\x04R\x12unrecoverableCount\x12(\n" +
 	"\x10bytes_per_second\x18\x06 \x01(\x01R\x0ebytesPerSecond\x120\n" +
-	"\x14unchecked_disk_count\x18\a \x01(\rR\x12uncheckedDiskCount\"5\n" +
+	"\x14unchecked_disk_count\x18\a \x01(\rR\x12uncheckedDiskCount\x12\x1f\n" +
+	"\vmap_version\x18\b \x01(\x04R\n" +
+	"mapVersion\x12g\n" +
+	"\x17draining_replica_counts\x18\t \x03(\v2/.tyto.repair.Summary.DrainingReplicaCountsEntryR\x15drainingReplicaCounts\x1aH\n" +
+	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"5\n" +
 	"\x0eSummaryRequest\x12#\n" +
 	"\rcheck_lengths\x18\x01 \x01(\bR\fcheckLengths\"\xa4\x01\n" +
 	"\x0fSummaryResponse\x12@\n" +
@@ -397,23 +421,25 @@ func file_internal_repair_repair_proto_rawDescGZIP() []byte {
 	return file_internal_repair_repair_proto_rawDescData
 }
 
-var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_repair_repair_proto_goTypes = []any{
 	(*Summary)(nil),             // 0: tyto.repair.Summary
 	(*SummaryRequest)(nil),      // 1: tyto.repair.SummaryRequest
 	(*SummaryResponse)(nil),     // 2: tyto.repair.SummaryResponse
 	(*IncarnationResponse)(nil), // 3: tyto.repair.IncarnationResponse
 	(*ScrubReport)(nil),         // 4: tyto.repair.ScrubReport
-	nil,                         // 5: tyto.repair.SummaryResponse.ShardsEntry
+	nil,                         // 5: tyto.repair.Summary.DrainingReplicaCountsEntry
+	nil,                         // 6: tyto.repair.SummaryResponse.ShardsEntry
 }
 var file_internal_repair_repair_proto_depIdxs = []int32{
-	5, // 0: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
-	0, // 1: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
+	6, // 1: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
+	0, // 2: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_repair_repair_proto_init() }
@@ -427,7 +453,7 @@ func file_internal_repair_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_repair_repair_proto_rawDesc), len(file_internal_repair_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

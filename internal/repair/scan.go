@@ -69,7 +69,7 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 	defer cancel()
 	watchdog := time.AfterFunc(scanTimeout, cancel)
 	defer watchdog.Stop()
-	summary := &Summary{BytesByCopyCount: make([]uint64, topology.ExtentCopies+1)}
+	summary := newSummary(s.plan.snapshot.Version)
 	var page []*extent.Row
 	assessPage := func() {
 		watchdog.Stop()
@@ -99,6 +99,11 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	summary.BytesByCopyCount[min(len(intact), topology.ExtentCopies)] += row.Length
 	if !s.plan.isFullyReplicated(intact) {
 		summary.UnderReplicatedBytes += row.Length
+	}
+	for _, disk := range row.Disks {
+		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
+			summary.DrainingReplicaCounts[node.Id]++
+		}
 	}
 	writer := s.writers.getStatus(ctx, row)
 	next := s.plan.planStep(row, writer, func(*topology.Node, *topology.Disk) int { return 0 })

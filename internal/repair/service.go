@@ -105,7 +105,12 @@ func NewService(config Config) *Service {
 	s.coordinator = newCoordinator(s)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tyto_repair_under_replicated_bytes", Help: "Bytes with too few copies, in the shards that this node leads.",
-	}, s.coordinator.getUnderReplicatedBytes)
+	}, func() (total float64) {
+		for _, summary := range s.GetLedSummaries() {
+			total += float64(summary.UnderReplicatedBytes)
+		}
+		return total
+	})
 	summaryMethod.Handle(config.Transport, s.coordinator.serveSummary)
 	scrubMethod.Handle(config.Transport, s.serveScrub)
 	incarnationMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*IncarnationResponse, error)) {
@@ -125,6 +130,13 @@ func (s *Service) Run(ctx context.Context) {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()
+}
+
+// GetLedSummaries returns the last scan of each shard that the node leads. It must not be modified.
+func (s *Service) GetLedSummaries() map[topology.ShardID]*Summary {
+	s.coordinator.mutex.Lock()
+	defer s.coordinator.mutex.Unlock()
+	return s.coordinator.summaries
 }
 
 // ReportDamage queues the repair of a replica that failed a read. It does not block.

@@ -1,0 +1,132 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/repair"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Redundancy is the state of the stored bytes. Sizes count each byte once, and leave out the extents
+// that are being written, which close within 30 seconds.
+type Redundancy struct {
+	// BytesByCopyCount is indexed by the number of intact, reachable copies, from 0 to 5 or more.
+	BytesByCopyCount     []uint64 `json:"bytes_by_copy_count"`
+	UnrecoverableExtents uint64   `json:"unrecoverable_extents"`
+	// RepairPendingBytes leaves out the copies that wait for a node to return.
+	RepairPendingBytes   uint64  `json:"repair_pending_bytes"`
+	RepairBytesPerSecond float64 `json:"repair_bytes_per_second"`
+	// RepairRemainingSeconds is 0 if nothing is pending or there is no estimate yet.
+	RepairRemainingSeconds float64 `json:"repair_remaining_seconds"`
+}
+
+// GetStatus returns the status of the cluster that backend belongs to.
+func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
+	client, err := backend.GetControlClient()
+	if err != nil {
+		return nil, err
+	}
+	reports, err := client.GetReports(ctx)
+	if err != nil {
+		return nil, err
+	}
+	service, err := backend.GetRepairService()
+	if err != nil {
+		return nil, err
+	}
+	status, ledShards := BuildStatus(reports), control.FindLedShards(reports.Heartbeats)
+	summary, err := service.GetSummary(ctx, func(shard topology.ShardID) topology.NodeID { return ledShards[shard].Leader })
+	if err != nil {
+		status.Problems = append(status.Problems, strings.Split(err.Error(), "\n")...)
+	} else if summary.MapVersion < reports.Map.Version {
+		status.addProblem("the extents have not been compared with the latest map yet")
+	}
+	status.addRedundancy(summary)
+	status.Healthy = len(status.Problems) == 0
+	return status, nil
+}
+
+func (s *Status) addRedundancy(summary *repair.Summary) {
+	s.UnderReplicatedBytes = summary.UnderReplicatedBytes
+	s.Redundancy = Redundancy{
+		BytesByCopyCount: summary.BytesByCopyCount, UnrecoverableExtents: summary.UnrecoverableCount, RepairPendingBytes: summary.PendingBytes,
+	}
+	if summary.PendingBytes > 0 && summary.BytesPerSecond >= 1 {
+		s.Redundancy.RepairBytesPerSecond = summary.BytesPerSecond
+		s.Redundancy.RepairRemainingSeconds = float64(summary.PendingBytes) / summary.BytesPerSecond
+	}
+	if summary.UnrecoverableCount > 0 {
+		s.addProblem("%d extents have a block that is damaged in every copy", summary.UnrecoverableCount)
+	}
+	if summary.UnderReplicatedBytes > 0 {
+		s.addProblem("%s have fewer than %d well-placed copies", humanize.IBytes(summary.UnderReplicatedBytes), topology.ExtentCopies)
+	}
+	if summary.UnsealedCount > 0 {
+		s.addProblem("%d open extents have lost their writer or a copy", summary.UnsealedCount)
+	}
+	if summary.UncheckedDiskCount > 0 {
+		s.addProblem("%d disks have not been checked since their node started", summary.UncheckedDiskCount)
+	}
+}
+
+// ScrubRequest selects the nodes to scrub by name or by zone. An empty target selects all.
+type ScrubRequest struct {
+	Target string `json:"target"`
+}
+
+// NodeScrub is the result of a scrub on one node. repair.ScrubReport describes the counts.
+type NodeScrub struct {
+	Node          string `json:"node"`
+	Replicas      uint64 `json:"replicas"`
+	VerifiedBytes uint64 `json:"verified_bytes"`
+	Repaired      uint64 `json:"repaired"`
+	Failed        uint64 `json:"failed"`
+	Skipped       uint64 `json:"skipped"`
+	Orphans       uint64 `json:"orphans"`
+	// JournalError is the damage found in the journal store, and Error why the node was not scrubbed.
+	JournalError string `json:"journal_error,omitempty"`
+	Error        string `json:"error,omitempty"`
+}
+
+func (s *server) scrub(request *http.Request, input ScrubRequest) ([]NodeScrub, error) {
+	reports, err := s.getReports(request)
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.DeleteFunc(reports.Map.Nodes, func(node *topology.Node) bool {
+		return len(node.Disks) == 0 || input.Target != "" && input.Target != node.Name && input.Target != node.Zone
+	})
+	if len(nodes) == 0 {
+		return nil, &control.RefusalError{Reason: "no node with disks has the name or zone " + input.Target}
+	}
+	service, err := s.Backend.GetRepairService()
+	if err != nil {
+		return nil, err
+	}
+	outcomes, err := service.Scrub(request.Context(), nodes)
+	var results []NodeScrub
+	for _, outcome := range outcomes {
+		report := outcome.Report
+		result := NodeScrub{
+			Node: outcome.Node.Name, Replicas: report.GetReplicaCount(), VerifiedBytes: report.GetVerifiedBytes(),
+			Repaired: report.GetRepairedCount(), Failed: report.GetFailedCount(), Skipped: report.GetSkippedCount(),
+			Orphans: report.GetOrphanCount(), JournalError: report.GetJournalError(),
+		}
+		if outcome.Err != nil {
+			result.Error = outcome.Err.Error()
+		}
+		results = append(results, result)
+	}
+	return results, err
+}
+
+// Scrub verifies and repairs the selected nodes' data, and returns when that is done.
+func (c Client) Scrub(ctx context.Context, request ScrubRequest) ([]NodeScrub, error) {
+	return callJSON[[]NodeScrub](ctx, c, http.MethodPost, "/v1/scrub", request)
+}

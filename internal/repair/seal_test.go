@@ -1,0 +1,112 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// writeTwoBatches leaves an open extent of 16 KiB, whose fifth copy has not been sent.
+func (f *fixture) writeTwoBatches() (last *extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
+	f.gateway.Write(5000)
+	last = f.gateway.Write(5000)
+	id, disks, content = f.describe(last)
+	return last, id, disks, content
+}
+
+func TestRestartedWritersExtentsAreSealedAtTheLongestReplica(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		object, id, disks, expected := f.writeTwoBatches()
+		f.TruncateReplica(disks[0], id, 8192)
+		require.NoError(t, f.GetDisk(disks[1]).FlipBits(f.GetPath(disks[1], id), 1000, 9000))
+		f.kill(f.gateway)
+		f.restart(f.gateway)
+		live := f.gateway.Write(100)
+		f.waitUntilRepaired(5*time.Second, id, expected)
+		f.WaitUntil(5*time.Second, func() bool {
+			return f.GetRow(id).State == extent.State_STATE_SEALED && f.getSummary().UnsealedCount == 0
+		})
+		f.gateway.RequireReadable(object)
+		require.False(t, f.GetRow(live.GetExtent()).HasFinalLength())
+	})
+}
+
+func TestTornWriteIsCutOff(t *testing.T) {
+	for _, tornCount := range []int{1, 4} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			_, id, disks, content := f.writeTwoBatches()
+			for index, disk := range disks[:4] {
+				if f.TruncateReplica(disk, id, 8192); index < tornCount {
+					f.TruncateReplica(disk, id, 12288)
+				}
+			}
+			f.kill(f.gateway)
+			f.WaitUntil(5*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+			require.Equal(t, uint64(len(content)/2), f.GetRow(id).Length)
+		})
+	}
+}
+
+func TestOneFencedReplicaDoesNotMakeTheLengthFinal(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		object, id, disks, expected := f.writeTwoBatches()
+		// The only reachable write replica has been rolled back, and cannot know it (I10).
+		f.TruncateReplica(disks[3], id, 8192)
+		away := []*extenttest.Node{f.gateway, f.GetOwner(disks[0]), f.GetOwner(disks[1]), f.GetOwner(disks[2])}
+		f.stops[f.leader]()
+		f.kill(away...)
+		f.startService(f.leader, true)
+		f.WaitUntil(5*time.Second, func() bool { return f.countCopies(id, expected[:8192]) == 3 })
+		f.advance(3 * time.Minute)
+		require.False(t, f.GetRow(id).HasFinalLength())
+		require.Subset(t, f.GetRow(id).Disks, disks)
+
+		f.restart(away[1])
+		f.waitUntilRepaired(10*time.Second, id, expected)
+		f.leader.RequireReadable(object)
+	})
+}
+
+func TestCorruptionOfTheReachableReplicasDoesNotShortenAnExtent(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, expected := f.writeTwoBatches()
+		for _, disk := range disks[2:4] {
+			require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 9000))
+		}
+		f.stops[f.leader]()
+		f.kill(f.GetZone("b")...)
+		f.kill(f.gateway)
+		f.TruncateReplica(disks[4], id, 0)
+		f.startService(f.leader, true)
+		f.advance(10 * time.Second)
+		require.False(t, f.GetRow(id).HasFinalLength())
+
+		f.restart(f.GetZone("b")...)
+		f.restart(f.gateway)
+		f.waitUntilRepaired(10*time.Second, id, expected)
+	})
+}
+
+func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		first, id, _, expected := f.writeTwoBatches()
+		f.downSince[f.gateway] = time.Now()
+		f.advance(3 * time.Second)
+		row := f.GetRow(id)
+		require.True(t, row.HasFinalLength())
+		require.Equal(t, extent.State_STATE_OPEN, row.State, "the writer may still commit")
+
+		delete(f.downSince, f.gateway)
+		f.publishLiveness()
+		second := f.gateway.Write(5000)
+		require.NotEqual(t, id, second.GetExtent())
+		f.waitUntilRepaired(5*time.Second, id, expected)
+		require.Equal(t, extent.State_STATE_CLOSED, f.GetRow(id).State)
+		f.leader.RequireReadable(first, second)
+	})
+}

@@ -70,11 +70,11 @@ func (e *openExtent) isExhausted() bool {
 		e.hasOutlivedLease() || e.rotationCount != e.writer.rotationCount.Load()
 }
 
-// isObsolete reports whether the extent's epoch has ended, or one of its disks has failed.
+// isObsolete reports whether the extent's epoch has ended, or one of its disks has failed or is draining.
 func (e *openExtent) isObsolete(snapshot *topology.Snapshot) bool {
 	return ID(e.row.Id).Epoch() < snapshot.OldestActiveEpoch || slices.ContainsFunc(e.row.Disks, func(id topology.DiskID) bool {
-		disk, _ := snapshot.FindDisk(id)
-		return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
+		disk, node := snapshot.FindDisk(id)
+		return disk.GetState() == topology.DiskState_DISK_STATE_FAILED || node.GetDraining()
 	})
 }
 

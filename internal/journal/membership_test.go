@@ -3,6 +3,7 @@ package journal_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,6 +85,24 @@ func TestNewStoreReplacesTheFailedStoreOfItsNode(t *testing.T) {
 		c.Restart(subject)
 		c.replaceVoter(1, oldStore, subject.StoreID)
 		c.requireConvergence(1)
+	})
+}
+
+func TestReplacementWithAZoneDownSurvivesALossOfPower(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		c.put(1, "key", "value")
+		for _, index := range []int{0, 1, 4, 7} {
+			c.Crash(c.Nodes[index])
+		}
+		c.replaceVoter(1, c.Nodes[0].StoreID, c.Nodes[9].StoreID)
+		survivors := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *node) bool { return node.Store == nil })
+		for _, node := range survivors {
+			c.Crash(node)
+		}
+		for _, node := range survivors {
+			c.Restart(node)
+		}
+		c.requireValue(1, "key", "value")
 	})
 }
 

@@ -111,12 +111,16 @@ func (w *worker) run() error {
 
 func (g *group) enqueueApply(entries []*raftpb.Entry) {
 	g.applyQueue = append(g.applyQueue, entries...)
-	isUrgent := g.leadership != nil
+	changesShard := false
 	for _, entry := range entries {
 		g.applyQueueBytes += len(entry.Data)
-		isUrgent = isUrgent || !holdsCommands(entry)
+		changesShard = changesShard || !holdsCommands(entry)
 	}
-	if isUrgent || g.applyQueueBytes >= lazyApplyBytes {
+	if changesShard {
+		// Stores the commit index. A restart must not return to a membership that has lost its majority.
+		g.enqueueRecord(nil, false)
+	}
+	if changesShard || g.leadership != nil || g.applyQueueBytes >= lazyApplyBytes {
 		signal(g.wake)
 	}
 }
@@ -224,6 +228,9 @@ func (w *worker) applyMembershipChange(entry *raftpb.Entry) error {
 	}
 	state := w.advanceState(entry)
 	state.changeMembers(change)
+	if !g.store.waitForLogSync() {
+		return nil
+	}
 	batch := g.store.db.NewBatch()
 	defer batch.Close()
 	if err := setShardState(batch, state); err != nil {

@@ -4,7 +4,7 @@ INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 
-.PHONY: release build test lint generate
+.PHONY: bench release build test lint generate
 
 build:
 	go build -o bin/tyto ./cmd/tyto

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,9 +34,10 @@ type Usage struct {
 
 // Disk is safe for concurrent use. It owns no goroutine or descriptor, so it needs no Close.
 type Disk struct {
-	path    string
-	backend vfs.FS
-	failed  chan struct{}
+	path     string
+	backend  vfs.FS
+	failed   chan struct{}
+	isExempt atomic.Pointer[func() bool]
 
 	// mutex guards the fields below.
 	mutex sync.Mutex

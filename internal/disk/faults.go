@@ -56,7 +56,18 @@ func (d *Disk) ClearFaults() {
 	d.Resume()
 }
 
+// SetWaitExemption makes an operation skip delays and stalls if isExempt, which runs on the operation's
+// goroutine, returns true. Under testing/synctest, time cannot advance while a goroutine waits for a
+// mutex, so an operation that holds one must not wait.
+func (d *Disk) SetWaitExemption(isExempt func() bool) { d.isExempt.Store(&isExempt) }
+
 func (d *Disk) waitForFaults(kind operationKind, delay time.Duration, resumed <-chan struct{}) error {
+	if resumed == nil && delay == 0 {
+		return nil
+	}
+	if isExempt := d.isExempt.Load(); isExempt != nil && (*isExempt)() {
+		return nil
+	}
 	if resumed != nil {
 		select {
 		case <-resumed:

@@ -14,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -169,6 +170,14 @@ func (n *Node) GetObjects() (*object.Service, error) {
 		return started.objects, nil
 	}
 	return nil, errNotJoined
+}
+
+// GetStore returns the node's journal store, or nil while none is open.
+func (n *Node) GetStore() *journal.Store {
+	if started := n.services.Load(); started != nil {
+		return started.store.Load()
+	}
+	return nil
 }
 
 // GetControlClient implements admin.Backend.

@@ -118,6 +118,20 @@ func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
 	})
 }
 
+func TestStoreIsKeptWhileItsDiskIsBrieflyFull(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		expected := cluster.nodes["b2"].storeDirectory.Load()
+		cluster.configs["b2"].JournalDisk.SetFull(true)
+		objects, err := cluster.nodes["a1"].GetObjects()
+		require.NoError(t, err)
+		require.NoError(t, objects.CreateBucket(t.Context(), "bucket"))
+		time.Sleep(30 * time.Second)
+		cluster.configs["b2"].JournalDisk.ClearFaults()
+		cluster.waitUntilHealthy()
+		require.Same(t, expected, cluster.nodes["b2"].storeDirectory.Load())
+	})
+}
+
 func TestStoresSurviveAllJournalDisksFilling(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		for _, config := range cluster.configs {

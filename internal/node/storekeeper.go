@@ -19,8 +19,9 @@ const (
 
 	storeCheckInterval = time.Second
 	// maxStoreReopenings is how often a store that fails on a working disk is reopened within
-	// storeFailureWindow before it is replaced.
-	maxStoreReopenings = 3
+	// storeFailureWindow before it is replaced. A replacement costs each of the store's shards a voter
+	// for good, so a disk that is full for less than two minutes must not cause one.
+	maxStoreReopenings = 120
 	storeFailureWindow = 10 * time.Minute
 )
 

@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"bytes"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
@@ -208,8 +207,7 @@ func checkSDKListing(s *sdkSession) {
 
 func checkSDKMultipart(s *sdkSession) {
 	ctx, key := s.Context(), aws.String("assembled")
-	source := make([]byte, 6<<20)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(source)
+	source := generateBytes(6 << 20)
 	s.put("source", source)
 	var uploadIDs []*string
 	for range 2 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,10 +19,12 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/node"
+	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -30,11 +33,12 @@ var zones = []string{"a", "b", "c"}
 
 // settings are what a seed chooses about the cluster.
 type settings struct {
-	Coherence      coherence.Mode
-	NodesPerZone   int
-	HasJournalDisk bool
-	NetworkDelay   time.Duration
-	ExtentBytes    int64
+	Coherence          coherence.Mode
+	NodesPerZone       int
+	HasJournalDisk     bool
+	NetworkDelay       time.Duration
+	ExtentBytes        int64
+	CompactionInterval time.Duration
 	// RetainedLogBytes is sometimes so small that every lagging replica needs a snapshot.
 	RetainedLogBytes int64
 }
@@ -44,12 +48,13 @@ func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN
 func drawSettings(random *rand.Rand, seed uint64) settings {
 	modes := []coherence.Mode{coherence.ModeLease, coherence.ModeLease, coherence.ModeValidate, coherence.ModeLease, coherence.ModeQuorum}
 	return settings{
-		Coherence:        modes[seed%uint64(len(modes))],
-		NodesPerZone:     pick(random, 3, 3, 4),
-		HasJournalDisk:   pick(random, true, false),
-		NetworkDelay:     pick(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond),
-		ExtentBytes:      pick[int64](random, 128<<10, 1<<20),
-		RetainedLogBytes: pick[int64](random, 256<<10, 64<<20),
+		Coherence:          modes[seed%uint64(len(modes))],
+		NodesPerZone:       pick(random, 3, 3, 4),
+		HasJournalDisk:     pick(random, true, false),
+		NetworkDelay:       pick(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond),
+		ExtentBytes:        pick[int64](random, 128<<10, 1<<20),
+		CompactionInterval: pick(random, time.Second, 4*time.Second),
+		RetainedLogBytes:   pick[int64](random, 256<<10, 64<<20),
 	}
 }
 
@@ -61,6 +66,10 @@ func (s settings) tune(componentConfig any) {
 		config.Timing.ScrubInterval = 10 * time.Second
 	case *extent.WriterConfig:
 		config.MaxExtentSize, config.MaxExtentAge = s.ExtentBytes, 5*time.Second
+	case *compaction.Config:
+		config.Interval = s.CompactionInterval
+	case *repair.Config:
+		config.GracePeriod, config.ScrubPeriod = 4*time.Second, 10*time.Second
 	case *extent.StoreConfig:
 		config.RecentBytes = 256 << 10
 	}
@@ -127,10 +136,22 @@ func (c *cluster) getNormalConditions() rpc.Conditions {
 	return rpc.Conditions{Delay: c.settings.NetworkDelay, Jitter: c.settings.NetworkDelay / 2}
 }
 
+// isOpeningDatabase reports whether the goroutine is inside pebble.Open, which holds a mutex across I/O.
+func isOpeningDatabase() bool {
+	callers := make([]uintptr, 32)
+	return slices.ContainsFunc(callers[:runtime.Callers(0, callers)], func(caller uintptr) bool {
+		return runtime.FuncForPC(caller).Name() == "github.com/cockroachdb/pebble/v2.Open"
+	})
+}
+
 // start does nothing if the machine is up.
 func (c *cluster) start(target *machine) {
 	if target.process.Load() != nil {
 		return
+	}
+	for _, installed := range target.disks {
+		installed.SetWaitExemption(isOpeningDatabase)
+		installed.Resume() // node.Start would wait for a stalled disk, and the schedule with it.
 	}
 	started := &process{host: c.network.Host(target.name), registry: prometheus.NewRegistry()}
 	config := node.Config{
@@ -207,17 +228,38 @@ func (m *machine) getStatus(ctx context.Context) (*admin.Status, error) {
 	if running == nil {
 		return nil, errMachineDown
 	}
-	client, err := running.node.GetControlClient()
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
 	defer cancel()
-	reports, err := client.GetReports(ctx)
-	if err != nil {
-		return nil, err
+	return admin.GetStatus(ctx, running.node)
+}
+
+// findLeaders returns the machines that believe they lead a shard, once for each shard.
+func (c *cluster) findLeaders() (leaders []*machine) {
+	c.visitReplicas(func(owner *machine, replica *journal.Replica) {
+		if replica.LeaderTerm() != 0 {
+			leaders = append(leaders, owner)
+		}
+	})
+	return leaders
+}
+
+func (c *cluster) visitReplicas(visit func(*machine, *journal.Replica)) {
+	for _, owner := range c.machines {
+		if running := owner.process.Load(); running != nil {
+			if store := running.node.GetStore(); store != nil {
+				for _, replica := range store.Replicas() {
+					visit(owner, replica)
+				}
+			}
+		}
 	}
-	return admin.BuildStatus(reports), nil
+}
+
+// logReplicas records the state of every replica, for the diagnosis of a failure.
+func (c *cluster) logReplicas() {
+	c.visitReplicas(func(owner *machine, replica *journal.Replica) {
+		c.logger.Warn("REPLICA", "shard", replica.ShardID(), "machine", owner.name, "status", fmt.Sprintf("%+v", replica.Status()))
+	})
 }
 
 // sumCounters adds up each counter over all processes and label values.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,16 +16,21 @@ type damage struct {
 	name string
 	// schedule adds the damage's events, from the given time of the fault phase on.
 	schedule func(s *simulation, start time.Duration)
+	// excludesRestarts is set if only five voters survive. A restarted voter needs answers from five
+	// others (I3), so a restart before the next voter replacement would need `tyto recover`.
+	excludesRestarts bool
+	// isSilent is set if only a scrub is sure to find the damage.
+	isSilent bool
 }
 
 var damages = []damage{
-	{"none", func(*simulation, time.Duration) {}},
-	{"rollback", (*simulation).scheduleRollback},
-	{"rollback", (*simulation).scheduleRollback},
-	{"failed disks", func(s *simulation, start time.Duration) { s.scheduleDiskDamage(start, "fail", s.failDisk) }},
-	{"empty disks", func(s *simulation, start time.Duration) { s.scheduleDiskDamage(start, "empty", s.emptyDisk) }},
-	{"corrupt disks", func(s *simulation, start time.Duration) { s.scheduleDiskDamage(start, "corrupt", s.corruptDisk) }},
-	{"lost zone", (*simulation).scheduleZoneLoss},
+	{name: "none", schedule: func(*simulation, time.Duration) {}},
+	{name: "rollback", schedule: (*simulation).scheduleRollback, isSilent: true},
+	{name: "failed disks", schedule: scheduleDiskDamage((*simulation).failDisk)},
+	{name: "empty disks", schedule: scheduleDiskDamage((*simulation).emptyDisk)},
+	{name: "corrupt disks", schedule: scheduleDiskDamage((*simulation).corruptDisk), isSilent: true},
+	{name: "lost zone and data disk", schedule: scheduleZoneLoss(false)},
+	{name: "lost zone and journal disk", schedule: scheduleZoneLoss(true), excludesRestarts: true},
 }
 
 // scheduleRollback copies the disks of a running machine, and later restarts it on the copies.
@@ -46,13 +52,15 @@ func (s *simulation) scheduleRollback(start time.Duration) {
 }
 
 // scheduleDiskDamage damages up to three disks, at different times.
-func (s *simulation) scheduleDiskDamage(start time.Duration, name string, inflict func(victim *machine, diskIndex int)) {
-	for range 1 + s.random.IntN(3) {
-		victim, diskIndex := pick(s.random, s.cluster.listStorageMachines()...), s.random.IntN(2)
-		s.schedule(start+drawDuration(s.random, 0, 3*time.Second), func() {
-			s.cluster.logger.Warn("FAULT "+name+" disk", "victim", victim.name, "disk", diskIndex)
-			inflict(victim, diskIndex)
-		})
+func scheduleDiskDamage(inflict func(s *simulation, victim *machine, diskIndex int)) func(*simulation, time.Duration) {
+	return func(s *simulation, start time.Duration) {
+		for range 1 + s.random.IntN(3) {
+			victim, diskIndex := pick(s.random, s.cluster.listStorageMachines()...), s.random.IntN(2)
+			s.schedule(start+drawDuration(s.random, 0, 3*time.Second), func() {
+				s.cluster.logger.Warn("FAULT "+s.damage.name, "victim", victim.name, "disk", diskIndex)
+				inflict(s, victim, diskIndex)
+			})
+		}
 	}
 }
 
@@ -68,41 +76,45 @@ func (s *simulation) corruptDisk(victim *machine, diskIndex int) {
 	target := victim.disks[diskIndex]
 	path := target.Path()
 	// Half the time the labels are spared, since the node refuses a disk without one at its next start.
-	if choice := s.random.Float64(); choice < 0.5 && target.Err() == nil && target.StalledFor() == 0 {
-		path = pickDataDirectory(target, 2*choice)
+	if choice, directories := s.random.Float64(), listDirectories(target); choice < 0.5 && len(directories) > 0 {
+		path = target.Join(directories[int(2*choice*float64(len(directories)))])
 	}
 	_, err := target.Corrupt(path, pick[int64](s.random, 2000, 50_000), s.random.Uint64())
 	require.NoError(s.t, err)
 }
 
-// pickDataDirectory returns the directory at the given fraction of the disk's directories.
-func pickDataDirectory(target *disk.Disk, fraction float64) string {
+func listDirectories(target *disk.Disk) []string {
 	backend := target.FS().Unwrap() // Injected faults must not affect the injector.
 	names, _ := backend.List(target.Path())
-	names = slices.DeleteFunc(names, func(name string) bool {
+	return slices.DeleteFunc(names, func(name string) bool {
 		info, err := backend.Stat(target.Join(name))
 		return err != nil || !info.IsDir()
 	})
-	if len(names) == 0 {
-		return target.Path()
-	}
-	return target.Join(names[int(fraction*float64(len(names)))])
 }
 
 // scheduleZoneLoss destroys a zone and one disk elsewhere at once. The zone stays down until the
 // data has been read back without it.
-func (s *simulation) scheduleZoneLoss(start time.Duration) {
-	s.schedule(start, func() { s.destroyZoneAndDisk() })
+func scheduleZoneLoss(isJournalDisk bool) func(*simulation, time.Duration) {
+	return func(s *simulation, start time.Duration) {
+		s.schedule(start, func() { s.destroyZoneAndDisk(isJournalDisk) })
+	}
 }
 
-func (s *simulation) destroyZoneAndDisk() {
+func (s *simulation) destroyZoneAndDisk(isJournalDisk bool) {
 	zone := pick(s.random, zones...)
 	s.lostMachines = s.cluster.listZone(zone)
 	victim := pick(s.random, slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool { return other.zone == zone })...)
-	diskIndex := s.random.IntN(2)
+	diskIndex := slices.IndexFunc(victim.disks, holdsJournal)
+	if !isJournalDisk {
+		diskIndex = 1 - diskIndex
+	}
 	s.cluster.logger.Warn("FAULT destroy a zone and a disk", "zone", zone, "victim", victim.name, "disk", diskIndex)
 	s.crash(s.lostMachines, func(*disk.Disk) *disk.Disk { return disk.NewMemory() })
 	s.failDisk(victim, diskIndex)
+}
+
+func holdsJournal(target *disk.Disk) bool {
+	return slices.ContainsFunc(listDirectories(target), func(name string) bool { return strings.HasPrefix(name, "journal") })
 }
 
 // replaceHardware does an operator's work: it replaces failed disks and lost machines by empty ones.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,10 +16,16 @@ type fault struct {
 	inject func(s *simulation, victims []*machine) (undo func())
 }
 
-// transientFaults destroy no synced data, so any number of them may overlap on any machines.
-var transientFaults = []fault{
+// The faults of this file destroy no synced data, so any number of them may overlap on any machines.
+
+// restartingFaults make journal replicas run their restart recovery.
+var restartingFaults = []fault{
 	{"kill", (*simulation).kill},
 	{"power loss", (*simulation).cutPower},
+	{"fill disk", (*simulation).fillDisks},
+}
+
+var otherFaults = []fault{
 	{"pause", (*simulation).pause},
 	{"partition", (*simulation).partition},
 	{"partition from some", (*simulation).partitionFromSome},
@@ -30,7 +37,6 @@ var transientFaults = []fault{
 	{"suspend", (*simulation).suspend},
 	{"stall disk", (*simulation).stallDisks},
 	{"slow disk", (*simulation).slowDisks},
-	{"fill disk", (*simulation).fillDisks},
 }
 
 func (s *simulation) crash(victims []*machine, getSurvivingDisk func(*disk.Disk) *disk.Disk) func() {
@@ -105,7 +111,7 @@ func (s *simulation) partition(victims []*machine) func() {
 
 // partitionFromSome leaves machines that reach both sides, such as the gateways of a deposed leader.
 func (s *simulation) partitionFromSome(victims []*machine) func() {
-	others := s.shuffle(s.cluster.listOthers(victims))
+	others := shuffle(s.random, s.cluster.listOthers(victims))
 	return s.blockBothWays(victims, others[min(len(others), 1+s.random.IntN(3)):])
 }
 
@@ -174,17 +180,19 @@ func (s *simulation) fillDisks(victims []*machine) func() {
 	return s.applyDiskFault(victims, func(target *disk.Disk) { target.SetFull(true) })
 }
 
-func (s *simulation) shuffle(machines []*machine) []*machine {
-	shuffled := slices.Clone(machines)
-	s.random.Shuffle(len(shuffled), func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] })
+func shuffle[T any](random *rand.Rand, values []T) []T {
+	shuffled := slices.Clone(values)
+	random.Shuffle(len(shuffled), func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] })
 	return shuffled
 }
 
-// pickLeader returns the last known leader of a random shard.
+// pickLeader returns the leader of a random shard, or any machine if no shard has one.
 func (s *simulation) pickLeader() *machine {
-	shards := s.status.Load().Shards
-	leader := shards[int(s.random.Float64()*float64(len(shards)))].Leader
-	return s.cluster.machines[max(0, slices.Index(getNames(s.cluster.machines), leader))]
+	leaders := s.cluster.findLeaders()
+	if len(leaders) == 0 {
+		leaders = s.cluster.listStorageMachines()
+	}
+	return leaders[int(s.random.Float64()*float64(len(leaders)))]
 }
 
 func (s *simulation) pickVictims() []*machine {
@@ -192,11 +200,11 @@ func (s *simulation) pickVictims() []*machine {
 	case draw < 9:
 		return []*machine{s.pickLeader()}
 	case draw < 13:
-		return s.shuffle(s.cluster.machines)[:1]
+		return shuffle(s.random, s.cluster.machines)[:1]
 	case draw < 16:
 		return s.cluster.listZone(pick(s.random, zones...))
 	case draw < 19:
-		return s.shuffle(s.cluster.machines)[:2+s.random.IntN(4)]
+		return shuffle(s.random, s.cluster.machines)[:2+s.random.IntN(4)]
 	default:
 		return s.cluster.machines
 	}

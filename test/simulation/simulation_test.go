@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,11 +23,13 @@ import (
 
 // All durations are virtual time.
 const (
-	faultPhaseDuration = 20 * time.Second
+	faultPhaseDuration = 16 * time.Second
 	// progressTimeout is how soon after the last fault every gateway must serve every request.
 	progressTimeout = 30 * time.Second
 	// healthTimeout is how soon after the replacement of hardware full redundancy must be back.
 	healthTimeout = 3 * time.Minute
+	// scrubDuration covers one pass of the scrubber, which starts every 30 s.
+	scrubDuration = 45 * time.Second
 )
 
 type event struct {
@@ -43,13 +44,13 @@ type simulation struct {
 	cluster  *cluster
 	workload *workload
 	damage   damage
-	// status is the latest that any machine could obtain.
-	status atomic.Pointer[admin.Status]
 	// events are those of the fault phase that have not run yet.
 	events []event
 	// lostMachines stay down until replaceHardware.
 	lostMachines []*machine
 	duration     time.Duration
+	// failoverLatency is the longest request of checkFailover.
+	failoverLatency time.Duration
 }
 
 func newSimulation(t *testing.T, seed uint64) *simulation {
@@ -64,15 +65,32 @@ func (s *simulation) execute() {
 	defer func(start time.Time) { s.duration = time.Since(start) }(time.Now())
 	defer s.cluster.stop()
 	s.formCluster()
+	s.checkFailover()
 	s.runFaultPhase()
 
 	s.cluster.logger.Warn("PHASE the faults have stopped")
 	s.checkProgress()
 	s.readEverything()
+	if s.lostMachines != nil {
+		s.waitForStatus("every shard has six live voters", func(status *admin.Status) bool {
+			return !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.LiveVoters < 6 })
+		})
+		s.restartAndRead()
+	}
 	s.cluster.logger.Warn("PHASE replace hardware")
 	s.waitUntilHealthy()
+	if s.damage.isSilent {
+		time.Sleep(scrubDuration)
+		s.waitUntilHealthy()
+	}
 
-	// Nothing that the final reads return can come from a cache or from an unsynced write.
+	// A cluster that reports full redundancy must survive the largest promised loss again.
+	s.destroyZoneAndDisk(false)
+	s.restartAndRead()
+}
+
+// restartAndRead cuts all power, so that no read is served from a cache or from an unsynced write.
+func (s *simulation) restartAndRead() {
 	s.cluster.logger.Warn("PHASE restart")
 	s.crash(s.cluster.machines, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(nil) })()
 	s.checkProgress()
@@ -84,6 +102,7 @@ func (s *simulation) waitUntil(description string, timeout time.Duration, attemp
 	deadline := time.Now().Add(timeout)
 	for err := attempt(); err != nil; err = attempt() {
 		if time.Now().After(deadline) {
+			s.cluster.logReplicas()
 			s.t.Fatalf("timeout after %v waiting until %s: %v", timeout, description, err)
 		}
 		time.Sleep(250 * time.Millisecond)
@@ -103,18 +122,23 @@ func (s *simulation) formCluster() {
 	}
 }
 
-func (s *simulation) waitUntilHealthy() {
-	s.waitUntil("the cluster is healthy", healthTimeout, func() error {
-		s.replaceHardware()
-		status, err := s.cluster.machines[0].getStatus(s.t.Context())
+func (s *simulation) waitForStatus(description string, isExpected func(*admin.Status) bool) {
+	s.waitUntil(description, healthTimeout, func() error {
+		status, err := s.cluster.listOthers(s.lostMachines)[0].getStatus(s.t.Context())
 		if err != nil {
 			return err
 		}
-		if !status.Healthy || len(status.Nodes) != len(s.cluster.machines) {
+		if !isExpected(status) {
 			return fmt.Errorf("%d nodes, problems: %q", len(status.Nodes), status.Problems)
 		}
-		s.status.Store(status)
 		return nil
+	})
+}
+
+func (s *simulation) waitUntilHealthy() {
+	s.replaceHardware()
+	s.waitForStatus("the cluster is healthy", func(status *admin.Status) bool {
+		return status.Healthy && len(status.Nodes) == len(s.cluster.machines)
 	})
 }
 
@@ -129,18 +153,13 @@ func (s *simulation) runFaultPhase() {
 	defer s.workload.clients.Wait()
 	defer stopClients()
 	s.workload.startClients(ctx, s.random)
-	s.workload.startClient(ctx, s.random, time.Second, func(random *rand.Rand) {
-		if status, err := s.workload.pickGateway(random).getStatus(ctx); err == nil {
-			s.status.Store(status)
-		}
-	})
 
-	var enabledFaults []fault
-	for _, index := range s.random.Perm(len(transientFaults))[:2+s.random.IntN(len(transientFaults)-1)] {
-		enabledFaults = append(enabledFaults, transientFaults[index])
+	enabledFaults := shuffle(s.random, otherFaults)[:1+s.random.IntN(len(otherFaults))]
+	if !s.damage.excludesRestarts {
+		enabledFaults = append(enabledFaults, shuffle(s.random, restartingFaults)[:s.random.IntN(len(restartingFaults)+1)]...)
 	}
 	maxGap := pick(s.random, time.Second, 3*time.Second, 5*time.Second)
-	for start := 2 * time.Second; start < faultPhaseDuration; start += drawDuration(s.random, 0, maxGap) {
+	for start := time.Second; start < faultPhaseDuration; start += drawDuration(s.random, 0, maxGap) {
 		chosen := pick(s.random, enabledFaults...)
 		end := start + drawDuration(s.random, 0, pick(s.random, 300*time.Millisecond, 2*time.Second, 6*time.Second))
 		s.schedule(start, func() {
@@ -218,6 +237,6 @@ func (s *simulation) summarize(operations []history.Operation) string {
 			counters = append(counters, fmt.Sprintf("%s=%.0f", strings.TrimSuffix(strings.TrimPrefix(name, "tyto_"), "_total"), sums[name]))
 		}
 	}
-	return fmt.Sprintf("%+v, damage: %s, virtual time: %v, outcomes: %v\ncounters: %s",
-		s.cluster.settings, s.damage.name, s.duration.Round(time.Second), outcomeCounts, strings.Join(counters, " "))
+	return fmt.Sprintf("%+v, damage: %s, failover: %v, virtual time: %v, outcomes: %v\ncounters: %s",
+		s.cluster.settings, s.damage.name, s.failoverLatency.Round(time.Millisecond), s.duration.Round(time.Second), outcomeCounts, strings.Join(counters, " "))
 }

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -10,7 +12,8 @@ import (
 )
 
 const (
-	diskCheckInterval = time.Second
+	diskCheckInterval  = time.Second
+	labelCheckInterval = 30 * time.Second
 	// maxStalledChecks is how many consecutive checks may find one operation pending before the disk
 	// counts as failed. Counting checks instead of time keeps a paused process from failing its disks.
 	maxStalledChecks = 30
@@ -58,6 +61,20 @@ func (n *Node) watchDisk(ctx context.Context, watched *nodeDisk) {
 		if err := watched.Err(); err != nil {
 			n.logger.Error("the disk has failed", "disk", watched.Path(), "error", err)
 			return
+		}
+	}
+}
+
+// keepLabelIntact rewrites a damaged label while the node still knows it. Otherwise the next start
+// would refuse a disk that the cluster counts as healthy.
+func (n *Node) keepLabelIntact(ctx context.Context, watched *nodeDisk) {
+	for clock.Sleep(ctx, labelCheckInterval) && watched.Err() == nil {
+		isDamaged := slices.ContainsFunc(labelFileNames, func(name string) bool {
+			_, err := readChecksummedFile(watched.Disk, name)
+			return errors.Is(err, errChecksumMismatch)
+		})
+		if isDamaged {
+			n.logger.Warn("rewriting a damaged label", "disk", watched.Path(), "error", watched.writeLabel())
 		}
 	}
 }

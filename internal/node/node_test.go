@@ -132,6 +132,19 @@ func TestStoreIsKeptWhileItsDiskIsBrieflyFull(t *testing.T) {
 	})
 }
 
+func TestRunningNodeRepairsBothCopiesOfALabel(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		damaged := cluster.configs["b2"].JournalDisk
+		for _, name := range labelFileNames {
+			require.NoError(t, damaged.FlipBits(damaged.Join(name), 0))
+		}
+		time.Sleep(labelCheckInterval)
+		config := cluster.stopNode("b2")
+		cluster.startNode(config)
+		require.NoError(t, config.JournalDisk.Err())
+	})
+}
+
 func TestStoresSurviveAllJournalDisksFilling(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		for _, config := range cluster.configs {

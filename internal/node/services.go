@@ -105,6 +105,7 @@ func (n *Node) startServices(view *topology.View) *services {
 	for _, watched := range n.listWorkingDisks() {
 		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, view, watched) })
 		n.startLoop(func(ctx context.Context) { n.watchDisk(ctx, watched) })
+		n.startLoop(func(ctx context.Context) { n.keepLabelIntact(ctx, watched) })
 	}
 	for _, dataDisk := range n.dataDisks {
 		n.startLoop(func(ctx context.Context) { s.attachDisk(ctx, dataDisk) })

@@ -29,8 +29,8 @@ const (
 	// with other tests.
 	Timeout      = 2 * time.Minute
 	pollInterval = 50 * time.Millisecond
-	// binaryVariable names an executable to test in place of one built from the working tree.
-	binaryVariable = "TYTO_TEST_BINARY"
+	// BinaryVariable names an executable to test in place of one built from the working tree.
+	BinaryVariable = "TYTO_TEST_BINARY"
 )
 
 // Binary is the path of the tyto executable. Main sets it.
@@ -40,7 +40,7 @@ var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA
 
 // Main builds the executable, runs the tests and returns the exit code.
 func Main(m *testing.M) int {
-	if Binary = os.Getenv(binaryVariable); Binary != "" {
+	if Binary = os.Getenv(BinaryVariable); Binary != "" {
 		return m.Run()
 	}
 	directory, err := os.MkdirTemp("", "tyto-binary-")

@@ -19,7 +19,8 @@ type Config struct {
 	SplitKeys      [][]byte
 	SpareNodeCount int
 	Coherence      coherence.Mode
-	// ConfigureServer and ConfigureClient, if not nil, may change each configuration.
+	// These functions, if not nil, may change each configuration.
+	ConfigureStore  func(*journaltest.Node, *journal.Config)
 	ConfigureServer func(*journaltest.Node, *metadata.ServerConfig)
 	ConfigureClient func(*metadata.ClientConfig)
 }
@@ -50,6 +51,7 @@ func Start(test testing.TB, config Config) *Cluster {
 	return &Cluster{test: test, config: config, Cluster: journaltest.Start(test, journaltest.Config{
 		SplitKeys:      config.SplitKeys,
 		SpareNodeCount: config.SpareNodeCount,
+		Configure:      config.ConfigureStore,
 		NewApplication: func(node *journaltest.Node) journal.Application {
 			serverConfig := metadata.ServerConfig{Transport: node.Transport, View: node.View, Clock: node.Clock, Coherence: config.Coherence}
 			if config.ConfigureServer != nil {

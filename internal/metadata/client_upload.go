@@ -2,7 +2,7 @@ package metadata
 
 import "context"
 
-// CreateUpload starts a multipart upload of key.
+// CreateUpload starts a multipart upload of key. upload.Id must never have been used for that key.
 func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, upload *Upload) error {
 	return c.commitByName(ctx, bucketName, key, &Command{
 		Operation: Operation_OPERATION_CREATE_UPLOAD, UploadId: upload.Id,

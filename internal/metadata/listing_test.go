@@ -85,7 +85,7 @@ func (f *fixture) changeRandomKeys(random *rand.Rand, sizes map[string]uint64) {
 		sizes[key] = object.Size
 		f.putObject(key, object)
 	}
-	f.createUpload(drawKey(random, 1, 4), "id", makePart(1, 1, 1))
+	f.createUpload(drawKey(random, 1, 4), fmt.Sprint(random.Uint64()), makePart(1, 1, 1))
 	run := slices.Sorted(maps.Keys(sizes))[random.IntN(len(sizes)):]
 	var deletions []metadata.Deletion
 	for _, key := range run[:min(len(run), 15)] {

@@ -27,6 +27,7 @@ type shardState struct {
 	sessions           *session.Table
 	storedSessionFloor uint64
 	fences             fenceSet
+	uploads            uploadCache
 
 	// closedBuckets maps a bucket ID to the highest generation that the shard refuses (I13). The
 	// applying goroutine writes it under closedBucketsMutex, and reads it without.
@@ -35,7 +36,7 @@ type shardState struct {
 }
 
 func loadShardState(reader journal.Reader) (*shardState, error) {
-	state := &shardState{span: routing.GetSpan(reader.Shard())}
+	state := &shardState{span: routing.GetSpan(reader.Shard()), uploads: make(uploadCache)}
 	var err error
 	if state.sessions, err = loadSessions(reader); err != nil {
 		return nil, err
@@ -142,14 +143,15 @@ func (s *shardState) execute(batch journal.Batch, command *Command) (Status, err
 	case Operation_OPERATION_SET_TAGS:
 		return setTags(batch, command)
 	case Operation_OPERATION_CREATE_UPLOAD:
-		return Status_STATUS_OK, batch.Set(uploadTable, keys.EncodeUpload(command.Key, command.UploadId), command.Value)
+		return Status_STATUS_OK, s.createUpload(batch, command)
 	case Operation_OPERATION_PUT_PART:
-		return putPart(batch, command)
+		return s.putPart(batch, command)
 	case Operation_OPERATION_COMPLETE_UPLOAD:
-		return completeUpload(batch, command)
+		return s.completeUpload(batch, command)
 	case Operation_OPERATION_ABORT_UPLOAD:
-		return abortUpload(batch, command)
+		return s.abortUpload(batch, command)
 	case Operation_OPERATION_MOVE_SEGMENTS:
+		s.uploads.remove(command)
 		return Status_STATUS_OK, moveSegments(batch, command)
 	case Operation_OPERATION_DROP_LAYOUT:
 		return Status_STATUS_OK, dropUnusedLayout(batch, command.Key)

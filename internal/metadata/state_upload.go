@@ -8,25 +8,21 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
-func putPart(batch journal.Batch, command *Command) (Status, error) {
-	_, found, err := batch.Get(uploadTable, keys.EncodeUpload(command.Key, command.UploadId))
-	if err != nil || !found {
+func (s *shardState) createUpload(batch journal.Batch, command *Command) error {
+	s.uploads.add(command)
+	return batch.Set(uploadTable, keys.EncodeUpload(command.Key, command.UploadId), command.Value)
+}
+
+func (s *shardState) putPart(batch journal.Batch, command *Command) (Status, error) {
+	if found, err := s.uploads.hasUpload(batch, command); err != nil || !found {
 		return Status_STATUS_NO_SUCH_UPLOAD, err
 	}
+	s.uploads.recordPart(command)
 	return Status_STATUS_OK, batch.Set(partTable, keys.EncodePart(command.Key, command.UploadId, command.PartNumber), command.Value)
 }
 
-// loadUpload returns a nil upload if it is absent.
-func loadUpload(reader journal.Reader, command *Command) (*Upload, []partRow, error) {
-	upload, err := getRecord[Upload](reader, uploadTable, keys.EncodeUpload(command.Key, command.UploadId))
-	if err != nil || upload == nil {
-		return nil, nil, err
-	}
-	rows, err := loadPartRows(reader, partTable, keys.GetPrefixSpan(keys.EncodePartPrefix(command.Key, command.UploadId)))
-	return upload, rows, err
-}
-
-func deleteUpload(batch journal.Batch, command *Command, rows []partRow) error {
+func (s *shardState) deleteUpload(batch journal.Batch, command *Command, rows []partRow) error {
+	s.uploads.remove(command)
 	if err := deletePartRows(batch, partTable, rows); err != nil {
 		return err
 	}
@@ -44,21 +40,25 @@ func getCompletedObject(reader journal.Reader, objectKey, uploadID []byte) (*Obj
 
 // completeUpload takes the locations from the part rows and not from the command, because
 // compaction may have moved them since the client listed the parts (I12).
-func completeUpload(batch journal.Batch, command *Command) (Status, error) {
+func (s *shardState) completeUpload(batch journal.Batch, command *Command) (Status, error) {
 	object := &Object{}
 	if decodeRecord(command.Value, object) != nil {
 		return Status_STATUS_INVALID_REQUEST, nil
 	}
-	upload, rows, err := loadUpload(batch, command)
+	found, err := s.uploads.hasUpload(batch, command)
 	if err != nil {
 		return 0, err
 	}
-	if upload == nil {
+	if !found {
 		completed, err := getCompletedObject(batch, command.Key, command.UploadId)
 		if completed == nil || !bytes.Equal(completed.Md5, object.Md5) {
 			return Status_STATUS_NO_SUCH_UPLOAD, err
 		}
 		return Status_STATUS_OK, nil
+	}
+	rows, err := s.uploads.loadParts(batch, command)
+	if err != nil {
+		return 0, err
 	}
 	parts, isComplete := selectParts(rows, command.Parts)
 	if !isComplete {
@@ -76,7 +76,7 @@ func completeUpload(batch journal.Batch, command *Command) (Status, error) {
 			return 0, err
 		}
 	}
-	if err := deleteUpload(batch, command, rows); err != nil {
+	if err := s.deleteUpload(batch, command, rows); err != nil {
 		return 0, err
 	}
 	return Status_STATUS_OK, batch.Set(mainTable, command.Key, encodeRecord(object))
@@ -105,16 +105,20 @@ func (t *ActivityTime) isBefore(unixMilliseconds int64, epoch uint32) bool {
 	return t.UnixMilliseconds < unixMilliseconds || t.Epoch < epoch
 }
 
-func abortUpload(batch journal.Batch, command *Command) (Status, error) {
-	upload, rows, err := loadUpload(batch, command)
+func (s *shardState) abortUpload(batch journal.Batch, command *Command) (Status, error) {
+	upload, err := getRecord[Upload](batch, uploadTable, keys.EncodeUpload(command.Key, command.UploadId))
 	if err != nil || upload == nil {
 		return Status_STATUS_NO_SUCH_UPLOAD, err
+	}
+	rows, err := s.uploads.loadParts(batch, command)
+	if err != nil {
+		return 0, err
 	}
 	isRecent := func(row partRow) bool { return command.IdleSince.isBefore(row.part.ModifiedTime, row.part.Epoch) }
 	if command.IdleSince != nil && (command.IdleSince.isBefore(upload.CreatedTime, upload.Epoch) || slices.ContainsFunc(rows, isRecent)) {
 		return Status_STATUS_CONFLICT, nil
 	}
-	return Status_STATUS_OK, deleteUpload(batch, command, rows)
+	return Status_STATUS_OK, s.deleteUpload(batch, command, rows)
 }
 
 // readPartPage reads the upload after its parts: if it still exists, no completion or abort has

@@ -220,8 +220,9 @@ type CommandBatch struct {
 	// The highest session floor that the client had seen when it created the session.
 	SessionFloor uint64 `protobuf:"varint,3,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
 	// The client no longer waits for any sequence number below this one.
-	Watermark     uint64     `protobuf:"varint,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Commands      []*Command `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
+	Watermark uint64 `protobuf:"varint,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// Encoded Command messages, so that a replica can decode each into the same memory.
+	Commands      [][]byte `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,7 +285,7 @@ func (x *CommandBatch) GetWatermark() uint64 {
 	return 0
 }
 
-func (x *CommandBatch) GetCommands() []*Command {
+func (x *CommandBatch) GetCommands() [][]byte {
 	if x != nil {
 		return x.Commands
 	}
@@ -579,14 +580,14 @@ var File_internal_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/command.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1einternal/metadata/record.proto\"\xcb\x01\n" +
+	"\x1finternal/metadata/command.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1einternal/metadata/record.proto\"\xb3\x01\n" +
 	"\fCommandBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
-	"\twatermark\x18\x04 \x01(\x04R\twatermark\x122\n" +
-	"\bcommands\x18\x05 \x03(\v2\x16.tyto.metadata.CommandR\bcommands\"\xff\x04\n" +
+	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
+	"\bcommands\x18\x05 \x03(\fR\bcommands\"\xff\x04\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -683,18 +684,17 @@ var file_internal_metadata_command_proto_goTypes = []any{
 	(*extent.Segment)(nil), // 8: tyto.extent.Segment
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
-	3, // 0: tyto.metadata.CommandBatch.commands:type_name -> tyto.metadata.Command
-	0, // 1: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
-	6, // 2: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
-	7, // 3: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
-	5, // 4: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
-	4, // 5: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
-	8, // 6: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0, // 0: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
+	6, // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
+	7, // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
+	5, // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
+	4, // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
+	8, // 5: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }

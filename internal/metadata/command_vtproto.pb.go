@@ -31,9 +31,11 @@ func (m *CommandBatch) CloneVT() *CommandBatch {
 	r.SessionFloor = m.SessionFloor
 	r.Watermark = m.Watermark
 	if rhs := m.Commands; rhs != nil {
-		tmpContainer := make([]*Command, len(rhs))
+		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
 		}
 		r.Commands = tmpContainer
 	}
@@ -178,16 +180,8 @@ func (this *CommandBatch) EqualVT(that *CommandBatch) bool {
 	}
 	for i, vx := range this.Commands {
 		vy := that.Commands[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Command{}
-			}
-			if q == nil {
-				q = &Command{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -381,12 +375,9 @@ func (m *CommandBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Commands) > 0 {
 		for iNdEx := len(m.Commands) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Commands[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i -= len(m.Commands[iNdEx])
+			copy(dAtA[i:], m.Commands[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Commands[iNdEx])))
 			i--
 			dAtA[i] = 0x2a
 		}
@@ -694,8 +685,8 @@ func (m *CommandBatch) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Watermark))
 	}
 	if len(m.Commands) > 0 {
-		for _, e := range m.Commands {
-			l = e.SizeVT()
+		for _, b := range m.Commands {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -915,7 +906,7 @@ func (m *CommandBatch) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Commands", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -925,25 +916,23 @@ func (m *CommandBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Commands = append(m.Commands, &Command{})
-			if err := m.Commands[len(m.Commands)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Commands = append(m.Commands, make([]byte, postIndex-iNdEx))
+			copy(m.Commands[len(m.Commands)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1792,7 +1781,7 @@ func (m *CommandBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Commands", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1802,25 +1791,22 @@ func (m *CommandBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Commands = append(m.Commands, &Command{})
-			if err := m.Commands[len(m.Commands)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
+			m.Commands = append(m.Commands, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -59,9 +59,13 @@ func (m *memoryShard) split(key []byte) (right *memoryShard) {
 	return right
 }
 
-func (m *memoryShard) applyBatch(batch *CommandBatch) *CommitResponse {
-	batch.FormatVersion = formatVersion
-	result, err := m.state.Apply(m, encodeMessage(batch))
+func (m *memoryShard) applyBatch(header *CommandBatch, commands ...*Command) *CommitResponse {
+	header.FormatVersion = formatVersion
+	batch := encodeMessage(header)
+	for _, command := range commands {
+		batch = appendCommand(batch, command)
+	}
+	result, err := m.state.Apply(m, batch)
 	require.NoError(m.t, err)
 	require.NoError(m.t, m.state.Flush(m))
 	return result.(*CommitResponse)
@@ -69,7 +73,7 @@ func (m *memoryShard) applyBatch(batch *CommandBatch) *CommitResponse {
 
 // apply uses session 1 and the sequence number in command.
 func (m *memoryShard) apply(command *Command) Status {
-	return m.applyBatch(&CommandBatch{SessionId: 1, Commands: []*Command{command}}).Statuses[0]
+	return m.applyBatch(&CommandBatch{SessionId: 1}, command).Statuses[0]
 }
 
 func (m *memoryShard) read(request *ReadRequest) *ReadResponse {

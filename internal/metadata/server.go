@@ -157,15 +157,33 @@ func hashObjectKey(objectKey []byte) (uint64, bool) {
 	return coherence.HashKey(bucketID, unsafe.String(unsafe.SliceData(key), len(key))), true
 }
 
+// inspectBatch returns the first key of an encoded CommandBatch, the hashes of the objects that it
+// may change, and its number of commands.
+func inspectBatch(encoded []byte) (firstKey []byte, keyHashes []uint64, commandCount int, err error) {
+	batch, err := decodeCommandBatch(encoded)
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	command, keyHashes := &Command{}, make([]uint64, 0, len(batch.Commands))
+	for _, encodedCommand := range slices.Backward(batch.Commands) {
+		if err := command.decode(encodedCommand); err != nil {
+			return nil, nil, 0, err
+		}
+		if hash, isObjectKey := hashObjectKey(command.Key); isObjectKey && command.mayChangeObject() {
+			keyHashes = append(keyHashes, hash)
+		}
+	}
+	return command.Key, keyHashes, len(batch.Commands), nil
+}
+
 // serveCommit decodes the batch before it proposes the same bytes, because a batch that Apply
 // cannot decode would fail every replica.
 func (s *Server) serveCommit(_ rpc.Peer, request *CommitRequest, reply func(*CommitResponse, error)) {
-	batch, err := decodeCommandBatch(request.Batch)
+	firstKey, keyHashes, commandCount, err := inspectBatch(request.Batch)
 	if err != nil {
 		reply(nil, err)
 		return
 	}
-	firstKey, commandCount := batch.Commands[0].Key, len(batch.Commands)
 	s.batchCount.Inc()
 	s.commandCount.Add(float64(commandCount))
 	finish := func(result any, err error) {
@@ -182,12 +200,6 @@ func (s *Server) serveCommit(_ rpc.Peer, request *CommitRequest, reply func(*Com
 	if state == nil {
 		finish(nil, &journal.NotLeaderError{})
 		return
-	}
-	keyHashes := make([]uint64, 0, commandCount)
-	for _, command := range batch.Commands {
-		if hash, isObjectKey := hashObjectKey(command.Key); isObjectKey && command.mayChangeObject() {
-			keyHashes = append(keyHashes, hash)
-		}
 	}
 	s.gate.propose(state.replica, keyHashes, request.Batch, finish)
 }

@@ -79,6 +79,15 @@ func decodeCommandBatch(encoded []byte) (*CommandBatch, error) {
 	return commands, nil
 }
 
+// decode replaces the content of c, which then aliases encoded.
+func (c *Command) decode(encoded []byte) error {
+	*c = Command{}
+	if err := c.UnmarshalVTUnsafe(encoded); err != nil {
+		return fmt.Errorf("decode command: %w", err)
+	}
+	return nil
+}
+
 // Apply implements journal.StateMachine. The result is a *CommitResponse.
 func (s *shardState) Apply(batch journal.Batch, encoded []byte) (any, error) {
 	commands, err := decodeCommandBatch(encoded)
@@ -87,7 +96,11 @@ func (s *shardState) Apply(batch journal.Batch, encoded []byte) (any, error) {
 	}
 	response := &CommitResponse{Statuses: make([]Status, len(commands.Commands))}
 	entry := s.sessions.Open(commands.SessionId, commands.SessionFloor, commands.Watermark)
-	for index, command := range commands.Commands {
+	command := &Command{}
+	for index, encodedCommand := range commands.Commands {
+		if err := command.decode(encodedCommand); err != nil {
+			return nil, err
+		}
 		status := &response.Statuses[index]
 		switch {
 		case !s.span.Contains(command.Key):

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -32,12 +33,19 @@ func makeFence(sequence uint64, id extent.ID, oldestActiveEpoch uint32) *Command
 	}
 }
 
+func makeMove(sequence uint64, key string, source, destination extent.ID) *Command {
+	return &Command{
+		Sequence: sequence, Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: encodeTestKey(key), ExtentIds: []uint64{uint64(destination)},
+		Moves: []*SegmentMove{{OldExtentId: uint64(source), OldOffset: 4096, Segment: makeTestPart(destination).Segments[0]}},
+	}
+}
+
 // makeUploadCommands returns the creation, the only part and the completion of an upload.
 func makeUploadCommands(firstSequence uint64, key string, part *Part) []*Command {
 	commands := []*Command{
 		{Operation: Operation_OPERATION_CREATE_UPLOAD, Value: encodeRecord(&Upload{Id: []byte("id")})},
-		{Operation: Operation_OPERATION_PUT_PART, Value: encodeRecord(part), PartNumber: 1, ExtentIds: getExtentIDs(part)},
-		{Operation: Operation_OPERATION_COMPLETE_UPLOAD, Value: encodeRecord(&Object{}), Parts: []*Part{{Number: 1, WriteId: part.WriteId}}},
+		{Operation: Operation_OPERATION_PUT_PART, Value: encodeRecord(part), PartNumber: part.Number, ExtentIds: getExtentIDs(part)},
+		{Operation: Operation_OPERATION_COMPLETE_UPLOAD, Value: encodeRecord(&Object{}), Parts: []*Part{{Number: part.Number, WriteId: part.WriteId}}},
 	}
 	for index, command := range commands {
 		command.Sequence, command.Key, command.UploadId = firstSequence+uint64(index), encodeTestKey(key), []byte("id")
@@ -104,7 +112,7 @@ func TestI2RetryOfAConditionalPutReturnsItsFirstResult(t *testing.T) {
 
 func TestI2CommandBelowTheWatermarkIsRefused(t *testing.T) {
 	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
-		shard.applyBatch(&CommandBatch{SessionId: 1, Watermark: 200, Commands: []*Command{makePut(200, "z", "new")}})
+		shard.applyBatch(&CommandBatch{SessionId: 1, Watermark: 200}, makePut(200, "z", "new"))
 		shard = handOver()
 		shard.requireStatus(Status_STATUS_SEQUENCE_EXPIRED, makePut(0, "z", "old"))
 		require.Equal(shard.t, "new", string(shard.getObject("z").Md5))
@@ -115,7 +123,7 @@ func TestI2EvictedSessionIsRefused(t *testing.T) {
 	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
 		shard.requireStatus(Status_STATUS_OK, makePut(0, "z", "old"))
 		for id := range uint64(maxSessionsPerShard) {
-			shard.applyBatch(&CommandBatch{SessionId: 2 + id, Commands: []*Command{makePut(0, "z", "new")}})
+			shard.applyBatch(&CommandBatch{SessionId: 2 + id}, makePut(0, "z", "new"))
 		}
 		shard = handOver()
 		shard.requireStatus(Status_STATUS_SESSION_EXPIRED, makePut(0, "z", "old"))
@@ -127,21 +135,52 @@ func TestI2EvictedSessionIsRefused(t *testing.T) {
 func TestCommandForTheOtherHalfOfASplitIsNotRecorded(t *testing.T) {
 	left := newMemoryShard(t)
 	right := left.split(encodeTestKey("m"))
-	batch := &CommandBatch{SessionId: 1, Commands: []*Command{makePut(0, "a", "left"), makePut(1, "z", "right")}}
-	require.Equal(t, []Status{Status_STATUS_OK, Status_STATUS_WRONG_SHARD}, left.applyBatch(batch).Statuses)
-	require.Equal(t, []Status{Status_STATUS_WRONG_SHARD, Status_STATUS_OK}, right.applyBatch(batch).Statuses)
+	header, commands := &CommandBatch{SessionId: 1}, []*Command{makePut(0, "a", "left"), makePut(1, "z", "right")}
+	require.Equal(t, []Status{Status_STATUS_OK, Status_STATUS_WRONG_SHARD}, left.applyBatch(header, commands...).Statuses)
+	require.Equal(t, []Status{Status_STATUS_WRONG_SHARD, Status_STATUS_OK}, right.applyBatch(header, commands...).Statuses)
 	require.Equal(t, "right", string(right.getObject("z").Md5))
 }
 
 func TestBatchOfPlainPutsReadsNothingAndWritesOneSessionRow(t *testing.T) {
-	shard, batch := newMemoryShard(t), &CommandBatch{SessionId: 1}
+	shard := newMemoryShard(t)
+	var commands []*Command
 	for sequence := range uint64(100) {
-		batch.Commands = append(batch.Commands, makePut(sequence, "key", "content", makeTestPart(1)))
+		commands = append(commands, makePut(sequence, "key", "content", makeTestPart(1)))
 	}
 	shard.readCount, shard.writeCount = 0, 0
-	shard.applyBatch(batch)
+	shard.applyBatch(&CommandBatch{SessionId: 1}, commands...)
 	require.Zero(t, shard.readCount)
 	require.Equal(t, 101, shard.writeCount)
+}
+
+func TestOnePartUploadReadsNothing(t *testing.T) {
+	shard := newMemoryShard(t)
+	shard.readCount = 0
+	shard.requireStatus(Status_STATUS_OK, makeUploadCommands(0, "key", makeTestPart(1))...)
+	require.Zero(t, shard.readCount)
+}
+
+// A replica that restarts after every command has no cached upload, and must not diverge.
+func TestResultsDoNotDependOnTheStateInMemory(t *testing.T) {
+	rapid.Check(t, func(random *rapid.T) {
+		running, restarting := newMemoryShard(t), newMemoryShard(t)
+		uploadIDs := [][]byte{[]byte("absent")}
+		for sequence := range uint64(30) {
+			part := makeTestPart(extent.ID(rapid.IntRange(1, 2).Draw(random, "extent")))
+			part.Number = rapid.Uint32Range(1, 2).Draw(random, "number")
+			command := rapid.SampledFrom(append(makeUploadCommands(0, "key", part),
+				&Command{Operation: Operation_OPERATION_ABORT_UPLOAD}, makeMove(0, "key", 1, 2), makeMove(0, "key", 2, 3))).Draw(random, "command")
+			command.UploadId = uploadIDs[max(0, len(uploadIDs)-rapid.IntRange(1, 2).Draw(random, "age"))]
+			if command.Operation == Operation_OPERATION_CREATE_UPLOAD {
+				command.UploadId = []byte{byte(sequence)}
+				uploadIDs = append(uploadIDs, command.UploadId)
+			}
+			command.Sequence, command.Key = sequence, encodeTestKey("key")
+			restarting.reopen()
+			require.Equal(random, restarting.apply(command), running.apply(command))
+			require.Equal(random, restarting.tables, running.tables)
+		}
+	})
 }
 
 func TestI12FenceRefusesLateCommitsAndMoves(t *testing.T) {
@@ -157,7 +196,7 @@ func TestI12FenceRefusesLateCommitsAndMoves(t *testing.T) {
 		shard.requireStatus(Status_STATUS_OK, upload[0])
 		shard.requireStatus(Status_STATUS_EXTENT_FENCED, upload[1],
 			makePut(4, "z", "late", makeTestPart(fenced)), makePut(5, "z", "late", makeTestPart(olderEpoch)),
-			&Command{Sequence: 6, Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: encodeTestKey("z"), ExtentIds: []uint64{uint64(fenced)}})
+			makeMove(6, "z", sameEpoch, fenced))
 		shard.requireStatus(Status_STATUS_OK, makePut(7, "z", "active", makeTestPart(sameEpoch)))
 	})
 }
@@ -184,26 +223,17 @@ func TestI12CompletionDuringALivenessCheckHidesNoFrame(t *testing.T) {
 func TestI12CompletionUsesTheMovedLocation(t *testing.T) {
 	shard, source, destination := newMemoryShard(t), extent.NewID(1), extent.NewID(1)
 	upload := makeUploadCommands(0, "a", makeTestPart(source))
-	shard.requireStatus(Status_STATUS_OK, upload[0], upload[1], makeFence(3, source, 0), &Command{
-		Sequence: 4, Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: encodeTestKey("a"),
-		Moves: []*SegmentMove{{OldExtentId: uint64(source), OldOffset: 4096, Segment: makeTestPart(destination).Segments[0]}},
-	}, upload[2])
+	shard.requireStatus(Status_STATUS_OK, upload[0], upload[1], makeFence(3, source, 0), makeMove(4, "a", source, destination), upload[2])
 	require.Equal(t, []uint64{uint64(destination)}, getExtentIDs(shard.getObject("a").Parts...))
 }
 
 func TestMoveChangesOnlyTheRecordThatReferencesTheFrame(t *testing.T) {
 	shard := newMemoryShard(t)
-	makeMove := func(sequence uint64, source, destination extent.ID) *Command {
-		return &Command{
-			Sequence: sequence, Operation: Operation_OPERATION_MOVE_SEGMENTS, Key: encodeTestKey("a"),
-			Moves: []*SegmentMove{{OldExtentId: uint64(source), OldOffset: 4096, Segment: makeTestPart(destination).Segments[0]}},
-		}
-	}
-	shard.requireStatus(Status_STATUS_OK, makePut(0, "a", "content", makeTestPart(1)), makeMove(1, 1, 2), makeMove(2, 1, 3))
+	shard.requireStatus(Status_STATUS_OK, makePut(0, "a", "content", makeTestPart(1)), makeMove(1, "a", 1, 2), makeMove(2, "a", 1, 3))
 	expected := &Object{Md5: []byte("content"), Revision: 1, Parts: []*Part{makeTestPart(2)}}
 	require.True(t, expected.EqualVT(shard.getObject("a")))
 
-	shard.requireStatus(Status_STATUS_OK, &Command{Sequence: 3, Operation: Operation_OPERATION_DELETE_OBJECT, Key: encodeTestKey("a")}, makeMove(4, 2, 3))
+	shard.requireStatus(Status_STATUS_OK, &Command{Sequence: 3, Operation: Operation_OPERATION_DELETE_OBJECT, Key: encodeTestKey("a")}, makeMove(4, "a", 2, 3))
 	require.Nil(t, shard.getObject("a"))
 }
 

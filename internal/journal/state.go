@@ -75,6 +75,10 @@ type tableIterator struct {
 
 func (i *tableIterator) Key() []byte { return i.Iterator.Key()[1:] }
 
+// Next seeks past the older versions of the current key. Pebble's Next steps through them, and the
+// memtable holds thousands of a key that is often overwritten.
+func (i *tableIterator) Next() bool { return i.NextPrefix() }
+
 func (i *tableIterator) SeekGE(key []byte) bool {
 	i.keyBuffer = appendTableKey(i.keyBuffer[:0], i.table, key)
 	return i.Iterator.SeekGE(i.keyBuffer)

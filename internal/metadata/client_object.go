@@ -184,7 +184,7 @@ func getListSpan(bucketID uint64, query ListQuery) keys.Span {
 	start := keys.EncodeObject(bucketID, query.StartAfter)
 	switch {
 	case commonPrefix != nil:
-		start = getPrefixEnd(bucketID, string(commonPrefix))
+		start = encodePrefixEnd(start, bucketID, commonPrefix)
 	case len(query.StartAfterUploadID) > 0:
 		start = keys.GetSuccessor(keys.EncodeUpload(start, query.StartAfterUploadID))
 	default:

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -46,6 +47,9 @@ const (
 	// maxPageSize ends a page of rows or parts, in bytes.
 	maxPageSize = 1 << 20
 )
+
+// viewAsString does not copy data, which must not change while the result is in use.
+func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
 type message interface {
 	SizeVT() int

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"fmt"
-	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -89,7 +88,7 @@ func decodeListEntries(entries []ListEntry, page []byte, query Query) ([]ListEnt
 			return nil, fmt.Errorf("decode listing: %w", protowire.ParseError(min(keySize, summarySize)))
 		}
 		page = page[keySize+summarySize:]
-		entry := ListEntry{Key: unsafe.String(unsafe.SliceData(key), len(key)), IsPrefix: len(summary) == 0}
+		entry := ListEntry{Key: viewAsString(key), IsPrefix: len(summary) == 0}
 		var err error
 		switch {
 		case entry.IsPrefix:

@@ -10,7 +10,6 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -153,8 +152,7 @@ func hashObjectKey(objectKey []byte) (uint64, bool) {
 	if !isObjectKey {
 		return 0, false
 	}
-	key := keys.DecodeObject(objectKey)
-	return coherence.HashKey(bucketID, unsafe.String(unsafe.SliceData(key), len(key))), true
+	return coherence.HashKey(bucketID, viewAsString(keys.DecodeObject(objectKey))), true
 }
 
 // inspectBatch returns the first key of an encoded CommandBatch, the hashes of the objects that it

@@ -51,9 +51,9 @@ func findCommonPrefix(key []byte, prefixSize int, delimiter []byte) []byte {
 	return key[:prefixSize+index+len(delimiter)]
 }
 
-// getPrefixEnd returns the first routing key after all keys that start with prefix.
-func getPrefixEnd(bucketID uint64, prefix string) []byte {
-	return keys.GetPrefixSpan(keys.EncodeObject(bucketID, prefix)).End
+// encodePrefixEnd overwrites buffer with the first routing key after all that start with prefix.
+func encodePrefixEnd(buffer []byte, bucketID uint64, prefix []byte) []byte {
+	return keys.AdvancePastPrefix(keys.AppendObject(buffer[:0], bucketID, viewAsString(prefix)))
 }
 
 // readListPage lists mainTable or uploadTable from one iterator, so the page is a snapshot of the
@@ -91,7 +91,7 @@ func readListPage(reader journal.Reader, request *ReadRequest, table journal.Tab
 			return response, nil
 		}
 		if prefix != nil {
-			position = getPrefixEnd(bucketID, string(prefix))
+			position = encodePrefixEnd(position, bucketID, prefix)
 			isValid = iterator.SeekGE(position)
 		} else {
 			isValid = iterator.Next()

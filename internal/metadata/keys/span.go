@@ -8,13 +8,17 @@ type Span struct {
 }
 
 // GetPrefixSpan returns the keys that start with prefix.
-func GetPrefixSpan(prefix []byte) Span {
+func GetPrefixSpan(prefix []byte) Span { return Span{prefix, AdvancePastPrefix(bytes.Clone(prefix))} }
+
+// AdvancePastPrefix overwrites prefix with the first key after all that start with it, and returns
+// that key, or nil if there is none.
+func AdvancePastPrefix(prefix []byte) []byte {
 	for index := len(prefix) - 1; index >= 0; index-- {
-		if prefix[index] != 0xff {
-			return Span{prefix, append(prefix[:index:index], prefix[index]+1)}
+		if prefix[index]++; prefix[index] != 0 {
+			return prefix[:index+1]
 		}
 	}
-	return Span{Start: prefix}
+	return nil
 }
 
 // GetSuccessor returns the first key after key.

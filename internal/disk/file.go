@@ -14,13 +14,16 @@ const Alignment = 4096
 
 // NewAlignedBuffer returns size zero bytes at an address that suits direct I/O.
 func NewAlignedBuffer(size int) []byte {
-	if buffer := make([]byte, size); getMisalignment(buffer) == 0 {
+	if buffer := make([]byte, size); IsAligned(buffer) {
 		return buffer // The allocator aligns most multiples of the page size by itself.
 	}
 	buffer := make([]byte, size+Alignment)
 	start := (Alignment - getMisalignment(buffer)) % Alignment
 	return buffer[start : start+size : start+size]
 }
+
+// IsAligned reports whether the address of buffer suits direct I/O.
+func IsAligned(buffer []byte) bool { return getMisalignment(buffer) == 0 }
 
 func getMisalignment(buffer []byte) int {
 	return int(uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % Alignment)
@@ -84,7 +87,7 @@ var errMisaligned = errors.Join(errors.New("direct I/O with an unaligned offset,
 
 // transfer checks the alignment itself, so that a mistake shows on every kind of file system.
 func (f *file) transfer(kind operationKind, buffer []byte, offset int64, operation func() (int, error)) (int, error) {
-	if f.isDirect && len(buffer) > 0 && (offset%Alignment != 0 || len(buffer)%Alignment != 0 || getMisalignment(buffer) != 0) {
+	if f.isDirect && len(buffer) > 0 && (offset%Alignment != 0 || len(buffer)%Alignment != 0 || !IsAligned(buffer)) {
 		return 0, errMisaligned
 	}
 	if offset < 0 {

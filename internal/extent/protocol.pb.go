@@ -100,11 +100,12 @@ type AppendRequest struct {
 	ExtentId uint64                 `protobuf:"fixed64,2,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
 	// offset and the length of data are multiples of 4 KiB.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data   []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	// The bytes come from compaction: they use the background queue, and may use the space reserve.
 	Background bool `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	// The bytes are small objects, which are likely to be read soon.
-	KeepInMemory  bool `protobuf:"varint,6,opt,name=keep_in_memory,json=keepInMemory,proto3" json:"keep_in_memory,omitempty"`
+	KeepInMemory bool `protobuf:"varint,6,opt,name=keep_in_memory,json=keepInMemory,proto3" json:"keep_in_memory,omitempty"`
+	// The last field on the wire, which the transport receives at an address that suits direct I/O.
+	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,13 +161,6 @@ func (x *AppendRequest) GetOffset() uint64 {
 	return 0
 }
 
-func (x *AppendRequest) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
 func (x *AppendRequest) GetBackground() bool {
 	if x != nil {
 		return x.Background
@@ -179,6 +173,13 @@ func (x *AppendRequest) GetKeepInMemory() bool {
 		return x.KeepInMemory
 	}
 	return false
+}
+
+func (x *AppendRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -591,12 +592,12 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1e\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x1e\n" +
 	"\n" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12$\n" +
-	"\x0ekeep_in_memory\x18\x06 \x01(\bR\fkeepInMemory\"\xca\x01\n" +
+	"\x0ekeep_in_memory\x18\x06 \x01(\bR\fkeepInMemory\x12\x12\n" +
+	"\x04data\x18\x0f \x01(\fR\x04data\"\xca\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +

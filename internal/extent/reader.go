@@ -68,6 +68,12 @@ type flight struct {
 	blocks [][]byte // Valid after done is closed; nil after an error.
 }
 
+// fetchResult holds verified blocks, which are invalid once buffer has been released.
+type fetchResult struct {
+	blocks [][]byte
+	buffer rpc.ResponseBuffer
+}
+
 // blockRange is a run of blocks in one segment.
 type blockRange struct {
 	writeID WriteID
@@ -114,7 +120,7 @@ func (r *Reader) ReadCached(writeID WriteID, offset, length int64) ([]byte, bool
 }
 
 // fetchShared is fetchBlocks through the cache. It may return fewer blocks than requested, or more.
-func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) ([][]byte, error) {
+func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) (fetchResult, error) {
 	key := cacheKey{blocks.writeID, blocks.getSequenceIndex(0)}
 	r.mutex.Lock()
 	shared, isFollower := r.flights[key]
@@ -127,31 +133,34 @@ func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) ([][]byte, 
 		select {
 		case <-shared.done:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return fetchResult{}, ctx.Err()
 		}
 		if shared.blocks != nil {
-			return shared.blocks, nil
+			return fetchResult{blocks: shared.blocks}, nil
 		}
 		// The leader's error may come from its own context, or from a location older than this one.
 		return r.fetchBlocks(ctx, blocks)
 	}
 	fetched, err := r.fetchBlocks(ctx, blocks)
-	for index, block := range fetched {
-		if len(fetched) > 1 {
-			block = bytes.Clone(block) // A cached block must not pin the whole response.
+	if len(fetched.blocks) > 1 {
+		for index, block := range fetched.blocks {
+			fetched.blocks[index] = bytes.Clone(block) // A cached block must not pin the whole response.
 		}
+		fetched.buffer.Release()
+	}
+	for index, block := range fetched.blocks {
 		r.config.Cache.Put(blocks.writeID, blocks.getSequenceIndex(index), block)
 	}
 	r.mutex.Lock()
 	delete(r.flights, key)
 	r.mutex.Unlock()
-	shared.blocks = fetched
+	shared.blocks = fetched.blocks
 	close(shared.done)
-	return fetched, err
+	return fetchResult{blocks: fetched.blocks}, err
 }
 
 // fetchBlocks returns verified blocks. It asks the extent table only if the known disks fail.
-func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) ([][]byte, error) {
+func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResult, error) {
 	r.fetches.Inc()
 	r.fetchedBytes.Add(float64(blocks.getStoredSize()))
 	id := ID(blocks.segment.ExtentId)
@@ -161,24 +170,24 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) ([][]byte, 
 	if !found {
 		disks = blocks.segment.Disks
 	}
-	verified := make([][]byte, blocks.count)
+	verified := fetchResult{blocks: make([][]byte, blocks.count)}
 	// Only the fifth copy may lag, so two replicas without the bytes suggest that the extent moved.
-	err := r.readReplicas(ctx, blocks, disks, verified, 2)
+	err := r.readReplicas(ctx, blocks, disks, &verified, 2)
 	if err == nil {
 		return verified, nil
 	}
 	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return fetchResult{}, ctx.Err()
 	}
 	row, tableError := r.config.Table.GetExtent(ctx, id)
 	if errors.Is(tableError, ErrNotFound) {
-		return nil, fmt.Errorf("extent %v: %w", id, ErrLocationGone)
+		return fetchResult{}, fmt.Errorf("extent %v: %w", id, ErrLocationGone)
 	}
 	if tableError == nil && !slices.Equal(row.Disks, disks) {
 		disks = row.Disks
 		r.rememberLocation(id, disks)
 	}
-	if err = r.readReplicas(ctx, blocks, disks, verified, len(disks)+1); err == nil {
+	if err = r.readReplicas(ctx, blocks, disks, &verified, len(disks)+1); err == nil {
 		return verified, nil
 	}
 	// Compaction may have deleted the extent since the lookup.
@@ -187,7 +196,7 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) ([][]byte, 
 	} else if tableError != nil && errors.Is(err, ErrCorrupt) {
 		err = ErrUnavailable
 	}
-	return nil, fmt.Errorf("read extent %v at offset %d: %w", id, blocks.segment.Offset, err)
+	return fetchResult{}, fmt.Errorf("read extent %v at offset %d: %w", id, blocks.segment.Offset, err)
 }
 
 func (r *Reader) rememberLocation(id ID, disks []topology.DiskID) {
@@ -220,15 +229,16 @@ func (r *Reader) rankReplicas(disks []topology.DiskID, segment *Segment, now tim
 }
 
 type readResult struct {
-	disk topology.DiskID
-	data []byte
-	err  error
+	disk   topology.DiskID
+	data   []byte
+	buffer rpc.ResponseBuffer
+	err    error
 }
 
-// readReplicas fills the nil entries of verified, each from the first replica whose copy passes
+// readReplicas fills the nil blocks of verified, each from the first replica whose copy passes
 // its checksum (I11). It moves to the next replica after an error or a short delay, and gives up
 // once maxMissingCount replicas lack the range.
-func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []topology.DiskID, verified [][]byte, maxMissingCount int) error {
+func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []topology.DiskID, verified *fetchResult, maxMissingCount int) error {
 	request := &ReadRequest{
 		ExtentId: blocks.segment.ExtentId, Offset: blocks.segment.Offset + uint64(getBlockOffset(blocks.first)), Length: uint32(blocks.getStoredSize()),
 	}
@@ -252,8 +262,8 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		if sentCount < len(disks) {
 			disk := disks[sentCount]
 			request.Disk = disk
-			method.Go(r.config.Transport, r.client.findAddress(disk), request, readTimeout, func(response *ReplicaResponse, err error) {
-				results <- readResult{disk, response.GetData(), checkStatus(disk, response.GetStatus(), err)}
+			method.GoWithBuffer(r.config.Transport, r.client.findAddress(disk), request, readTimeout, func(response *ReplicaResponse, buffer rpc.ResponseBuffer, err error) {
+				results <- readResult{disk, response.GetData(), buffer, checkStatus(disk, response.GetStatus(), err)}
 			})
 			if sentCount++; sentCount > 1 {
 				// Doubling keeps an overloaded cluster from receiving every read five times.
@@ -271,7 +281,8 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 			return ctx.Err()
 		}
 		switch {
-		case result.err == nil && r.verifyBlocks(blocks, result, verified):
+		case result.err == nil && r.verifyBlocks(blocks, result, verified.blocks):
+			verified.buffer = result.buffer
 			latency := time.Since(startedAt)
 			meanLatency.Add((int64(min(latency, hedgeDelay)) - meanLatency.Load()) / 16)
 			if margin == smallHedgeMargin {

@@ -173,6 +173,9 @@ func checkAligned(offset, length uint64) error {
 	return nil
 }
 
+// IsTransient implements rpc.TransientRequest.
+func (r *AppendRequest) IsTransient() bool { return !r.KeepInMemory }
+
 func (s *Store) serveAppend(ctx context.Context, target *volume, request *AppendRequest, _ *ReplicaResponse) error {
 	if err := checkAligned(request.Offset, uint64(len(request.Data))); err != nil {
 		return err

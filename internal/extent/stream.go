@@ -26,9 +26,9 @@ type Stream struct {
 	segments []*Segment
 	isCached bool
 
-	offset, end   int64    // What remains to be returned.
-	blocks        [][]byte // The first holds offset.
-	reservedBytes int64    // The budget that blocks holds.
+	offset, end   int64       // What remains to be returned.
+	current       fetchResult // Its first block holds offset.
+	reservedBytes int64       // The budget that current holds.
 	readAhead     []*prefetch
 	err           error
 }
@@ -36,7 +36,7 @@ type Stream struct {
 type prefetch struct {
 	blocks  blockRange
 	done    chan struct{}
-	fetched [][]byte
+	fetched fetchResult
 	err     error
 }
 
@@ -50,7 +50,7 @@ func (r *Reader) Open(ctx context.Context, writeID WriteID, segments []*Segment,
 }
 
 // Next returns the next chunk, of at most BlockSize bytes, or io.EOF after the last. The chunk must
-// not be modified. An error repeats on later calls.
+// not be modified, and is valid until the next call of Next or Close. An error repeats on later calls.
 func (s *Stream) Next() ([]byte, error) {
 	if s.err == nil && s.offset >= s.end {
 		s.err = io.EOF
@@ -72,7 +72,7 @@ func (s *Stream) Next() ([]byte, error) {
 }
 
 func (s *Stream) nextBlock() ([]byte, error) {
-	if len(s.blocks) == 0 {
+	if len(s.current.blocks) == 0 {
 		s.releaseBlocks()
 		if len(s.readAhead) == 0 {
 			if block, found := s.reader.config.Cache.Get(s.writeID, s.offset/BlockSize); found {
@@ -83,8 +83,8 @@ func (s *Stream) nextBlock() ([]byte, error) {
 			return nil, err
 		}
 	}
-	block := s.blocks[0]
-	s.blocks = s.blocks[1:]
+	block := s.current.blocks[0]
+	s.current.blocks = s.current.blocks[1:]
 	return block, nil
 }
 
@@ -95,7 +95,7 @@ func (s *Stream) fetchNext() (err error) {
 		s.reservedBytes = int64(next.blocks.getStoredSize())
 		s.startReadAhead(next.blocks)
 		<-next.done
-		s.blocks = next.fetched
+		s.current = next.fetched
 		return next.err
 	}
 	blocks, err := s.planFetch(s.offset / BlockSize)
@@ -108,11 +108,11 @@ func (s *Stream) fetchNext() (err error) {
 		s.reservedBytes = size
 	}
 	if s.isCached {
-		s.blocks, err = s.reader.fetchShared(s.ctx, blocks)
+		s.current, err = s.reader.fetchShared(s.ctx, blocks)
 		return err
 	}
 	s.startReadAhead(blocks)
-	s.blocks, err = s.reader.fetchBlocks(s.ctx, blocks)
+	s.current, err = s.reader.fetchBlocks(s.ctx, blocks)
 	return err
 }
 
@@ -162,7 +162,8 @@ func (s *Stream) releaseBlocks() {
 	if s.reservedBytes > 0 {
 		s.reader.budget.Release(s.reservedBytes)
 	}
-	s.blocks, s.reservedBytes = nil, 0
+	s.current.buffer.Release()
+	s.current, s.reservedBytes = fetchResult{}, 0
 }
 
 // Close stops the read-ahead and frees the stream's memory. Further calls do nothing.

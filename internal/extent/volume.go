@@ -162,10 +162,12 @@ func (v *volume) write(id ID, offset int64, data []byte, level syncLevel) error 
 		return err
 	}
 	if len(data) > 0 {
-		buffer := getAlignedBuffer(len(data))
-		copy(*buffer, data)
-		_, err = file.WriteAt(*buffer, offset)
-		putAlignedBuffer(buffer)
+		if !disk.IsAligned(data) {
+			buffer := getAlignedBuffer(len(data))
+			defer putAlignedBuffer(buffer)
+			data = append((*buffer)[:0], data...)
+		}
+		_, err = file.WriteAt(data, offset)
 	}
 	if err == nil && level.data {
 		err = file.SyncData()

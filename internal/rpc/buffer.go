@@ -8,6 +8,8 @@ import (
 // chunkBytes is the size of the buffers in which small frames are coalesced.
 const chunkBytes = 32 << 10
 
+const pageBytes = 4 << 10
+
 // buffer is a pooled byte slice. Its capacity is chunkBytes times a power of two, plus slack so
 // that a payload of a power of two and its envelope do not double it.
 type buffer struct {
@@ -31,3 +33,21 @@ func (b *buffer) release() {
 }
 
 func (b *buffer) hasRoom(size int) bool { return cap(b.data)-len(b.data) >= size }
+
+// ResponseBuffer is the memory that the fields of a response alias. The zero value holds nothing.
+type ResponseBuffer struct{ pooled *buffer }
+
+// Release lets the transport reuse the memory, after which the response is invalid. It is optional, and
+// must be called on at most one copy of b.
+func (b *ResponseBuffer) Release() {
+	if b.pooled != nil {
+		b.pooled.release()
+		b.pooled = nil
+	}
+}
+
+// TransientRequest is implemented by a request type whose receive buffer can be reused. If IsTransient
+// returns true, the handler of Method.Handle keeps no reference to the request's fields after it returns.
+type TransientRequest interface {
+	IsTransient() bool
+}

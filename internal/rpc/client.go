@@ -21,7 +21,7 @@ const (
 
 // completion receives the outcome of a call exactly once. It must not block.
 type completion interface {
-	complete(payload []byte, err error)
+	complete(payload []byte, pooled *buffer, err error)
 }
 
 type pendingCall struct {
@@ -168,7 +168,7 @@ func (c *client) expireCalls() {
 	c.mutex.Unlock()
 	for callID, call := range expired {
 		c.sendSignal(frameHeader{kind: kindCancel, callID: callID})
-		call.complete(nil, ErrTimeout)
+		call.complete(nil, nil, ErrTimeout)
 	}
 }
 
@@ -187,7 +187,7 @@ func (c *client) handleFrame(header frameHeader, payload []byte) error {
 	case kindKeepalive:
 	case kindResponse:
 		if call := c.takeCall(header.callID); call != nil {
-			call.complete(payload, decodeStatus(header.status, payload))
+			call.complete(payload, header.buffer, decodeStatus(header.status, payload))
 		}
 	default:
 		return fmt.Errorf("unexpected frame kind %d from a listener", header.kind)
@@ -251,6 +251,6 @@ func (c *client) handleClose(cause error) {
 	}
 	c.peer.removeClient(c, cause, wasEstablished)
 	for _, call := range pending {
-		call.completion.complete(nil, err)
+		call.completion.complete(nil, nil, err)
 	}
 }

@@ -237,7 +237,7 @@ func (c *connection) writeBatch(batch []*buffer) error {
 // deliverLocally makes the writer act as the reader of the other end.
 func (c *connection) deliverLocally(batch []*buffer) error {
 	var source bytes.Reader
-	reader := frameReader{source: &source}
+	reader := frameReader{source: &source, isPooling: c.class == ClassBulk}
 	for _, chunk := range batch {
 		for source.Reset(chunk.data); source.Len() > 0; {
 			header, payload, err := reader.readFrame()
@@ -253,7 +253,7 @@ func (c *connection) deliverLocally(batch []*buffer) error {
 }
 
 func (c *connection) runReader() {
-	reader := frameReader{source: c.stream}
+	reader := frameReader{source: c.stream, isPooling: c.class == ClassBulk}
 	lossy, _ := c.socket.Conn.(lossyStream)
 	for {
 		header, payload, err := reader.readFrame()
@@ -274,7 +274,9 @@ func (c *connection) handleFrameWithFaults(header frameHeader, payload []byte, d
 		return c.endpoint.handleLostFrame(header)
 	}
 	for range deliveryCount - 1 {
-		if err := c.endpoint.handleFrame(header, bytes.Clone(payload)); err != nil {
+		duplicate := header
+		duplicate.buffer = nil
+		if err := c.endpoint.handleFrame(duplicate, bytes.Clone(payload)); err != nil {
 			return err
 		}
 	}

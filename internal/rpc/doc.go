@@ -7,7 +7,8 @@
 //
 // Messages are serialized before Call, Go, Send or a reply function returns, so the caller may then
 // reuse them. The bytes and string fields of a received message alias a buffer that belongs to that
-// message alone and is never reused.
+// message alone. It is reused only if the receiver asks for that: see TransientRequest and
+// Method.GoWithBuffer.
 //
 // A call that fails with ErrNotSent did not reach a handler. After any other error the handler may
 // have run, or may still run.

@@ -41,6 +41,8 @@ type frameHeader struct {
 	status uint8
 	method MethodID
 	callID uint64
+	// buffer is not part of the wire format. It holds the payload of a received frame, if that is pooled.
+	buffer *buffer
 }
 
 // Message is the part of a vtprotobuf message that the transport uses.
@@ -95,7 +97,9 @@ func appendFrame(buffer []byte, header frameHeader, payload encodable, size int)
 // frameReader decodes a stream of frames.
 type frameReader struct {
 	source io.Reader
-	header [headerBytes]byte
+	// isPooling makes large payloads use pooled buffers. A buffer that nobody releases is garbage.
+	isPooling bool
+	header    [headerBytes]byte
 }
 
 // readFrame returns the next frame. The caller owns the payload.
@@ -113,9 +117,23 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 		method: MethodID(binary.LittleEndian.Uint16(r.header[6:])),
 		callID: binary.LittleEndian.Uint64(r.header[8:]),
 	}
-	payload := make([]byte, size)
+	payload := r.allocatePayload(&header, int(size))
 	if _, err := io.ReadFull(r.source, payload); err != nil {
 		return frameHeader{}, nil, err
 	}
 	return header, payload, nil
+}
+
+// allocatePayload ends a large payload at a page boundary. So if its last field is a whole number of
+// pages, that field suits direct I/O without a copy. The allocator aligns large objects to pages.
+func (r *frameReader) allocatePayload(header *frameHeader, size int) []byte {
+	if size <= chunkBytes {
+		return make([]byte, size)
+	}
+	end := (size + pageBytes - 1) / pageBytes * pageBytes
+	if !r.isPooling {
+		return make([]byte, end)[end-size:]
+	}
+	header.buffer = acquireBuffer(end)
+	return header.buffer.data[end-size : end : end]
 }

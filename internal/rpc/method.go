@@ -41,12 +41,22 @@ type callResult struct {
 // waiter is the completion of a synchronous call. Its capacity is one.
 type waiter chan callResult
 
-func (w waiter) complete(payload []byte, err error) { w <- callResult{payload, err} }
+func (w waiter) complete(payload []byte, _ *buffer, err error) { w <- callResult{payload, err} }
 
 // callback is the completion of an asynchronous call.
 type callback[Response any] func(*Response, error)
 
-func (c callback[Response]) complete(payload []byte, err error) { c(decode[Response](payload, err)) }
+func (c callback[Response]) complete(payload []byte, _ *buffer, err error) {
+	c(decode[Response](payload, err))
+}
+
+// releasingCallback is a callback that may release the response's memory.
+type releasingCallback[Response any] func(*Response, ResponseBuffer, error)
+
+func (c releasingCallback[Response]) complete(payload []byte, pooled *buffer, err error) {
+	response, err := decode[Response](payload, err)
+	c(response, ResponseBuffer{pooled}, err)
+}
 
 // decode passes err through if it is not nil.
 func decode[T any](payload []byte, err error) (*T, error) {
@@ -96,12 +106,23 @@ func (t *Transport) call(ctx context.Context, address string, class Class, id Me
 // Go sends request, in the order of the calls, and returns at once. done runs exactly once, never
 // on the calling goroutine, and must not block. A timeout of zero means none.
 func (m Method[Request, Response]) Go(t *Transport, address string, request *Request, timeout time.Duration, done func(*Response, error)) {
-	call := pendingCall{completion: callback[Response](done)}
+	m.startCall(t, address, request, timeout, callback[Response](done))
+}
+
+// GoWithBuffer is Go for a caller that releases large responses, which saves allocating them.
+func (m Method[Request, Response]) GoWithBuffer(
+	t *Transport, address string, request *Request, timeout time.Duration, done func(*Response, ResponseBuffer, error),
+) {
+	m.startCall(t, address, request, timeout, releasingCallback[Response](done))
+}
+
+func (m Method[Request, Response]) startCall(t *Transport, address string, request *Request, timeout time.Duration, done completion) {
+	call := pendingCall{completion: done}
 	if timeout != 0 {
 		call.deadline = time.Since(t.startTime) + max(timeout, 1)
 	}
 	if err := t.send(address, m.class, m.id, any(request).(encodable), call); err != nil {
-		go done(nil, err)
+		go done.complete(nil, nil, err)
 	}
 }
 
@@ -122,12 +143,15 @@ func (t *Transport) send(address string, class Class, id MethodID, request encod
 // Handle serves the method with a function that may block, replacing any earlier handler. Requests
 // run concurrently, in no order. ctx ends when the caller gives up or the connection closes.
 func (m Method[Request, Response]) Handle(t *Transport, serve func(ctx context.Context, peer Peer, request *Request) (*Response, error)) {
-	t.setHandler(m.id, &handler{serveBlocking: func(ctx context.Context, peer Peer, payload []byte) (encodable, error) {
+	t.setHandler(m.id, &handler{serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
 		request, err := decode[Request](payload, nil)
 		if err != nil {
 			return nil, err
 		}
 		response, err := serve(ctx, peer, request)
+		if transient, ok := any(request).(TransientRequest); ok && pooled != nil && transient.IsTransient() {
+			pooled.release()
+		}
 		return any(response).(encodable), err
 	}})
 }

@@ -14,7 +14,7 @@ const maxRunningHandlers = 8192
 
 // handler serves one method. Exactly one of its functions is set.
 type handler struct {
-	serveBlocking func(ctx context.Context, peer Peer, payload []byte) (encodable, error)
+	serveBlocking func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error)
 	serveInline   func(s *server, header frameHeader, payload []byte)
 }
 
@@ -147,7 +147,7 @@ func (s *server) startBlockingRequest(request *blockingRequest) {
 
 func (r *blockingRequest) run() {
 	s := r.server
-	response, err := r.handler.serveBlocking(r.ctx, s.peer, r.payload)
+	response, err := r.handler.serveBlocking(r.ctx, s.peer, r.payload, r.header.buffer)
 	r.cancel()
 	s.mutex.Lock()
 	delete(s.running, r)

@@ -3,6 +3,7 @@ package s3
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -99,7 +100,7 @@ func TestFullGateAnswersSlowDown(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	for _, exhausted := range []*limit{&server.writeGate.demand, &server.bufferedBytes} {
 		exhausted.used.Add(maxBufferedBytes)
-		actual := server.send(validRequests["PutObject"])
+		actual := server.send(createPut(strings.Repeat("x", maxUncountedSize+1)))
 		require.Equal(t, http.StatusServiceUnavailable, actual.status)
 		require.Equal(t, "SlowDown", actual.code)
 		require.Empty(t, store.takeCalls())

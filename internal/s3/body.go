@@ -96,8 +96,10 @@ func (b *body) hasDeclaredTrailers() bool {
 const (
 	minBufferSizeBits = 12
 	maxBufferSizeBits = 22
-	// maxBufferedBytes bounds the buffers that are in use.
+	// maxBufferedBytes bounds the buffers in use that are larger than maxUncountedSize. The others are
+	// bounded by maxActiveRequests, so stalled large bodies cannot keep small ones out.
 	maxBufferedBytes = 256 << 20
+	maxUncountedSize = 16 << 10
 )
 
 var bufferPools [maxBufferSizeBits - minBufferSizeBits + 1]sync.Pool
@@ -116,11 +118,14 @@ func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte,
 		maxSize = int(source.size)
 	}
 	class := getSizeClass(maxSize)
-	if _, isAcquired := c.server.bufferedBytes.tryAcquire(1<<(class+minBufferSizeBits), maxBufferedBytes); !isAcquired {
-		return nil, errSlowDown
+	capacity := int64(1) << (class + minBufferSizeBits)
+	if capacity > maxUncountedSize {
+		if _, isAcquired := c.server.bufferedBytes.tryAcquire(capacity, maxBufferedBytes); !isAcquired {
+			return nil, errSlowDown
+		}
 	}
 	if c.bodyBuffer, _ = bufferPools[class].Get().(*[]byte); c.bodyBuffer == nil {
-		c.bodyBuffer = new(make([]byte, 1<<(class+minBufferSizeBits)))
+		c.bodyBuffer = new(make([]byte, capacity))
 	}
 	c.scratch = append(c.scratch[:0], 0)
 	for length := 0; ; {
@@ -142,9 +147,13 @@ func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte,
 }
 
 func (c *call) releaseBodyBuffer() {
-	if c.bodyBuffer != nil {
-		c.server.bufferedBytes.release(int64(len(*c.bodyBuffer)))
-		bufferPools[getSizeClass(len(*c.bodyBuffer))].Put(c.bodyBuffer)
-		c.bodyBuffer = nil
+	if c.bodyBuffer == nil {
+		return
 	}
+	capacity := len(*c.bodyBuffer)
+	if capacity > maxUncountedSize {
+		c.server.bufferedBytes.release(int64(capacity))
+	}
+	bufferPools[getSizeClass(capacity)].Put(c.bodyBuffer)
+	c.bodyBuffer = nil
 }

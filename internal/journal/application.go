@@ -36,6 +36,9 @@ type StateMachine interface {
 	// called before a planned transfer, split or merge, while the replica refuses reads. If the
 	// operation is abandoned, reads resume in the same term.
 	RevokeLeases(ctx context.Context) error
+	// MergeLocal deterministically adds the shard-local state of the absorbed right neighbor to this
+	// shard's. batch.Shard() is the merged range. Only Close follows it.
+	MergeLocal(batch Batch, right Reader) error
 	// Close releases the state machine.
 	Close()
 }

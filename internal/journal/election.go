@@ -77,10 +77,14 @@ func (g *group) advanceElection() {
 	_ = g.node.ForgetLeader()
 	// A replica with a stalled disk leaves the election to the others for as long as they may need.
 	isYielding := g.store.isDiskStalled && g.store.now.Sub(g.election.lastContact) < 2*g.getTiming().RecoveryWait
-	if g.recovery.isCurrentEnough(g.log.getLast()) && !isYielding { // I3
+	if g.mayCampaign() && !isYielding {
 		_ = g.node.Campaign()
 	}
 	g.processReady(nil)
+}
+
+func (g *group) mayCampaign() bool {
+	return g.recovery.isCurrentEnough(g.log.getLast()) && g.isMember() && !g.needsSnapshot // I3
 }
 
 func (g *group) startCandidacy() {
@@ -163,7 +167,7 @@ func (g *group) handleResignation(message *Message) {
 	}
 	g.scheduleCampaign(delay)
 	_ = g.node.ForgetLeader()
-	if message.Successor == g.store.ID() && g.recovery.isCurrentEnough(g.log.getLast()) {
+	if message.Successor == g.store.ID() && g.mayCampaign() {
 		g.scheduleCampaign(g.getTiming().getStagger()) // In case an unapplied membership change delays it.
 		g.stepLocal(raftpb.MsgTimeoutNow)
 	}

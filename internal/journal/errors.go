@@ -16,6 +16,8 @@ var (
 	ErrWouldBlock = errors.New("journal: no valid leader lease")
 	// ErrBusy means that another transfer, split or voter replacement is in progress.
 	ErrBusy = errors.New("journal: another operation is in progress")
+	// ErrNotMergeable means that a shard is too large to merge, or starts at an initial boundary.
+	ErrNotMergeable = errors.New("journal: shard cannot be merged")
 	// ErrCorrupt marks a store error that reopening does not cure. The store must be destroyed.
 	ErrCorrupt = errors.New("journal: store is corrupt")
 	// ErrClosed is the error of a store that was closed without having failed.

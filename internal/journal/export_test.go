@@ -7,3 +7,6 @@ func (r *Replica) NewUnprovenReader() Reader {
 
 // DeliverMethod lets a test play the other replicas of a shard.
 var DeliverMethod = deliverMethod
+
+// MergeMethod lets a test repeat an offer.
+var MergeMethod = mergeMethod

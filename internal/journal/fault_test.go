@@ -100,10 +100,11 @@ func runFaults(t *testing.T, run *faultRun, config journaltest.Config, seed uint
 		stopClients()
 		clients.Wait()
 		run.operators.Wait()
+		shards := run.listShards()
 		for index := range keyCount {
 			c.WaitUntil("the key is readable", func() bool { return run.perform(run.random, request{key: makeKey(index)}) })
 		}
-		for _, shard := range run.listShards() {
+		for _, shard := range shards {
 			c.requireConvergence(shard)
 		}
 		for key, history := range run.histories {
@@ -177,6 +178,7 @@ func (r *faultRun) listShards() []topology.ShardID {
 	shards := make(map[topology.ShardID]bool)
 	for index := range keyCount {
 		r.WaitUntil("the key has a leader", func() bool {
+			r.publishDirectory()
 			replica := r.pickLeader(r.random, makeKey(index))
 			if replica != nil && replica.Status().IsServing {
 				shards[replica.ShardID()] = true
@@ -215,7 +217,10 @@ func (r *faultRun) injectFault() {
 	if random.IntN(2) == 0 && leader != nil {
 		target = cmp.Or(r.FindLeader(leader.ShardID()), target)
 	}
-	choice := random.IntN(20)
+	if random.IntN(2) == 0 {
+		r.publishDirectory()
+	}
+	choice := random.IntN(24)
 	r.test.Logf("%s: fault %d on %s", time.Now().Format("04:05.000"), choice, target.Name)
 	switch {
 	case choice < 3:
@@ -262,6 +267,8 @@ func (r *faultRun) injectFault() {
 				break
 			}
 		}
+	case choice < 21:
+		r.startOperation(func(ctx context.Context) error { return leader.Merge(ctx, journal.MaxMergeBytes) })
 	default:
 		r.lastShardID++
 		shard := r.lastShardID

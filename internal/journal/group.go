@@ -53,12 +53,19 @@ type group struct {
 	// No snapshot to a store starts before its snapshotAfter.
 	snapshotAfter map[topology.StoreID]clock.Instant
 
+	// needsSnapshot is true if the next entry is a merge that this store cannot apply.
+	needsSnapshot bool
+	// A frozen shard offers itself to its neighbor no earlier than offerAfter.
+	offerAfter clock.Instant
+
 	// The worker's tasks.
 	applyQueue      []*raftpb.Entry
 	applyQueueBytes int
 	incoming        *incomingSnapshot
-	isRemoving      bool
-	wake            chan struct{}
+	rebuild         *rebuildTask
+	// removalGeneration is not 0 once the replica is to be removed.
+	removalGeneration uint64
+	wake              chan struct{}
 
 	// timer calls advance at timerDeadline, which is 0 if it is not set.
 	timer         *time.Timer
@@ -67,7 +74,8 @@ type group struct {
 	changed chan struct{}
 
 	// These need no mutex.
-	sizeBytes, commandCount atomic.Uint64
+	sizeBytes atomic.Uint64
+	load      loadMeter
 }
 
 // addGroup reserves the shard's range. The group is inert until its worker starts.
@@ -100,7 +108,7 @@ func (g *group) openNode() {
 	if err != nil {
 		panic(fmt.Errorf("open shard %d: %w", g.id, err))
 	}
-	g.node, g.role, g.leader = node, raft.StateFollower, 0
+	g.node, g.role, g.leader, g.needsSnapshot = node, raft.StateFollower, 0, false
 	g.postponeElection()
 	g.processReady(nil)
 	g.advance()
@@ -131,6 +139,9 @@ func (g *group) tick(pause time.Duration) {
 		g.tickLeader()
 	} else if g.node != nil {
 		g.tickRecovery()
+	}
+	if g.node != nil {
+		g.tickMerge()
 	}
 	if len(g.applyQueue) > 0 {
 		signal(g.wake)

@@ -71,6 +71,12 @@ func (m *keyValueMachine) Flush(batch journal.Batch) error {
 	return batch.SetLocal(countKey, binary.AppendUvarint(nil, m.count))
 }
 
+func (m *keyValueMachine) MergeLocal(batch journal.Batch, right journal.Reader) error {
+	count, err := readCount(right)
+	m.count += count
+	return errors.Join(err, m.Flush(batch))
+}
+
 func (m *keyValueMachine) RevokeLeases(ctx context.Context) error {
 	if revoke := m.application.revokeLeases.Load(); revoke != nil {
 		return (*revoke)(ctx)
@@ -265,4 +271,29 @@ func (c *testCluster) replaceVoter(shard topology.ShardID, oldStore, newStore to
 		defer cancel()
 		return c.getLeaderReplica(shard).ReplaceVoter(ctx, oldStore, newStore) == nil
 	})
+}
+
+// publishDirectory gives every node the descriptors of the current leaders, as the controller does.
+func (c *testCluster) publishDirectory() {
+	clusterMap := c.Nodes[0].View.Snapshot().CloneVT()
+	clusterMap.Version++
+	for _, node := range c.Nodes {
+		if node.Store == nil {
+			continue
+		}
+		for _, replica := range node.Store.Replicas() {
+			shard := replica.Shard()
+			overlaps := func(listed *topology.Shard) bool {
+				return listed.Contains(shard.StartKey) || shard.Contains(listed.StartKey)
+			}
+			isNewer := func(listed *topology.Shard) bool { return overlaps(listed) && listed.Generation >= shard.Generation }
+			if replica.LeaderTerm() != 0 && !slices.ContainsFunc(clusterMap.Shards, isNewer) {
+				clusterMap.Shards = append(slices.DeleteFunc(clusterMap.Shards, overlaps), shard)
+			}
+		}
+	}
+	slices.SortFunc(clusterMap.Shards, func(first, second *topology.Shard) int { return bytes.Compare(first.StartKey, second.StartKey) })
+	for _, node := range c.Nodes {
+		node.View.Update(clusterMap)
+	}
 }

@@ -90,8 +90,14 @@ type ShardState struct {
 	OutgoingVoters []uint64 `protobuf:"varint,2,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	AppliedIndex   uint64   `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedTerm    uint64   `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Identify the two ends of the range: the ID of the shard whose split made the boundary, or 0 for
+	// a boundary between initial shards. A key can be a boundary several times, each time with a new ID.
+	StartBoundary uint64 `protobuf:"varint,5,opt,name=start_boundary,json=startBoundary,proto3" json:"start_boundary,omitempty"`
+	EndBoundary   uint64 `protobuf:"varint,6,opt,name=end_boundary,json=endBoundary,proto3" json:"end_boundary,omitempty"`
+	// The shard never serves again, and waits for its left neighbor to absorb it.
+	IsFrozen      bool `protobuf:"varint,7,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -150,6 +156,27 @@ func (x *ShardState) GetAppliedTerm() uint64 {
 		return x.AppliedTerm
 	}
 	return 0
+}
+
+func (x *ShardState) GetStartBoundary() uint64 {
+	if x != nil {
+		return x.StartBoundary
+	}
+	return 0
+}
+
+func (x *ShardState) GetEndBoundary() uint64 {
+	if x != nil {
+		return x.EndBoundary
+	}
+	return 0
+}
+
+func (x *ShardState) GetIsFrozen() bool {
+	if x != nil {
+		return x.IsFrozen
+	}
+	return false
 }
 
 // Entry is one Raft log entry.
@@ -807,17 +834,431 @@ func (x *SnapshotResponse) GetIsInstalled() bool {
 	return false
 }
 
+// MergeCommand gives a shard the range and the contents of its frozen right neighbor.
+type MergeCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Right         *ShardState            `protobuf:"bytes,1,opt,name=right,proto3" json:"right,omitempty"`
+	Rows          []*Row                 `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeCommand) Reset() {
+	*x = MergeCommand{}
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeCommand) ProtoMessage() {}
+
+func (x *MergeCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
+func (*MergeCommand) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MergeCommand) GetRight() *ShardState {
+	if x != nil {
+		return x.Right
+	}
+	return nil
+}
+
+func (x *MergeCommand) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// Row is a database key and its value.
+type Row struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Row) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Row) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+type MergeRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Command *MergeCommand          `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	// A probe has no rows, and only looks for the leader of the left neighbor.
+	IsProbe       bool `protobuf:"varint,2,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRequest) Reset() {
+	*x = MergeRequest{}
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRequest) ProtoMessage() {}
+
+func (x *MergeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
+func (*MergeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MergeRequest) GetCommand() *MergeCommand {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
+type MergeResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsLeader bool                   `protobuf:"varint,1,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// A descriptor that proves that the merge has happened.
+	Successor     *topology.Shard `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeResponse) Reset() {
+	*x = MergeResponse{}
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeResponse) ProtoMessage() {}
+
+func (x *MergeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeResponse.ProtoReflect.Descriptor instead.
+func (*MergeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MergeResponse) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *MergeResponse) GetSuccessor() *topology.Shard {
+	if x != nil {
+		return x.Successor
+	}
+	return nil
+}
+
+type SurveyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Replicas      []*ReplicaSurvey       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyResponse) Reset() {
+	*x = SurveyResponse{}
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyResponse) ProtoMessage() {}
+
+func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
+func (*SurveyResponse) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SurveyResponse) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
+}
+
+func (x *SurveyResponse) GetReplicas() []*ReplicaSurvey {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaSurvey struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	State     *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The time since the replica last led or heard from a leader, or since it started.
+	LeaderlessNanoseconds int64 `protobuf:"varint,5,opt,name=leaderless_nanoseconds,json=leaderlessNanoseconds,proto3" json:"leaderless_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *ReplicaSurvey) Reset() {
+	*x = ReplicaSurvey{}
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaSurvey) ProtoMessage() {}
+
+func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaSurvey.ProtoReflect.Descriptor instead.
+func (*ReplicaSurvey) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReplicaSurvey) GetState() *ShardState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *ReplicaSurvey) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaSurvey) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaSurvey) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaSurvey) GetLeaderlessNanoseconds() int64 {
+	if x != nil {
+		return x.LeaderlessNanoseconds
+	}
+	return 0
+}
+
+// RebuildRequest makes a replica the origin of a new membership.
+type RebuildRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ToStore uint64                 `protobuf:"varint,1,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
+	ShardId uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Voters  []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// The state of a shard that a split has taken from this one, if the replica has missed that.
+	MissedSplit   *ShardState `protobuf:"bytes,4,opt,name=missed_split,json=missedSplit,proto3" json:"missed_split,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuildRequest) Reset() {
+	*x = RebuildRequest{}
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildRequest) ProtoMessage() {}
+
+func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
+func (*RebuildRequest) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RebuildRequest) GetToStore() uint64 {
+	if x != nil {
+		return x.ToStore
+	}
+	return 0
+}
+
+func (x *RebuildRequest) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *RebuildRequest) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *RebuildRequest) GetMissedSplit() *ShardState {
+	if x != nil {
+		return x.MissedSplit
+	}
+	return nil
+}
+
 var File_internal_journal_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\xa9\x01\n" +
+	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\x90\x02\n" +
 	"\n" +
 	"ShardState\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12'\n" +
 	"\x0foutgoing_voters\x18\x02 \x03(\x04R\x0eoutgoingVoters\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"Y\n" +
+	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x12%\n" +
+	"\x0estart_boundary\x18\x05 \x01(\x04R\rstartBoundary\x12!\n" +
+	"\fend_boundary\x18\x06 \x01(\x04R\vendBoundary\x12\x1b\n" +
+	"\tis_frozen\x18\a \x01(\bR\bisFrozen\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -874,7 +1315,34 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x04file\x18\x05 \x01(\fR\x04file\x12\x1b\n" +
 	"\tis_commit\x18\x06 \x01(\bR\bisCommit\"5\n" +
 	"\x10SnapshotResponse\x12!\n" +
-	"\fis_installed\x18\x01 \x01(\bR\visInstalled*]\n" +
+	"\fis_installed\x18\x01 \x01(\bR\visInstalled\"e\n" +
+	"\fMergeCommand\x12.\n" +
+	"\x05right\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05right\x12%\n" +
+	"\x04rows\x18\x02 \x03(\v2\x11.tyto.journal.RowR\x04rows\"-\n" +
+	"\x03Row\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"_\n" +
+	"\fMergeRequest\x124\n" +
+	"\acommand\x18\x01 \x01(\v2\x1a.tyto.journal.MergeCommandR\acommand\x12\x19\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"`\n" +
+	"\rMergeResponse\x12\x1b\n" +
+	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x122\n" +
+	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\"_\n" +
+	"\x0eSurveyResponse\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\x04R\x05store\x127\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\"\xc6\x01\n" +
+	"\rReplicaSurvey\x12.\n" +
+	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x125\n" +
+	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\"\x9b\x01\n" +
+	"\x0eRebuildRequest\x12\x19\n" +
+	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
+	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12;\n" +
+	"\fmissed_split\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\vmissedSplit*]\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -895,7 +1363,7 @@ func file_internal_journal_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_journal_journal_proto_goTypes = []any{
 	(Kind)(0),                // 0: tyto.journal.Kind
 	(*ShardState)(nil),       // 1: tyto.journal.ShardState
@@ -907,10 +1375,17 @@ var file_internal_journal_journal_proto_goTypes = []any{
 	(*Message)(nil),          // 7: tyto.journal.Message
 	(*SnapshotRequest)(nil),  // 8: tyto.journal.SnapshotRequest
 	(*SnapshotResponse)(nil), // 9: tyto.journal.SnapshotResponse
-	(*topology.Shard)(nil),   // 10: tyto.topology.Shard
+	(*MergeCommand)(nil),     // 10: tyto.journal.MergeCommand
+	(*Row)(nil),              // 11: tyto.journal.Row
+	(*MergeRequest)(nil),     // 12: tyto.journal.MergeRequest
+	(*MergeResponse)(nil),    // 13: tyto.journal.MergeResponse
+	(*SurveyResponse)(nil),   // 14: tyto.journal.SurveyResponse
+	(*ReplicaSurvey)(nil),    // 15: tyto.journal.ReplicaSurvey
+	(*RebuildRequest)(nil),   // 16: tyto.journal.RebuildRequest
+	(*topology.Shard)(nil),   // 17: tyto.topology.Shard
 }
 var file_internal_journal_journal_proto_depIdxs = []int32{
-	10, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
+	17, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
 	5,  // 1: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
 	2,  // 2: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
 	7,  // 3: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
@@ -918,11 +1393,18 @@ var file_internal_journal_journal_proto_depIdxs = []int32{
 	2,  // 5: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
 	1,  // 6: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
 	1,  // 7: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	1,  // 8: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	11, // 9: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	10, // 10: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	17, // 11: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	15, // 12: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
+	1,  // 13: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
+	1,  // 14: tyto.journal.RebuildRequest.missed_split:type_name -> tyto.journal.ShardState
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }
@@ -936,7 +1418,7 @@ func file_internal_journal_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journal_proto_rawDesc), len(file_internal_journal_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,13 +121,14 @@ func TestTransferWaitsForNoLease(t *testing.T) {
 func TestI4LeasesAreRevokedBeforeKeysChangeOwner(t *testing.T) {
 	operations := map[string]func(context.Context, *journal.Replica) error{
 		"transfer": func(ctx context.Context, replica *journal.Replica) error { return replica.TransferLeadership(ctx, 0) },
-		"split":    func(ctx context.Context, replica *journal.Replica) error { return replica.Split(ctx, []byte("m"), 2) },
+		"split":    func(ctx context.Context, replica *journal.Replica) error { return replica.Split(ctx, []byte("x"), 3) },
+		"merge":    func(ctx context.Context, replica *journal.Replica) error { return replica.Merge(ctx, 1000) },
 	}
 	for name, operate := range operations {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
-				time.Sleep(time.Second)
-				replica, errRefused := c.getLeaderReplica(1), errors.New("a holder does not answer")
+				c.split(1, "m", 2)
+				replica, errRefused := c.getLeaderReplica(2), errors.New("a holder does not answer")
 				before := replica.Status()
 				revoke := func(context.Context) error {
 					require.ErrorIs(t, replica.TryRead(func(journal.ReadView) error { return nil }), journal.ErrWouldBlock)

@@ -13,6 +13,9 @@ const maxEnvelopeBytes = 4 << 20
 var (
 	deliverMethod  = rpc.NewMethod[Envelope, rpc.Empty](0x0101, rpc.ClassControl)
 	snapshotMethod = rpc.NewMethod[SnapshotRequest, SnapshotResponse](0x0102, rpc.ClassBulk)
+	mergeMethod    = rpc.NewMethod[MergeRequest, MergeResponse](0x0103, rpc.ClassBulk)
+	surveyMethod   = rpc.NewMethod[rpc.Empty, SurveyResponse](0x0104, rpc.ClassControl)
+	rebuildMethod  = rpc.NewMethod[RebuildRequest, rpc.Empty](0x0105, rpc.ClassControl)
 )
 
 // outbox collects the messages of one update, in one envelope per destination.
@@ -91,9 +94,11 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 	}
 	s.update(func() {
 		for _, message := range envelope.Messages {
-			if group := s.groups[message.ShardId]; group != nil {
+			group := s.groups[message.ShardId]
+			if group != nil {
 				group.handleMessage(envelope.FromStore, message)
-			} else if message.isRaft(raftpb.MsgHeartbeat) || message.Kind == Kind_KIND_POLL {
+			}
+			if (group == nil || group.needsSnapshot) && (message.isRaft(raftpb.MsgHeartbeat) || message.Kind == Kind_KIND_POLL) {
 				s.send(envelope.FromStore, &Message{ShardId: message.ShardId, Kind: Kind_KIND_MISSING})
 			}
 		}

@@ -30,6 +30,10 @@ const (
 	commandsEntry = 1
 	// splitEntry is followed by a SplitCommand.
 	splitEntry = 2
+	// freezeEntry is followed by nothing.
+	freezeEntry = 3
+	// mergeEntry is followed by a MergeCommand.
+	mergeEntry = 4
 )
 
 type proposal struct {

@@ -87,11 +87,8 @@ func (g *group) tickRecovery() {
 	}
 	// A member hears from its leader. The wait also outlasts any count of this replica's answers, in
 	// case the store is added again.
-	if g.store.now.Sub(g.election.lastHeard) > 2*g.getTiming().RecoveryWait && !g.isMember() && g.incoming == nil {
-		g.logger.Info("removing the replica, which is no longer a member")
-		g.isRemoving = true
-		g.closeNode()
-		signal(g.wake)
+	if g.store.now.Sub(g.election.lastHeard) > 2*g.getTiming().RecoveryWait && !g.isMember() {
+		g.startRemoval(g.getNewestState().Shard.Generation)
 	}
 }
 

@@ -2,7 +2,6 @@ package journal
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"time"
@@ -89,13 +88,14 @@ func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSn
 	store := r.store
 	isRunning := store.update(func() {
 		g := store.groups[state.Shard.Id]
-		switch overlap := store.findOverlap(state.Shard); {
-		case g != nil && (g.node == nil || g.incoming != nil):
+		switch overlap := store.findOverlap(state.Shard, g); {
+		case g != nil && (!g.isIdle()):
 			err = fmt.Errorf("%w: shard %d is being opened or removed", ErrBusy, g.id)
 		case g != nil && g.state.AppliedIndex >= state.AppliedIndex:
 			isInstalled = true
 		case overlap != nil:
 			// That replica has yet to apply a split, or to learn of its removal.
+			overlap.removeIfMerged(state.Shard)
 			err = fmt.Errorf("%w: shard %d overlaps the local replica of shard %d", ErrBusy, state.Shard.Id, overlap.id)
 		case complete != nil:
 			if g == nil {
@@ -176,12 +176,7 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 	}
 	if end := snapshot.state.Shard.EndKey; len(end) > 0 && previous.Shard.Contains(end) {
 		// The replica missed a split. The other half arrives in its own snapshot.
-		err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {
-			for table := range Table(TableCount) {
-				err = errors.Join(err, deleteSpans(batch, makeTableSpan(previous.Shard, table, end, nil)))
-			}
-			return err
-		})
+		err := store.db.writeDurably(func(batch *pebble.Batch) error { return deleteKeysFrom(batch, previous.Shard, end) })
 		if err != nil {
 			return err
 		}

@@ -42,41 +42,9 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 	if err != nil {
 		return err
 	}
-	err = r.updateLeader(term, func(*leadership) error {
-		g.proposeEntry(append([]byte{splitEntry}, command...))
-		return nil
+	return r.proposeRangeChange(ctx, term, append([]byte{splitEntry}, command...), func() bool {
+		return g.replica != nil && !g.replica.Shard().Contains(key)
 	})
-	if err != nil {
-		return err
-	}
-	return r.waitForReplacement(ctx, term, func(next *Replica) bool { return !next.Shard().Contains(key) })
-}
-
-// waitForReplacement waits until a proposed change of the range has given the shard a new handle, for
-// which isChanged is true.
-func (r *Replica) waitForReplacement(ctx context.Context, term uint64, isChanged func(*Replica) bool) error {
-	g := r.group
-	for {
-		var changed chan struct{}
-		isDone := false
-		g.store.update(func() {
-			if isDone = g.replica != nil && isChanged(g.replica); g.leadership != nil && g.leadership.term == term {
-				changed = g.getChangeSignal()
-			}
-		})
-		if isDone {
-			return nil
-		}
-		if changed == nil {
-			return ErrOutcomeUnknown
-		}
-		select {
-		case <-changed:
-		case <-g.store.ctx.Done():
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
-		}
-	}
 }
 
 // applySplit moves no data: it stores two descriptors and copies the shard-local state.
@@ -91,10 +59,19 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 	left.Shard.Generation++
 	right := &ShardState{Shard: left.Shard.CloneVT(), AppliedIndex: initialIndex, AppliedTerm: initialTerm}
 	left.Shard.EndKey, right.Shard.StartKey, right.Shard.Id = command.Key, command.Key, command.ShardId
+	left.EndBoundary, right.StartBoundary, right.EndBoundary = command.ShardId, command.ShardId, left.EndBoundary
+	// A store that lags behind a merge and this split may have had a replica of the new shard already.
+	_, wasRemoved, err := getValue(store.db, makeTombstoneKey(right.Shard.Id))
+	if err != nil {
+		return err
+	}
 
 	store.update(g.closeReplica)
 	w.closeMachine()
-	err := store.db.writeDurably(func(batch *pebble.Batch) error {
+	err = store.db.writeDurably(func(batch *pebble.Batch) error {
+		if wasRemoved {
+			return errors.Join(deleteKeysFrom(batch, right.Shard, nil), setShardState(batch, left))
+		}
 		reader := &stateReader{source: store.db.DB, shard: left.Shard}
 		err := reader.ScanLocal(nil, func(key, value []byte) error {
 			return batch.Set(appendLocalKey(nil, right.Shard.Id, key), value, nil)
@@ -106,15 +83,22 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 	}
 	var created []*group
 	store.update(func() {
-		if g.leadership != nil {
-			g.leadership.suspension = nil
+		g.noteRangeChange(left, entry)
+		if !wasRemoved {
+			created = append(created, store.addGroup(right, &shardLog{}))
 		}
-		g.noteApplied(left, []*raftpb.Entry{entry})
-		created = append(created, store.addGroup(right, &shardLog{}))
 	})
 	g.logger.Info("applied a split", "new_shard", right.Shard.Id)
 	if err := store.openGroups(created); err != nil {
 		return err
 	}
 	return w.openMachine()
+}
+
+// noteRangeChange ends the suspension, while the group has no handle.
+func (g *group) noteRangeChange(state *ShardState, entry *raftpb.Entry) {
+	if g.leadership != nil {
+		g.leadership.suspension = nil
+	}
+	g.noteApplied(state, []*raftpb.Entry{entry})
 }

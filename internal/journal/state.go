@@ -13,8 +13,10 @@ import (
 
 // stateReader implements Reader on a database or on an indexed batch.
 type stateReader struct {
-	source    pebble.Reader
-	shard     *topology.Shard
+	source pebble.Reader
+	shard  *topology.Shard
+	// load is nil unless the accesses count as a leader's load.
+	load      *loadMeter
 	keyBuffer []byte
 	// initialBuffer spares a read of a short key an allocation.
 	initialBuffer [128]byte
@@ -26,6 +28,9 @@ func (r *stateReader) Shard() *topology.Shard { return r.shard }
 func (r *stateReader) encodeKey(table Table, key []byte) ([]byte, error) {
 	if table >= TableCount || !r.shard.Contains(key) {
 		return nil, fmt.Errorf("journal: key %q of table %d is outside shard %d", key, table, r.shard.Id)
+	}
+	if r.load != nil && table == 0 {
+		r.load.noteKey(key)
 	}
 	r.keyBuffer = appendTableKey(r.keyBuffer[:0], table, key)
 	return r.keyBuffer, nil
@@ -49,6 +54,9 @@ func (r *stateReader) GetLocal(key []byte) ([]byte, bool, error) {
 }
 
 func (r *stateReader) NewIterator(table Table, lower, upper []byte) (Iterator, error) {
+	if r.load != nil {
+		r.load.scanCount.Add(1)
+	}
 	bounds := makeTableSpan(r.shard, table, lower, upper)
 	if bounds.isEmpty() {
 		bounds.upper = bounds.lower
@@ -171,6 +179,14 @@ func deleteSpans(batch *pebble.Batch, spans ...span) error {
 		}
 	}
 	return nil
+}
+
+// deleteKeysFrom deletes shard's keys from start upwards in every table.
+func deleteKeysFrom(batch *pebble.Batch, shard *topology.Shard, start []byte) (err error) {
+	for table := range Table(TableCount) {
+		err = errors.Join(err, deleteSpans(batch, makeTableSpan(shard, table, start, nil)))
+	}
+	return err
 }
 
 func setShardState(batch *pebble.Batch, state *ShardState) error {

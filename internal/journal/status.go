@@ -26,8 +26,6 @@ type Status struct {
 	LastTerm, LastIndex uint64
 	// SizeBytes estimates the size of the shard's tables. It is a few seconds old.
 	SizeBytes uint64
-	// CommandCount counts the commands that this replica has applied since it was opened.
-	CommandCount uint64
 	// Followers lists the other voters and the learners. It is set only on the leader.
 	Followers []FollowerStatus
 }
@@ -47,7 +45,7 @@ type FollowerStatus struct {
 // use Shard and LeaderTerm instead.
 func (r *Replica) Status() Status {
 	g := r.group
-	status := Status{Shard: r.Shard(), SizeBytes: g.sizeBytes.Load(), CommandCount: g.commandCount.Load()}
+	status := Status{Shard: r.Shard(), SizeBytes: g.sizeBytes.Load()}
 	g.store.update(func() {
 		last := g.log.getLast()
 		status.Term, status.Leader = g.log.term, g.leader

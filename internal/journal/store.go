@@ -129,6 +129,9 @@ func (s *Store) start() error {
 	s.startWorker(s.runInspections)
 	deliverMethod.HandleInline(s.config.Transport, s.handleEnvelope)
 	snapshotMethod.Handle(s.config.Transport, s.snapshots.handleRequest)
+	mergeMethod.Handle(s.config.Transport, s.handleMerge)
+	surveyMethod.Handle(s.config.Transport, s.handleSurvey)
+	rebuildMethod.Handle(s.config.Transport, s.handleRebuild)
 	return s.openGroups(groups)
 }
 
@@ -147,7 +150,7 @@ func (s *Store) Bootstrap(shards []*topology.Shard) error {
 		for _, shard := range shards {
 			state := &ShardState{Shard: shard.CloneVT(), AppliedIndex: initialIndex, AppliedTerm: initialTerm}
 			// A leader's snapshot may have created the replica already.
-			if state.isMember(s.ID()) && s.groups[shard.Id] == nil && s.findOverlap(shard) == nil {
+			if state.isMember(s.ID()) && s.findOverlap(shard, nil) == nil {
 				groups = append(groups, s.addGroup(state, &shardLog{}))
 			}
 		}
@@ -304,10 +307,10 @@ func (s *Store) tick(isDiskStalled bool) {
 	}
 }
 
-// findOverlap returns a group of another shard that owns, or is about to own, a key of shard.
-func (s *Store) findOverlap(shard *topology.Shard) *group {
+// findOverlap returns a group other than except that owns, or is about to own, a key of shard.
+func (s *Store) findOverlap(shard *topology.Shard, except *group) *group {
 	for _, group := range s.groups {
-		if group.id != shard.Id && (haveOverlap(shard, group.state.Shard) ||
+		if group != except && (haveOverlap(shard, group.state.Shard) ||
 			group.incoming != nil && haveOverlap(shard, group.incoming.state.Shard)) {
 			return group
 		}

@@ -129,3 +129,35 @@ func (g *group) startHandover(reason string, isRequired bool) {
 		return nil
 	})
 }
+
+// proposeRangeChange proposes the entry that ends a suspension, and waits until isApplied, which runs
+// under the store's mutex, is true.
+func (r *Replica) proposeRangeChange(ctx context.Context, term uint64, entry []byte, isApplied func() bool) error {
+	g := r.group
+	err := r.updateLeader(term, func(*leadership) error {
+		g.proposeEntry(entry)
+		return nil
+	})
+	for err == nil {
+		var changed chan struct{}
+		isDone := false
+		g.store.update(func() {
+			if isDone = isApplied(); g.leadership != nil && g.leadership.term == term {
+				changed = g.getChangeSignal()
+			}
+		})
+		if isDone {
+			return nil
+		}
+		if changed == nil {
+			return ErrOutcomeUnknown
+		}
+		select {
+		case <-changed:
+		case <-g.store.ctx.Done():
+		case <-ctx.Done():
+			err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
+		}
+	}
+	return err
+}

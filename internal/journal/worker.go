@@ -41,27 +41,30 @@ func (s *Store) openGroups(groups []*group) error {
 	return nil
 }
 
-// openMachine opens the state machine and publishes its handle, and starts Raft if that is stopped.
+// openMachine opens the state machine, unless the shard is frozen, and publishes its handle. It also
+// starts Raft if that is stopped.
 func (w *worker) openMachine() error {
 	g, store := w.group, w.group.store
-	replica := newReplica(g, g.state.Shard)
-	var err error
-	replica.machine, err = store.config.Application.OpenShard(replica, &stateReader{source: store.db.DB, shard: g.state.Shard})
-	if err != nil {
-		return fmt.Errorf("open shard %d: %w", g.id, err)
+	if !g.state.IsFrozen {
+		replica := newReplica(g, g.state.Shard)
+		var err error
+		replica.machine, err = store.config.Application.OpenShard(replica, &stateReader{source: store.db.DB, shard: g.state.Shard})
+		if err != nil {
+			return fmt.Errorf("open shard %d: %w", g.id, err)
+		}
+		w.replica = replica
 	}
-	w.replica = replica
 	store.update(func() {
-		if g.isRemoving {
+		if g.removalGeneration != 0 {
 			return
 		}
-		g.replica = replica
-		if g.node == nil {
+		g.replica = w.replica
+		if g.node == nil && g.rebuild == nil {
 			g.openNode()
 		}
 		g.signalChange()
 		g.publishLease()
-		store.publishReplica(g.id, replica)
+		store.publishReplica(g.id, w.replica)
 	})
 	return nil
 }
@@ -79,37 +82,54 @@ func (w *worker) run() error {
 	for {
 		var entries []*raftpb.Entry
 		var incoming *incomingSnapshot
-		var isRemoving bool
+		var rebuild *rebuildTask
+		var removalGeneration uint64
 		select {
 		case <-g.wake:
 		case <-store.ctx.Done():
 		}
 		isRunning := store.update(func() {
-			entries, incoming, isRemoving = g.applyQueue, g.incoming, g.isRemoving
+			entries, incoming, rebuild, removalGeneration = g.applyQueue, g.incoming, g.rebuild, g.removalGeneration
 			g.applyQueue, g.applyQueueBytes = nil, 0
 		})
 		if !isRunning {
 			return nil
 		}
-		if isRemoving {
-			return w.removeReplica()
+		if removalGeneration != 0 {
+			return w.removeReplica(removalGeneration)
 		}
-		for len(entries) > 0 && store.ctx.Err() == nil {
-			count, err := w.applyPrefix(entries)
-			if err != nil {
-				return fmt.Errorf("apply entry %d of shard %d: %w", entries[0].GetIndex(), g.id, err)
-			}
-			entries = entries[count:]
+		err := w.applyEntries(entries)
+		if err == nil && incoming != nil {
+			err = w.installSnapshot(incoming)
 		}
-		if incoming != nil {
-			if err := w.installSnapshot(incoming); err != nil {
-				return fmt.Errorf("install a snapshot of shard %d: %w", g.id, err)
-			}
+		if err == nil && rebuild != nil {
+			err = w.rebuildShard(rebuild)
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", g.id, err)
 		}
 	}
 }
 
+// isIdle reports whether the worker can be given a snapshot, a rebuild or a removal.
+func (g *group) isIdle() bool { return g.node != nil && g.incoming == nil && g.rebuild == nil }
+
+func (w *worker) applyEntries(entries []*raftpb.Entry) error {
+	// Only the worker writes needsSnapshot while it runs.
+	for len(entries) > 0 && w.group.store.ctx.Err() == nil && !w.group.needsSnapshot {
+		count, err := w.applyPrefix(entries)
+		if err != nil {
+			return fmt.Errorf("apply entry %d: %w", entries[0].GetIndex(), err)
+		}
+		entries = entries[count:]
+	}
+	return nil
+}
+
 func (g *group) enqueueApply(entries []*raftpb.Entry) {
+	if g.needsSnapshot {
+		return
+	}
 	g.applyQueue = append(g.applyQueue, entries...)
 	changesShard := false
 	for _, entry := range entries {
@@ -137,22 +157,37 @@ func (w *worker) applyPrefix(entries []*raftpb.Entry) (int, error) {
 		count++
 	}
 	switch first := entries[0]; {
+	case w.group.state.IsFrozen || first.GetType() == raftpb.EntryNormal && count == 0 && first.Data[0] == freezeEntry:
+		return 1, w.applyFreeze(first)
 	case count > 0:
 		return count, w.applyCommands(entries[:count])
 	case first.GetType() == raftpb.EntryConfChangeV2:
 		return 1, w.applyMembershipChange(first)
 	case first.GetType() == raftpb.EntryNormal && first.Data[0] == splitEntry:
 		return 1, w.applySplit(first)
+	case first.GetType() == raftpb.EntryNormal && first.Data[0] == mergeEntry:
+		return 1, w.applyMerge(first)
 	}
 	return 0, fmt.Errorf("unknown format of an entry of type %v", entries[0].GetType())
 }
 
-// advanceState returns a copy of the applied state, positioned at entry.
+// advanceState returns a copy of the applied state, positioned at entry. It shares the descriptor.
 func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
 	state := w.group.state
 	return &ShardState{
 		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
+		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen,
 	}
+}
+
+// storeState commits a state that comes with no other write.
+func (w *worker) storeState(state *ShardState) error {
+	batch := w.group.store.db.NewBatch()
+	defer batch.Close()
+	if err := setShardState(batch, state); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
 }
 
 func (w *worker) applyCommands(entries []*raftpb.Entry) error {
@@ -160,6 +195,9 @@ func (w *worker) applyCommands(entries []*raftpb.Entry) error {
 	state := w.advanceState(entries[len(entries)-1])
 	batch := newStateBatch(g.store.db.DB, state.Shard)
 	defer batch.batch.Close()
+	if w.replica.LeaderTerm() != 0 {
+		batch.load = &g.load
+	}
 	clear(w.results)
 	w.results, w.resultStarts = w.results[:0], w.resultStarts[:0]
 	for _, entry := range entries {
@@ -186,7 +224,6 @@ func (w *worker) applyCommands(entries []*raftpb.Entry) error {
 		return err
 	}
 	machine.Committed()
-	g.commandCount.Add(uint64(len(w.results)))
 
 	// Pending entries belong to the current leadership, so the applied entry at each index is theirs.
 	var completed []pendingEntry
@@ -231,12 +268,7 @@ func (w *worker) applyMembershipChange(entry *raftpb.Entry) error {
 	if !g.store.waitForLogSync() {
 		return nil
 	}
-	batch := g.store.db.NewBatch()
-	defer batch.Close()
-	if err := setShardState(batch, state); err != nil {
-		return err
-	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := w.storeState(state); err != nil {
 		return err
 	}
 	w.replica.shard.Store(state.Shard)
@@ -252,15 +284,20 @@ func (w *worker) applyMembershipChange(entry *raftpb.Entry) error {
 	return nil
 }
 
-func (w *worker) removeReplica() error {
-	g, store := w.group, w.group.store
-	var generation uint64
-	if !store.update(func() {
-		store.publishReplica(g.id, nil)
-		generation = g.getNewestState().Shard.Generation
-	}) {
-		return nil
+// startRemoval deletes the replica, and keeps snapshots up to generation from creating it again. It
+// does nothing while the worker has another task.
+func (g *group) startRemoval(generation uint64) {
+	if g.isIdle() {
+		g.logger.Info("removing the replica")
+		g.removalGeneration = generation
+		g.closeNode()
+		g.store.publishReplica(g.id, nil)
+		signal(g.wake)
 	}
+}
+
+func (w *worker) removeReplica(generation uint64) error {
+	g, store := w.group, w.group.store
 	w.closeMachine()
 	err := store.db.writeDurably(func(batch *pebble.Batch) error {
 		return errors.Join(deleteSpans(batch, listShardSpans(g.state.Shard)...), setTombstone(batch, g.id, generation))
@@ -272,6 +309,7 @@ func (w *worker) removeReplica() error {
 		*g.log = shardLog{}
 		g.enqueueRecord(nil, true)
 		delete(store.groups, g.id)
+		g.signalChange()
 	})
 	return nil
 }

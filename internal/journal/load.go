@@ -1,0 +1,86 @@
+package journal
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// One key access in sampleInterval is offered to the sample.
+	sampleInterval = 32
+	sampleSize     = 128
+)
+
+// Load is the use of a leader's state during a period.
+type Load struct {
+	// KeyCount counts the reads and writes of single keys of table 0, and ScanCount the iterators.
+	KeyCount, ScanCount uint64
+	// Keys is a sorted uniform sample of those single keys.
+	Keys [][]byte
+}
+
+type loadMeter struct {
+	keyCount, scanCount atomic.Uint64
+	mutex               sync.Mutex
+	keys                [][]byte
+}
+
+// noteKey does reservoir sampling.
+func (m *loadMeter) noteKey(key []byte) {
+	count := m.keyCount.Add(1)
+	if count%sampleInterval != 0 {
+		return
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.keys) < sampleSize {
+		m.keys = append(m.keys, bytes.Clone(key))
+	} else if index := rand.Uint64N(count / sampleInterval); index < sampleSize {
+		m.keys[index] = append(m.keys[index][:0], key...)
+	}
+}
+
+// TakeLoad returns the load since the previous call.
+func (r *Replica) TakeLoad() Load {
+	meter := &r.group.load
+	meter.mutex.Lock()
+	defer meter.mutex.Unlock()
+	load := Load{KeyCount: meter.keyCount.Swap(0), ScanCount: meter.scanCount.Swap(0), Keys: meter.keys}
+	meter.keys = nil
+	slices.SortFunc(load.Keys, bytes.Compare)
+	return load
+}
+
+// FindMedianKey scans table 0 and returns a key with about half of the keys below it, or nil if the
+// shard has fewer than two.
+func (r *Replica) FindMedianKey(ctx context.Context) ([]byte, error) {
+	store := r.group.store
+	if !store.db.acquire() {
+		return nil, store.Err()
+	}
+	defer store.db.release()
+	// keys holds every stride-th key, and is thinned whenever it is full.
+	var keys [][]byte
+	count, stride := 0, 1
+	err := scanSpan(store.db, makeTableSpan(r.Shard(), 0, nil, nil), func(key, _ []byte) error {
+		if count++; (count-1)%stride != 0 {
+			return nil
+		}
+		if keys = append(keys, bytes.Clone(key[1:])); len(keys) == 2*sampleSize {
+			for index := range sampleSize {
+				keys[index] = keys[2*index]
+			}
+			keys, stride = keys[:sampleSize], 2*stride
+		}
+		return errors.Join(ctx.Err(), store.Err())
+	})
+	if err != nil || len(keys) < 2 {
+		return nil, err
+	}
+	return keys[len(keys)/2], nil
+}

@@ -1,0 +1,163 @@
+package journal
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	surveyTimeout = 2 * time.Second
+	// LostShardDelay is how long a shard must have been without a leader to count as lost. It exceeds a
+	// restart's wait and an election, and every lease.
+	LostShardDelay = 5 * time.Second
+)
+
+// LostShard is a shard with too few reachable voters to elect a leader.
+type LostShard struct {
+	Shard *topology.Shard
+	// Survivors are the reachable voters, the one with the most current log first. A shard without any
+	// cannot be rebuilt.
+	Survivors []topology.StoreID
+	// LastIndex is the end of the most current log. Later entries are lost.
+	LastIndex uint64
+	// MayLoseWrites is false if the survivors include a member of every majority.
+	MayLoseWrites bool
+	// LeaderlessFor is the time since a survivor last heard from a leader or started.
+	LeaderlessFor time.Duration
+	// NewVoters are the survivors, and further reachable stores up to three in each zone.
+	NewVoters []topology.StoreID
+
+	missedSplit *ShardState
+}
+
+// surveyedReplica is one store's answer about one shard.
+type surveyedReplica struct {
+	*ReplicaSurvey
+	store topology.StoreID
+}
+
+// FindLostShards asks every node of clusterMap for its replicas. It needs no leader and changes nothing.
+func FindLostShards(ctx context.Context, transport *rpc.Transport, clusterMap *topology.Snapshot) []LostShard {
+	stores, replicas := surveyStores(ctx, transport, clusterMap)
+	newest := make(map[topology.ShardID]*ShardState)
+	for _, shard := range clusterMap.Shards {
+		newest[shard.Id] = &ShardState{Shard: shard}
+	}
+	for id, surveys := range replicas {
+		for _, survey := range surveys {
+			if survey.State.Shard.Generation >= newest[id].GetShard().GetGeneration() {
+				newest[id] = survey.State
+			}
+		}
+	}
+	states := slices.SortedFunc(maps.Values(newest), func(first, second *ShardState) int {
+		return bytes.Compare(first.Shard.StartKey, second.Shard.StartKey)
+	})
+	states = slices.DeleteFunc(slices.Clone(states), func(state *ShardState) bool {
+		return state.IsFrozen || slices.ContainsFunc(states, func(other *ShardState) bool { return isMergedInto(state.Shard, other.Shard) })
+	})
+	var lost []LostShard
+	for index, state := range states {
+		shard, isLost := assessShard(state, replicas[state.Shard.Id])
+		if !isLost {
+			continue
+		}
+		if index+1 < len(states) {
+			shard.missedSplit = states[index+1]
+		}
+		if len(shard.Survivors) > 0 {
+			shard.NewVoters = chooseVoters(clusterMap, slices.Concat(shard.Survivors, stores))
+		}
+		lost = append(lost, shard)
+	}
+	return lost
+}
+
+func surveyStores(ctx context.Context, transport *rpc.Transport, clusterMap *topology.Snapshot) ([]topology.StoreID, map[topology.ShardID][]surveyedReplica) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	responses := make([]*SurveyResponse, len(clusterMap.Nodes))
+	var calls sync.WaitGroup
+	for index, node := range clusterMap.Nodes {
+		// A node that does not answer is no survivor.
+		calls.Go(func() { responses[index], _ = surveyMethod.Call(ctx, transport, node.Address, &rpc.Empty{}) })
+	}
+	calls.Wait()
+	var stores []topology.StoreID
+	replicas := make(map[topology.ShardID][]surveyedReplica)
+	for _, response := range responses {
+		if response == nil {
+			continue
+		}
+		stores = append(stores, response.Store)
+		for _, survey := range response.Replicas {
+			id := survey.State.Shard.Id
+			replicas[id] = append(replicas[id], surveyedReplica{survey, response.Store})
+		}
+	}
+	return stores, replicas
+}
+
+func assessShard(state *ShardState, surveys []surveyedReplica) (shard LostShard, isLost bool) {
+	shard.Shard = state.Shard
+	surveys = slices.DeleteFunc(surveys, func(survey surveyedReplica) bool { return !state.isVoter(survey.store) })
+	slices.SortStableFunc(surveys, func(first, second surveyedReplica) int {
+		return comparePositions(position{second.LastTerm, second.LastIndex}, position{first.LastTerm, first.LastIndex})
+	})
+	for index, survey := range surveys {
+		leaderlessFor := time.Duration(survey.LeaderlessNanoseconds)
+		if leaderlessFor < LostShardDelay {
+			return shard, false
+		}
+		if index == 0 {
+			shard.LastIndex = survey.LastIndex
+		}
+		shard.Survivors = append(shard.Survivors, survey.store)
+		shard.LeaderlessFor = min(cmp.Or(shard.LeaderlessFor, leaderlessFor), leaderlessFor)
+	}
+	for _, voters := range [][]topology.StoreID{state.Shard.Voters, state.OutgoingVoters} {
+		count := len(slices.DeleteFunc(slices.Clone(voters), func(voter topology.StoreID) bool { return !slices.Contains(shard.Survivors, voter) }))
+		// A bare majority is lost too, once one of it has restarted (I3).
+		isLost = isLost || count < len(voters) && count <= len(voters)/2+1
+		shard.MayLoseWrites = shard.MayLoseWrites || 2*count < len(voters)
+	}
+	return shard, isLost
+}
+
+// chooseVoters returns the first candidates that I1 admits.
+func chooseVoters(clusterMap *topology.Snapshot, candidates []topology.StoreID) (voters []topology.StoreID) {
+	zoneCounts := make(map[string]int)
+	for _, candidate := range candidates {
+		zone := clusterMap.FindNode(topology.GetStoreNode(candidate)).GetZone()
+		if zoneCounts[zone] < topology.VotersPerZone && !slices.Contains(voters, candidate) {
+			zoneCounts[zone]++
+			voters = append(voters, candidate)
+		}
+	}
+	return voters
+}
+
+// Rebuild replaces the shard's membership with NewVoters and its contents with those of the first
+// survivor. It is safe only if the other voters are gone for good: a majority of them that still runs,
+// cut off from the survivors, would go on serving its own contents.
+func (l LostShard) Rebuild(ctx context.Context, transport *rpc.Transport, clusterMap *topology.Snapshot) error {
+	if len(l.Survivors) == 0 {
+		return errors.New("journal: no replica of the shard is reachable")
+	}
+	request := &RebuildRequest{ToStore: l.Survivors[0], ShardId: l.Shard.Id, Voters: l.NewVoters, MissedSplit: l.missedSplit}
+	address := clusterMap.FindNode(topology.GetStoreNode(request.ToStore)).GetAddress()
+	if _, err := rebuildMethod.Call(ctx, transport, address, request); err != nil {
+		return fmt.Errorf("rebuild shard %d: %w", l.Shard.Id, err)
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package journal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// A rebuild advances the generation, the term and the index far beyond what a lost voter can hold, so
+// that one that returns is removed or overwritten.
+const (
+	rebuildGenerationStep = 1 << 10
+	rebuildTermStep       = 1 << 20
+	rebuildIndexStep      = 1 << 40
+)
+
+type rebuildTask struct {
+	request *RebuildRequest
+	// done is closed when the worker has ended the task, and isRebuilt is set before that.
+	done      chan struct{}
+	isRebuilt bool
+}
+
+func (s *Store) handleSurvey(context.Context, rpc.Peer, *rpc.Empty) (*SurveyResponse, error) {
+	response := &SurveyResponse{Store: s.ID()}
+	isRunning := s.update(func() {
+		for _, g := range s.groups {
+			if g.state.AppliedIndex == 0 || !g.isMember() {
+				continue
+			}
+			last := g.log.getLast()
+			survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
+			if g.leadership == nil {
+				survey.LeaderlessNanoseconds = int64(s.now.Sub(g.election.lastHeard))
+			}
+			response.Replicas = append(response.Replicas, survey)
+		}
+	})
+	if !isRunning {
+		return nil, s.Err()
+	}
+	return response, nil
+}
+
+// handleRebuild rebuilds the local replica, and then sends it to the other new voters.
+func (s *Store) handleRebuild(ctx context.Context, _ rpc.Peer, request *RebuildRequest) (*rpc.Empty, error) {
+	if request.ToStore != s.ID() || !slices.Contains(request.Voters, s.ID()) || !s.db.acquire() {
+		return nil, fmt.Errorf("journal: store %d cannot rebuild shard %d", s.ID(), request.ShardId)
+	}
+	defer s.db.release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	var task *rebuildTask
+	s.update(func() {
+		// A duplicate of the request finds that the shard has a leader, or rebuilds the same contents.
+		g := s.groups[request.ShardId]
+		if g != nil && g.isIdle() && g.leadership == nil && s.now.Sub(g.election.lastHeard) > g.getTiming().RecoveryWait {
+			task = &rebuildTask{request: request, done: make(chan struct{})}
+			g.rebuild = task
+			signal(g.wake)
+		}
+	})
+	if task == nil {
+		return nil, fmt.Errorf("%w: shard %d is absent, changing or has a leader", ErrBusy, request.ShardId)
+	}
+	select {
+	case <-task.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if !task.isRebuilt {
+		return nil, fmt.Errorf("journal: store %d cannot apply the log of shard %d", s.ID(), request.ShardId)
+	}
+	// A voter that this misses is given a snapshot by the shard's next leader.
+	var failures []error
+	for _, voter := range request.Voters {
+		if voter != s.ID() {
+			_, err := s.sendSnapshot(ctx, request.ShardId, voter)
+			failures = append(failures, err)
+		}
+	}
+	if err := errors.Join(failures...); err != nil {
+		s.config.Logger.Warn("some voters have not received the rebuilt shard", "shard", request.ShardId, "error", err)
+	}
+	return &rpc.Empty{}, nil
+}
+
+// rebuildShard applies the whole log, since any entry may have been acknowledged, and replaces the membership.
+func (w *worker) rebuildShard(task *rebuildTask) error {
+	g, store := w.group, w.group.store
+	defer close(task.done)
+	var entries []*raftpb.Entry
+	var term uint64
+	isRunning := store.update(func() {
+		g.closeNode()
+		for index := g.state.AppliedIndex + 1; index <= g.log.getLast().index; index++ {
+			entries = append(entries, g.log.getSlot(index).entry)
+		}
+		term = g.log.term
+	})
+	if err := w.applyEntries(entries); err != nil || !isRunning {
+		return err
+	}
+	w.closeMachine()
+	previous, state := g.state, g.state.CloneVT()
+	if task.isRebuilt = !g.needsSnapshot; task.isRebuilt {
+		state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
+		state.Shard.Generation += rebuildGenerationStep
+		state.AppliedTerm, state.AppliedIndex = term+rebuildTermStep, state.AppliedIndex+rebuildIndexStep
+		err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {
+			if missed := task.request.MissedSplit; missed != nil && state.Shard.Contains(missed.Shard.StartKey) {
+				state.Shard.EndKey, state.EndBoundary = slices.Clone(missed.Shard.StartKey), missed.StartBoundary
+				err = deleteKeysFrom(batch, previous.Shard, state.Shard.EndKey)
+			}
+			return errors.Join(err, setShardState(batch, state))
+		})
+		if err != nil {
+			return err
+		}
+		g.logger.Warn("rebuilt the shard with a new membership", "last_index", previous.AppliedIndex, "voters", state.Shard.Voters)
+	}
+	store.update(func() { g.state, g.rebuild = state, nil })
+	return w.openMachine()
+}

@@ -1,0 +1,95 @@
+package journal_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
+)
+
+func (c *testCluster) findLostShards(from *node) []journal.LostShard {
+	time.Sleep(journal.LostShardDelay + time.Second)
+	return journal.FindLostShards(c.test.Context(), from.Transport, from.View.Snapshot())
+}
+
+func TestShardIsRebuiltFromItsMostCurrentSurvivor(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		survivors, gone := []*node{c.Nodes[0], c.Nodes[1]}, c.Nodes[2:9]
+		c.Crash(survivors[0])
+		c.put(1, "key", "value")
+		time.Sleep(time.Second)
+		require.Empty(t, c.findLostShards(survivors[1]))
+		for _, node := range gone {
+			c.Crash(node)
+		}
+		c.Restart(survivors[0])
+		c.Restart(survivors[1])
+
+		lost := c.findLostShards(survivors[0])
+		require.Len(t, lost, 1)
+		require.Equal(t, []uint64{survivors[1].StoreID, survivors[0].StoreID}, lost[0].Survivors)
+		require.True(t, lost[0].MayLoseWrites)
+		require.Len(t, lost[0].NewVoters, 6)
+		require.NoError(t, lost[0].Rebuild(t.Context(), survivors[0].Transport, survivors[0].View.Snapshot()))
+		c.requireValue(1, "key", "value")
+		c.put(1, "key", "new")
+		c.requireConvergence(1)
+
+		for _, node := range gone {
+			c.Restart(node)
+		}
+		for _, node := range gone {
+			c.WaitUntil("the returned voter is removed", func() bool {
+				require.NotContains(t, listNames(gone), c.WaitForLeader(1).Name)
+				return node.Store.Replica(1) == nil
+			})
+		}
+		c.replaceVoter(1, 0, c.Nodes[2].StoreID)
+		require.Len(t, c.getLeaderReplica(1).Shard().Voters, 7)
+		c.requireConvergence(1)
+		c.requireValue(1, "key", "new")
+	})
+}
+
+func TestRestartedBareMajorityIsRebuiltWithoutLoss(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		for _, node := range c.Nodes[5:] {
+			c.Crash(node)
+		}
+		c.put(1, "key", "value")
+		for _, node := range c.Nodes[:5] {
+			c.Restart(node)
+		}
+		lost := c.findLostShards(c.Nodes[0])
+		require.Len(t, lost, 1)
+		require.False(t, lost[0].MayLoseWrites)
+		require.NoError(t, lost[0].Rebuild(t.Context(), c.Nodes[0].Transport, c.Nodes[0].View.Snapshot()))
+		c.requireValue(1, "key", "value")
+	})
+}
+
+func TestRebuildFromBeforeASplitLeavesTheOtherHalfAlone(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		stale := c.getFollower()
+		c.Crash(stale)
+		c.split(1, "m", 2)
+		c.put(2, "z", "value")
+		spare := c.Nodes[9+(stale.ID-1)%3]
+		c.replaceVoter(2, stale.StoreID, spare.StoreID)
+		time.Sleep(time.Second)
+		for _, node := range c.listOthers(stale, spare) {
+			c.Crash(node)
+		}
+		c.Restart(stale)
+		lost := c.findLostShards(stale)
+		require.Len(t, lost, 2)
+		for _, shard := range lost {
+			require.NoError(t, shard.Rebuild(t.Context(), stale.Transport, stale.View.Snapshot()))
+		}
+		require.Equal(t, []byte("m"), c.getLeaderReplica(1).Shard().EndKey)
+		c.requireValue(2, "z", "value")
+	})
+}

@@ -1,0 +1,27 @@
+package metadata
+
+import "github.com/tyto-store/tyto/internal/journal"
+
+// MergeLocal implements journal.StateMachine. The merged shard refuses whatever either half refused
+// (I12, I13), and knows the outcomes of both (I2).
+func (s *shardState) MergeLocal(batch journal.Batch, right journal.Reader) error {
+	absorbed, err := loadShardState(right)
+	if err != nil {
+		return err
+	}
+	if err := s.fences.raiseWatermark(batch, absorbed.fences.watermark); err != nil {
+		return err
+	}
+	for id := range absorbed.fences.extents {
+		if err := s.fences.addExtent(batch, id); err != nil {
+			return err
+		}
+	}
+	for id, generation := range absorbed.closedBuckets {
+		if err := s.closeBucket(batch, id, generation); err != nil {
+			return err
+		}
+	}
+	s.sessions.Merge(absorbed.sessions)
+	return s.Flush(batch)
+}

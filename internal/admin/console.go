@@ -3,6 +3,7 @@ package admin
 import (
 	"embed"
 	"net/http"
+	"path"
 
 	"github.com/tyto-store/tyto/internal/control"
 )
@@ -12,7 +13,7 @@ var consoleFiles embed.FS
 
 func serveConsole(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
-	http.ServeFileFS(writer, request, consoleFiles, "console/"+request.PathValue("file"))
+	http.ServeFileFS(writer, request, consoleFiles, path.Join("console", request.PathValue("file")))
 }
 
 // getTraffic returns cumulative counters by node name. The console turns them into rates.

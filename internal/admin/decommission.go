@@ -5,17 +5,15 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 
 	"github.com/tyto-store/tyto/internal/control"
-	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // DrainProgress is what a node that is being decommissioned still holds.
 type DrainProgress struct {
-	Voters  int `json:"voters"`
-	Extents int `json:"extents"`
+	Voters  int    `json:"voters"`
+	Extents uint64 `json:"extents"`
 	// Removed is true once the node is no longer part of the cluster.
 	Removed bool `json:"removed"`
 }
@@ -32,24 +30,20 @@ func (c Client) CancelDecommission(ctx context.Context, name string) error {
 	return err
 }
 
-func (s *server) findRequestedNode(request *http.Request) (*topology.Map, *topology.Node, error) {
+func (s *server) findRequestedNode(request *http.Request) (*topology.Node, error) {
 	reports, err := s.getReports(request)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	node := reports.Map.FindNodeByName(request.PathValue("name"))
 	if node == nil {
-		return nil, nil, &control.RefusalError{Reason: fmt.Sprintf("the cluster has no node named %q", request.PathValue("name"))}
+		return nil, &control.RefusalError{Reason: fmt.Sprintf("the cluster has no node named %q", request.PathValue("name"))}
 	}
-	return reports.Map, node, nil
+	return node, nil
 }
 
 func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress DrainProgress, err error) {
-	clusterMap, node, err := s.findRequestedNode(request)
-	if err != nil {
-		return progress, err
-	}
-	inspector, err := s.Backend.GetInspector()
+	node, err := s.findRequestedNode(request)
 	if err != nil {
 		return progress, err
 	}
@@ -57,22 +51,21 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	if err := s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: node.Id}}); err != nil {
 		return progress, err
 	}
-	progress.Voters = control.CountVoters(clusterMap, node.Id)
-	err = inspector.Metadata.ScanExtents(request.Context(), nil, func(row *extent.Row) error {
-		if slices.ContainsFunc(node.Disks, func(disk *topology.Disk) bool { return slices.Contains(row.Disks, disk.Id) }) {
-			progress.Extents++
-		}
-		return nil
-	})
-	if err != nil || progress.Voters > 0 || progress.Extents > 0 {
+	reports, err := s.getReports(request)
+	if err != nil {
 		return progress, err
+	}
+	summary, err := getSummary(request.Context(), s.Backend, reports)
+	progress = DrainProgress{Voters: control.CountVoters(reports.Map, node.Id), Extents: summary.GetDrainingReplicaCounts()[node.Id]}
+	if isCurrent := err == nil && summary.MapVersion >= reports.Map.Version; !isCurrent || progress.Voters > 0 || progress.Extents > 0 {
+		return progress, nil
 	}
 	progress.Removed = true
 	return progress, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_RemoveNode{RemoveNode: node.Id}})
 }
 
 func (s *server) cancelDecommission(request *http.Request, _ struct{}) (struct{}, error) {
-	_, node, err := s.findRequestedNode(request)
+	node, err := s.findRequestedNode(request)
 	if err != nil {
 		return struct{}{}, err
 	}

@@ -36,12 +36,8 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	if err != nil {
 		return nil, err
 	}
-	service, err := backend.GetRepairService()
-	if err != nil {
-		return nil, err
-	}
-	status, ledShards := BuildStatus(reports), control.FindLedShards(reports.Heartbeats)
-	summary, err := service.GetSummary(ctx, func(shard topology.ShardID) topology.NodeID { return ledShards[shard].Leader })
+	status := BuildStatus(reports)
+	summary, err := getSummary(ctx, backend, reports)
 	if err != nil {
 		status.Problems = append(status.Problems, strings.Split(err.Error(), "\n")...)
 	} else if summary.MapVersion < reports.Map.Version {
@@ -50,6 +46,16 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	status.addRedundancy(summary)
 	status.Healthy = len(status.Problems) == 0
 	return status, nil
+}
+
+// getSummary returns what it could collect even with an error.
+func getSummary(ctx context.Context, backend Backend, reports *control.ReportsResponse) (*repair.Summary, error) {
+	service, err := backend.GetRepairService()
+	if err != nil {
+		return &repair.Summary{}, err
+	}
+	ledShards := control.FindLedShards(reports.Heartbeats)
+	return service.GetSummary(ctx, func(shard topology.ShardID) topology.NodeID { return ledShards[shard].Leader })
 }
 
 func (s *Status) addRedundancy(summary *repair.Summary) {

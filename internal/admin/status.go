@@ -65,8 +65,41 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	for _, shard := range snapshot.Shards {
 		status.addShard(snapshot, shard, ledShards[shard.Id], reports)
 	}
+	status.addShardProblems()
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+// addShardProblems names the nodes that are down first, since they are the usual cause.
+func (s *Status) addShardProblems() {
+	const expectedVoters = topology.ZoneCount * topology.VotersPerZone
+	var leaderless []topology.ShardID
+	var shardCounts [expectedVoters]int // By the number of live voters.
+	var votingNodes, downNodes []string
+	for _, shard := range s.Shards {
+		if shard.Leader == "" {
+			leaderless = append(leaderless, shard.ID)
+		} else if shard.LiveVoters < expectedVoters {
+			shardCounts[shard.LiveVoters]++
+		}
+		votingNodes = append(votingNodes, shard.Voters...)
+	}
+	for _, node := range s.Nodes {
+		if !node.Up && slices.Contains(votingNodes, node.Name) {
+			downNodes = append(downNodes, node.Name)
+		}
+	}
+	if len(downNodes) > 0 {
+		s.addProblem("down: %s", strings.Join(downNodes, ", "))
+	}
+	if len(leaderless) > 0 {
+		s.addProblem("shards without a leader: %v", leaderless)
+	}
+	for liveVoters, shardCount := range shardCounts {
+		if shardCount > 0 {
+			s.addProblem("%d of %d shards have %d of %d live voters", shardCount, len(s.Shards), liveVoters, expectedVoters)
+		}
+	}
 }
 
 func (s *Status) addProblem(format string, arguments ...any) {
@@ -110,11 +143,5 @@ func (s *Status) addShard(snapshot *topology.Snapshot, shard *topology.Shard, le
 		}
 	}
 	slices.Sort(shardStatus.Voters)
-	const expectedVoters = topology.ZoneCount * topology.VotersPerZone
-	if led.Report == nil {
-		s.addProblem("shard %d has no leader", shard.Id)
-	} else if shardStatus.LiveVoters < expectedVoters {
-		s.addProblem("shard %d has %d of %d live voters", shard.Id, shardStatus.LiveVoters, expectedVoters)
-	}
 	s.Shards = append(s.Shards, shardStatus)
 }

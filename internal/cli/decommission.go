@@ -38,7 +38,7 @@ func newDecommissionCommand() *cobra.Command {
 					fmt.Fprintf(command.OutOrStdout(), "Node %s still holds %d voters and %d extents.\n", name, progress.Voters, progress.Extents)
 					previous = progress
 				}
-				// Each call scans the extent table, so a large cluster is polled less often.
+				// A call can scan the extent table, so a large cluster is polled less often.
 				clock.Sleep(ctx, time.Second+2*time.Since(start))
 			}
 		}),

@@ -4,6 +4,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,7 +12,12 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tyto-store/tyto/internal/control"
 )
+
+// exitCodeRefused tells a service manager that a restart is futile: the cluster has refused the node.
+const exitCodeRefused = 78
 
 // Run executes the command line of the process, and returns its exit code.
 func Run() int {
@@ -19,6 +25,9 @@ func Run() int {
 	defer stop()
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "tyto:", err)
+		if _, isRefusal := errors.AsType[*control.RefusalError](err); isRefusal {
+			return exitCodeRefused
+		}
 		return 1
 	}
 	return 0

@@ -58,7 +58,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		baseMap := a.config.View.Snapshot().Map
 		request.MapVersion, request.LivenessVersion = baseMap.Version, livenessVersion
 		request.Registration.NodeId = a.config.View.SelfID()
-		request.Shards, request.IsStopping = a.reportShards(), a.isStopping.Load()
+		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()
 		response, err := a.client.sendHeartbeat(ctx, request)
 		if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 			return err
@@ -111,7 +111,8 @@ func listCaughtUpVoters(status journal.Status) []topology.StoreID {
 	return voters
 }
 
-func (a *Agent) reportShards() []*ShardReport {
+// ReportShards describes the shards that the node leads.
+func (a *Agent) ReportShards() []*ShardReport {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var reports []*ShardReport

@@ -92,6 +92,7 @@ func (n *Node) startServices(view *topology.View) *services {
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
 	n.startTask(s.agent.Run)
 	if config.Gatherer != nil {
+		registerer.MustRegister(healthCollector{s})
 		control.ServeTraffic(n.transport, config.Gatherer)
 	}
 	if len(n.disks) > 0 {

@@ -101,7 +101,24 @@ function renderShards(status) {
   )));
 }
 
-function renderRedundancy(status) {
+function describeRepair({ repair_pending_bytes: pending, repair_bytes_per_second: rate, repair_remaining_seconds: remaining }) {
+  if (pending === 0) return "No repair is running.";
+  const estimate = remaining > 0 ? ` at ${formatByteRate(rate)}, about ${formatCount(Math.ceil(remaining))} s left` : "";
+  return `Repairing ${formatBytes(pending)}${estimate}.`;
+}
+
+function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated }) {
+  const sizes = redundancy.bytes_by_copy_count ?? [];
+  const total = sizes.reduce((sum, size) => sum + size, 0);
+  const rows = sizes.flatMap((size, copyCount) => (size === 0 ? [] : createRow(
+    createText(copyCount >= FULL_COPY_COUNT ? "good" : copyCount > 2 ? "warning" : "bad", `${copyCount} ${copyCount === 1 ? "copy" : "copies"}`),
+    createElement("progress", { value: size / total }),
+    formatBytes(size),
+  )));
+  fillElement("redundancy", [
+    createElement("table", {}, ...rows.reverse()),
+    createElement("p", { className: "muted" }, `${formatBytes(underReplicated)} of ${formatBytes(total)} in closed extents under-replicated. ${describeRepair(redundancy)}`),
+  ]);
 }
 
 function renderHealth(className, label, problems) {

@@ -1,0 +1,43 @@
+# Prometheus rules for one cluster, scraped from each node's admin port as job "tyto".
+# docs/operations.md has the procedure for each alert.
+groups:
+  - name: tyto
+    rules:
+      - alert: TytoNodeDown
+        expr: up{job="tyto"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.instance }} does not answer."}
+      - alert: TytoShardWithoutLeader
+        expr: sum(tyto_node_led_shards) < min(tyto_node_known_shards)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "A shard has no leader, so its keys return 503."}
+      - alert: TytoVotersLow
+        expr: min(tyto_node_min_live_voters) <= 6
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A shard has {{ $value }} live voters, and stops with 4."}
+      - alert: TytoDiskFailed
+        expr: tyto_node_disk_failed == 1
+        labels: {severity: warning}
+        annotations: {summary: "Disk {{ $labels.path }} of {{ $labels.instance }} has failed."}
+      - alert: TytoDiskFilling
+        expr: tyto_node_disk_available_bytes / tyto_node_disk_total_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Disk {{ $labels.path }} of {{ $labels.instance }} is over 85% full."}
+      - alert: TytoUnderReplicated
+        expr: sum(tyto_repair_under_replicated_bytes) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize1024 }}B have had too few copies for an hour."}
+      - alert: TytoReplicasDamaged
+        expr: increase(tyto_repair_damaged_replicas_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found corrupt or missing replicas."}
+      - alert: TytoServerErrors
+        expr: sum(rate(tyto_s3_requests_total{status=~"5.."}[5m])) / sum(rate(tyto_s3_requests_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanizePercentage }} of requests fail with a 5xx status."}

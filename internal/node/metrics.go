@@ -1,0 +1,46 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+var (
+	diskFailedMetric    = prometheus.NewDesc("tyto_node_disk_failed", "1 if the disk has failed.", []string{"path"}, nil)
+	diskTotalMetric     = prometheus.NewDesc("tyto_node_disk_total_bytes", "Size of the disk's file system.", []string{"path"}, nil)
+	diskAvailableMetric = prometheus.NewDesc("tyto_node_disk_available_bytes", "Free space of the disk's file system.", []string{"path"}, nil)
+	knownShardsMetric   = prometheus.NewDesc("tyto_node_known_shards", "Shards in this node's cluster map.", nil, nil)
+	ledShardsMetric     = prometheus.NewDesc("tyto_node_led_shards", "Shards that this node leads.", nil, nil)
+	liveVotersMetric    = prometheus.NewDesc("tyto_node_min_live_voters", "Fewest live voters of a shard that this node leads.", nil, nil)
+)
+
+// healthCollector exports the state of a node's disks and shards, which alerts are based on.
+type healthCollector struct{ *services }
+
+// Describe implements prometheus.Collector.
+func (healthCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
+	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+	}
+	for _, measured := range c.node.disks {
+		usage, err := measured.Usage()
+		if err != nil || measured.Err() != nil {
+			sendGauge(diskFailedMetric, 1, measured.Path())
+			continue
+		}
+		sendGauge(diskFailedMetric, 0, measured.Path())
+		sendGauge(diskTotalMetric, float64(usage.TotalBytes), measured.Path())
+		sendGauge(diskAvailableMetric, float64(usage.AvailableBytes), measured.Path())
+	}
+	reports, liveVoters := c.agent.ReportShards(), topology.ZoneCount*topology.VotersPerZone
+	for _, report := range reports {
+		liveVoters = min(liveVoters, len(report.LiveVoters))
+	}
+	sendGauge(knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
+	sendGauge(ledShardsMetric, float64(len(reports)))
+	sendGauge(liveVotersMetric, float64(liveVoters))
+}

@@ -1,0 +1,73 @@
+//go:build browser
+
+// Package console_test drives the web console in Chromium, which must be on PATH.
+package console_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"net/url"
+	"os"
+	"regexp"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/internal/workload"
+	"github.com/tyto-store/tyto/test/clustertest"
+)
+
+var screenshotPath = flag.String("screenshot", "", "PNG file for a picture of the console with one node down")
+
+func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+
+func waitForText(t *testing.T, browser context.Context, selector, pattern string) {
+	t.Helper()
+	clustertest.WaitUntil(t, func() error {
+		text, err := chromedp.Run(browser, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q)?.innerText ?? ''", selector)))
+		if err == nil && !regexp.MustCompile(pattern).MatchString(text) {
+			err = fmt.Errorf("%s shows %q, expected a match of %q", selector, text, pattern)
+		}
+		return err
+	})
+}
+
+func TestConsoleFollowsTheCluster(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.StartLoad(workload.Config{})
+	address, err := url.Parse(cluster.GetNodes("a1")[0].AdminEndpoint)
+	require.NoError(t, err)
+	address.User = url.UserPassword(admin.UserName, admin.DerivePassword(cluster.Token))
+
+	allocator, stopBrowser := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("disable-component-update", true))...)
+	defer stopBrowser()
+	browser, closeTab := chromedp.NewContext(allocator)
+	defer closeTab()
+	require.NoError(t, chromedp.Do(browser, chromedp.EmulateViewport(1200, 800), chromedp.Navigate(address.String())))
+
+	waitForText(t, browser, "#health", "^Healthy$")
+	waitForText(t, browser, "#requests", "^[1-9]")
+	waitForText(t, browser, "#getLatency", `^[\d.]+ m?s$`)
+	waitForText(t, browser, "#byteHitRate", `^[\d.]+%$`)
+	waitForText(t, browser, "#shards", "9 of 9")
+	waitForText(t, browser, "#redundancy", "5 copies")
+
+	cluster.Apply(cluster.Kill, "c2")
+	waitForText(t, browser, "#health", "^Degraded$")
+	waitForText(t, browser, "#zones", "Zone c: 2 of 3 nodes up")
+	waitForText(t, browser, "#redundancy", "4 copies")
+	if *screenshotPath != "" {
+		picture, err := chromedp.Run(browser, chromedp.FullScreenshot(100))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(*screenshotPath, picture, 0o644))
+	}
+
+	load.Stop()
+	cluster.Apply(cluster.Kill, "b")
+	cluster.Apply(cluster.Kill, "c")
+	waitForText(t, browser, "#health", "^Status unavailable$")
+}

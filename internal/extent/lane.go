@@ -157,6 +157,9 @@ func (l *lane) acknowledgeBatch() {
 			extent.release()
 		}
 	}
+	if l.profile.class == rpc.ClassBulk {
+		l.writer.lastBulkAppend.Store(new(time.Now()))
+	}
 	metrics := &l.writer.metrics
 	metrics.batches.Inc()
 	metrics.frames.Add(float64(len(l.requests)))

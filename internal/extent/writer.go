@@ -72,6 +72,8 @@ type Writer struct {
 
 	// rotationCount is the number of calls of RotateExtents.
 	rotationCount atomic.Uint64
+	// lastBulkAppend is when a batch of large bodies last became durable.
+	lastBulkAppend atomic.Pointer[time.Time]
 
 	// Lanes stop with ctx. Extents are closed under finishContext, which ends a little later.
 	ctx, finishContext   context.Context
@@ -141,6 +143,15 @@ func (w *Writer) OldestEpoch() uint32 { return w.allocator.getOldestEpoch() }
 
 // RotateExtents makes the writer leave the extents that it is appending to within a second.
 func (w *Writer) RotateExtents() { w.rotationCount.Add(1) }
+
+// GetLastBulkAppendTime returns when a batch of large bodies last became durable, or the zero time. It tells
+// a write that waits for its turn from one that waits for an outage.
+func (w *Writer) GetLastBulkAppendTime() time.Time {
+	if last := w.lastBulkAppend.Load(); last != nil {
+		return *last
+	}
+	return time.Time{}
+}
 
 // Written is a durable byte sequence (I9) that no record references yet.
 type Written struct {

@@ -94,6 +94,12 @@ func (c *Client) SetTags(ctx context.Context, bucketName, key string, tags []byt
 	return c.commitByName(ctx, bucketName, key, &Command{Operation: Operation_OPERATION_SET_TAGS, Value: tags})
 }
 
+// SetAttributes stores the headers, tags and modification time of update in the record of key. It returns
+// ErrObjectReplaced unless that record has the write ID and revision of update.
+func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, update *Object, conditions *Conditions) error {
+	return c.commitByName(ctx, bucketName, key, &Command{Operation: Operation_OPERATION_SET_ATTRIBUTES, Value: encodeRecord(update), Conditions: conditions})
+}
+
 // ReadObject returns the current version of key from the shard's leader, bypassing every cache.
 func (c *Client) ReadObject(ctx context.Context, bucketName, key string) (*Object, error) {
 	response, err := c.readByName(ctx, bucketName, key, &ReadRequest{Query: Query_QUERY_OBJECT})

@@ -50,6 +50,9 @@ const (
 	Operation_OPERATION_MOVE_SEGMENTS Operation = 11
 	// Deletes the key's layout rows if its object no longer has any.
 	Operation_OPERATION_DROP_LAYOUT Operation = 12
+	// value: Object with the expected write_id and revision, and the new headers, tags and
+	// modified_time. Also uses conditions.
+	Operation_OPERATION_SET_ATTRIBUTES Operation = 13
 )
 
 // Enum value maps for Operation.
@@ -68,6 +71,7 @@ var (
 		10: "OPERATION_FENCE_EXTENTS",
 		11: "OPERATION_MOVE_SEGMENTS",
 		12: "OPERATION_DROP_LAYOUT",
+		13: "OPERATION_SET_ATTRIBUTES",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":     0,
@@ -83,6 +87,7 @@ var (
 		"OPERATION_FENCE_EXTENTS":   10,
 		"OPERATION_MOVE_SEGMENTS":   11,
 		"OPERATION_DROP_LAYOUT":     12,
+		"OPERATION_SET_ATTRIBUTES":  13,
 	}
 )
 
@@ -621,7 +626,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\rold_extent_id\x18\x01 \x01(\x06R\voldExtentId\x12\x1d\n" +
 	"\n" +
 	"old_offset\x18\x02 \x01(\x04R\toldOffset\x12.\n" +
-	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment*\xee\x02\n" +
+	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment*\x8c\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPERATION_PUT_OBJECT\x10\x01\x12\x1b\n" +
@@ -636,7 +641,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x17OPERATION_FENCE_EXTENTS\x10\n" +
 	"\x12\x1b\n" +
 	"\x17OPERATION_MOVE_SEGMENTS\x10\v\x12\x19\n" +
-	"\x15OPERATION_DROP_LAYOUT\x10\f*\xda\x03\n" +
+	"\x15OPERATION_DROP_LAYOUT\x10\f\x12\x1c\n" +
+	"\x18OPERATION_SET_ATTRIBUTES\x10\r*\xda\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_WRONG_SHARD\x10\x01\x12\x1a\n" +

@@ -35,7 +35,7 @@ type Object struct {
 	ModifiedTime int64 `protobuf:"varint,4,opt,name=modified_time,json=modifiedTime,proto3" json:"modified_time,omitempty"`
 	// Identifies this version. For a single PUT it equals the write ID of the only part.
 	WriteId []byte `protobuf:"bytes,5,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	// Increases when the tags or a location change, so (write_id, revision) identifies the record.
+	// Increases when an attribute or a location changes, so (write_id, revision) identifies the record.
 	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The encodings of headers, tags and checksum belong to the caller.
 	Headers  []byte `protobuf:"bytes,7,opt,name=headers,proto3" json:"headers,omitempty"`

@@ -155,6 +155,8 @@ func (s *shardState) execute(batch journal.Batch, command *Command) (Status, err
 		return deleteObject(batch, command)
 	case Operation_OPERATION_SET_TAGS:
 		return setTags(batch, command)
+	case Operation_OPERATION_SET_ATTRIBUTES:
+		return setAttributes(batch, command)
 	case Operation_OPERATION_CREATE_UPLOAD:
 		return Status_STATUS_OK, s.createUpload(batch, command)
 	case Operation_OPERATION_PUT_PART:
@@ -182,6 +184,7 @@ func (c *Command) isMaintenance() bool {
 func (c *Command) mayChangeObject() bool {
 	switch c.Operation {
 	case Operation_OPERATION_PUT_OBJECT, Operation_OPERATION_DELETE_OBJECT, Operation_OPERATION_SET_TAGS,
+		Operation_OPERATION_SET_ATTRIBUTES,
 		Operation_OPERATION_COMPLETE_UPLOAD, Operation_OPERATION_MOVE_SEGMENTS:
 		return true
 	}

@@ -70,6 +70,23 @@ func setTags(batch journal.Batch, command *Command) (Status, error) {
 	return Status_STATUS_OK, batch.Set(mainTable, command.Key, encodeRecord(object))
 }
 
+func setAttributes(batch journal.Batch, command *Command) (Status, error) {
+	update := &Object{}
+	if decodeRecord(command.Value, update) != nil {
+		return Status_STATUS_INVALID_REQUEST, nil
+	}
+	object, err := getRecord[Object](batch, mainTable, command.Key)
+	if err != nil || object == nil || !bytes.Equal(object.WriteId, update.WriteId) || object.Revision != update.Revision {
+		return Status_STATUS_OBJECT_REPLACED, err
+	}
+	if status, err := checkConditions(batch, command); err != nil || status != Status_STATUS_OK {
+		return status, err
+	}
+	object.Headers, object.Tags, object.ModifiedTime = update.Headers, update.Tags, update.ModifiedTime
+	object.Revision++
+	return Status_STATUS_OK, batch.Set(mainTable, command.Key, encodeRecord(object))
+}
+
 // writeLayout replaces the key's layout rows, unless parts is empty.
 func writeLayout(batch journal.Batch, objectKey []byte, parts []*Part) error {
 	if len(parts) == 0 {

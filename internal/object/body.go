@@ -19,7 +19,7 @@ const layoutWindow = 4 << 30
 type body struct {
 	service     *Service
 	ctx         context.Context
-	stall       stallTimer
+	stall       *stallTimer
 	bucket, key string
 	// record changes when compaction moves the bytes, but its write ID never does.
 	record *metadata.Object
@@ -40,7 +40,7 @@ type body struct {
 // openBody fetches the first chunk, so that an unreadable object fails before any header is sent.
 func (s *Service) openBody(ctx context.Context, bucket, key string, record *metadata.Object, offset, length int64) (Body, error) {
 	opened := &body{service: s, bucket: bucket, key: key, record: record, position: uint64(offset), end: uint64(offset + length)}
-	opened.ctx, opened.stall = startStallTimer(ctx)
+	opened.ctx, opened.stall = startStallTimer(ctx, nil)
 	if err := opened.fetchChunk(); err != nil {
 		opened.release()
 		return nil, err

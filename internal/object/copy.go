@@ -4,35 +4,56 @@ import (
 	"cmp"
 	"context"
 	"errors"
+
+	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// CopyObject copies the bytes of the source's current version, because each frame has one owner.
+// CopyObject copies the bytes of the source's current version, because each frame has one owner. A copy of
+// an object onto itself changes only the record, unless it asks for a new checksum.
 func (s *Service) CopyObject(ctx context.Context, input CopyInput) (WriteOutput, error) {
 	if err := validateObject(input.Key, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
-	isSameKey := input.Source.Bucket == input.Bucket && input.Source.Key == input.Key
-	if isSameKey && !input.ReplaceHeaders && !input.ReplaceTags && input.ChecksumAlgorithm == ChecksumNone {
-		return WriteOutput{}, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags or checksum.")
+	if input.Source.Bucket == input.Bucket && input.Source.Key == input.Key && input.ChecksumAlgorithm == ChecksumNone {
+		return s.replaceAttributes(ctx, &input)
 	}
 	source, err := s.openCopySource(ctx, input.Source, Range{})
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	target := &destination{
-		bucket:     input.Bucket,
-		key:        input.Key,
-		headers:    source.Headers,
-		tags:       source.Tags,
-		conditions: input.Conditions.toRecordConditions(),
-	}
-	if input.ReplaceHeaders {
-		target.headers = input.Headers
-	}
-	if input.ReplaceTags {
-		target.tags = input.Tags
-	}
+	target := &destination{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions()}
+	target.headers, target.tags = input.selectAttributes(&source.Info)
 	return s.copyBytes(ctx, &source, cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm), target)
+}
+
+func (c *CopyInput) selectAttributes(source *Info) (headers, tags Pairs) {
+	headers, tags = source.Headers, source.Tags
+	if c.ReplaceHeaders {
+		headers = c.Headers
+	}
+	if c.ReplaceTags {
+		tags = c.Tags
+	}
+	return headers, tags
+}
+
+// replaceAttributes is how clients change the metadata of an object. It keeps the bytes and the ETag.
+func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (output WriteOutput, err error) {
+	if !input.ReplaceHeaders && !input.ReplaceTags {
+		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags or checksum.")
+	}
+	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(ctx context.Context, record *metadata.Object) error {
+		source := toInfo(record)
+		if input.Source.Conditions.checkRead(&source) != nil {
+			return ErrPreconditionFailed
+		}
+		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp()}
+		update.Headers, update.Tags = input.selectAttributes(&source)
+		output = toWriteOutput(record)
+		output.ModificationTime = toTime(update.ModifiedTime)
+		return s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, input.Conditions.toRecordConditions())
+	})
+	return output, err
 }
 
 // UploadPartCopy uploads a part whose bytes are a range of an object.

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -47,20 +48,58 @@ func (d *deadlines) limit(parent context.Context) (context.Context, context.Canc
 // stallTimer cancels a transfer that waits for the cluster for stepTimeout at a stretch. It is paused
 // while the transfer waits for the client.
 type stallTimer struct {
-	timer  *time.Timer
 	cancel context.CancelFunc
+	// getQueueProgress, if not nil, returns when the queue that the transfer waits in last advanced. With
+	// many uploads, each waits longer than stepTimeout for its turn, and canceling them would waste the
+	// bytes that they have already written.
+	getQueueProgress func() time.Time
+
+	mutex    sync.Mutex // Guards the fields below.
+	timer    *time.Timer
+	isPaused bool
 }
 
-func startStallTimer(parent context.Context) (context.Context, stallTimer) {
+func startStallTimer(parent context.Context, getQueueProgress func() time.Time) (context.Context, *stallTimer) {
 	ctx, cancel := context.WithCancel(parent)
-	return ctx, stallTimer{timer: time.AfterFunc(stepTimeout, cancel), cancel: cancel}
+	s := &stallTimer{cancel: cancel, getQueueProgress: getQueueProgress}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.timer = time.AfterFunc(stepTimeout, s.expire)
+	return ctx, s
 }
 
-func (s stallTimer) pause()   { s.timer.Stop() }
-func (s stallTimer) restart() { s.timer.Reset(stepTimeout) }
+func (s *stallTimer) expire() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	idleTime := stepTimeout
+	if s.getQueueProgress != nil {
+		idleTime = time.Since(s.getQueueProgress())
+	}
+	switch {
+	case s.isPaused:
+	case idleTime < stepTimeout:
+		s.timer.Reset(stepTimeout - idleTime)
+	default:
+		s.cancel()
+	}
+}
+
+func (s *stallTimer) pause() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPaused = true
+	s.timer.Stop()
+}
+
+func (s *stallTimer) restart() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isPaused = false
+	s.timer.Reset(stepTimeout)
+}
 
 // stop also cancels the transfer's context.
-func (s stallTimer) stop() {
-	s.timer.Stop()
+func (s *stallTimer) stop() {
+	s.pause()
 	s.cancel()
 }

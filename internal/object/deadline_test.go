@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/metadata"
 )
@@ -81,6 +82,22 @@ func TestStalledDisksFailTransfersInTime(t *testing.T) {
 		}
 		f.requireUnavailableInTime("GET", func() error { return getError(f.get(GetInput{Key: "key"})) })
 		f.requireUnavailableInTime("PUT", func() error { return f.tryPut("key", streamPayload(generateBytes(1<<20))) })
+	})
+}
+
+func TestUploadsThatQueueForSlowDisksSucceed(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		for _, device := range f.disks {
+			device.SetDelay(400 * time.Millisecond)
+			defer device.SetDelay(0)
+		}
+		data, start := generateBytes(1<<20), time.Now()
+		var uploads errgroup.Group
+		for index := range 50 {
+			uploads.Go(func() error { return f.tryPut(fmt.Sprint(index), streamPayload(data)) })
+		}
+		require.NoError(f, uploads.Wait())
+		require.Greater(f, time.Since(start), stepTimeout, "the last upload waits for longer than the timeout")
 	})
 }
 

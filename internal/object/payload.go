@@ -65,7 +65,7 @@ func (d *digester) verify(payload *Payload, actualMD5 []byte) ([]byte, error) {
 // checksums, and keeps the client's delays out of the stall timer.
 type payloadReader struct {
 	payload  *Payload
-	stall    stallTimer
+	stall    *stallTimer
 	digester digester
 	size     int64
 	// err is the first error that Read returned.

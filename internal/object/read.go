@@ -60,8 +60,8 @@ func (s *Service) GetObjectAttributes(ctx context.Context, bucket, key string, c
 	return output, err
 }
 
-// readCurrentVersion calls read with the key's record, and again with the newer record if that version is
-// replaced and its layout or bytes are reclaimed before read has used them.
+// readCurrentVersion calls read with the key's record, and again with the newer record if read returns
+// metadata.ErrObjectReplaced.
 func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, read func(context.Context, *metadata.Object) error) error {
 	if err := validateKey(key); err != nil {
 		return err

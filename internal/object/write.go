@@ -97,7 +97,7 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 		return WriteOutput{}, translateError(err)
 	}
 
-	transferContext, stall := startStallTimer(ctx)
+	transferContext, stall := startStallTimer(ctx, s.writer.GetLastBulkAppendTime)
 	defer stall.stop()
 	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
 	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}

@@ -8,10 +8,12 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
 )
 
 func TestPutRoundTripsEveryPayloadForm(t *testing.T) {
@@ -146,6 +148,33 @@ func TestCopyAndTags(t *testing.T) {
 		require.Equal(f, Info{source.Size, source.ETag, copied.ModificationTime, checksum, headers, generateTags(MaxTagCount)}, copied)
 		replaced := f.requireBytes(GetInput{Key: "source"}, data).Info
 		require.Equal(f, Info{source.Size, source.ETag, replaced.ModificationTime, computeChecksum(ChecksumSHA1, data), nil, nil}, replaced)
+	})
+}
+
+func TestCopyOntoItselfChangesOnlyTheRecord(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		data, headers := generateBytes(1000), AppendPair(nil, "x-amz-meta-mtime", "1")
+		written := f.complete(f.uploadParts(CreateUploadInput{Key: "key", Tags: generateTags(1)}, data))
+		for range 1000 { // The reader obtains a lease, which the change must revoke.
+			f.requireBytes(GetInput{Key: "key"}, data)
+			time.Sleep(5 * time.Millisecond)
+		}
+		before, err := f.writer.host.ReadObject(background, testBucket, "key")
+		require.NoError(f, err)
+
+		input := CopyInput{Source: CopySource{Bucket: testBucket, Key: "key"}, Bucket: testBucket, Key: "key", ReplaceHeaders: true, Headers: headers}
+		input.Conditions.IfNoneMatch = "*"
+		require.ErrorIs(f, getError(f.writer.CopyObject(background, input)), ErrPreconditionFailed)
+		input.Conditions = Conditions{IfMatch: written.ETag.String()}
+		copied, err := f.writer.CopyObject(background, input)
+		require.NoError(f, err)
+		require.Greater(f, copied.ModificationTime, written.ModificationTime)
+		expected := Info{written.Size, written.ETag, copied.ModificationTime, Checksum{}, headers, generateTags(1)}
+		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
+
+		require.ErrorIs(f, f.writer.host.SetAttributes(background, testBucket, "key", before, nil), metadata.ErrObjectReplaced, "older revision")
+		f.put("key", data)
+		require.ErrorIs(f, f.writer.host.SetAttributes(background, testBucket, "key", before, nil), metadata.ErrObjectReplaced, "older version")
 	})
 }
 

@@ -47,6 +47,7 @@ func BenchmarkOperations(b *testing.B) {
 		{"HeadBucket", []int{1}, timeHeadBucket},
 		{"PutObject", sizes, timePutObject},
 		{"GetObject", sizes, timeGetObject},
+		{"GetMultipartObject", []int{1, 8}, timeGetMultipartObject},
 		{"GetObjectFooter", sizes, timeGetObjectFooter},
 		{"HeadObject", sizes, timeHeadObject},
 		{"GetObjectAttributes", sizes, timeGetObjectAttributes},
@@ -170,6 +171,13 @@ func timePutObject(o *operationBenchmark, size int) {
 
 func timeGetObject(o *operationBenchmark, size int) {
 	o.timeGet(&s3.GetObjectInput{Bucket: o.bucket, Key: o.putSource(size)}, size)
+}
+
+func timeGetMultipartObject(o *operationBenchmark, partCount int) {
+	const partSize = 8 << 20
+	upload := o.uploadParts(partCount, generateBytes(partSize))
+	o.check(o.writer.CompleteMultipartUpload(o.Context(), upload))
+	o.timeGet(&s3.GetObjectInput{Bucket: o.bucket, Key: upload.Key}, partCount*partSize)
 }
 
 func timeGetObjectFooter(o *operationBenchmark, size int) {

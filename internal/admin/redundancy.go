@@ -44,6 +44,7 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 		status.addProblem("the extents have not been compared with the latest map yet")
 	}
 	status.addRedundancy(summary)
+	status.checkSpace(topology.NewSnapshot(reports.Map))
 	status.Healthy = len(status.Problems) == 0
 	return status, nil
 }
@@ -78,6 +79,25 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 	}
 	if summary.UncheckedDiskCount > 0 {
 		s.addProblem("%d disks have not been checked since their node started", summary.UncheckedDiskCount)
+	}
+}
+
+// checkSpace reports a problem if full disks are what keeps writes from having two zones.
+func (s *Status) checkSpace(snapshot *topology.Snapshot) {
+	writableCount, hasFullDisk := 0, false
+	for _, zone := range snapshot.Zones {
+		if snapshot.ChooseWriteDisks(zone, func(_ *topology.Node, disk *topology.Disk) int {
+			if disk.State == topology.DiskState_DISK_STATE_FULL {
+				hasFullDisk = true
+				return -1
+			}
+			return 0
+		}, true) != nil {
+			writableCount++
+		}
+	}
+	if writableCount < 2 && hasFullDisk {
+		s.addProblem("the disks are full, so writes are refused: delete objects or add disks")
 	}
 }
 

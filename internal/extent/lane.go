@@ -219,7 +219,10 @@ func (l *lane) replicateBatch() error {
 				pending = slices.Delete(pending, index, index+1)
 			}
 			if isDurable {
-				l.extent = result.attempt.extent
+				if l.extent = result.attempt.extent; attemptCount > 1 {
+					// The fifth copy is made from the batch, which a later attempt may have stamped.
+					stampBatch(l.batch, ID(l.extent.row.Id), l.extent.length)
+				}
 				return nil
 			}
 			if err != nil {

@@ -350,3 +350,20 @@ func TestReplicasStayPrefixesUnderLossAndDuplication(t *testing.T) {
 		}
 	})
 }
+
+func TestFifthCopyIsIntactWhenTheFirstExtentWinsAHedge(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		first := gateway.Write(100)
+		disks := first.Segments[0].Disks
+		// One replica is late enough to cause a hedge, and every standby has a disk that is later still.
+		for id := range topology.DiskID(18) {
+			if !slices.Contains(disks, id+1) {
+				cluster.GetDisk(id + 1).SetDelay(time.Second)
+			}
+		}
+		cluster.GetDisk(disks[0]).SetDelay(100 * time.Millisecond)
+		require.Equal(t, first.GetExtent(), gateway.Write(100).GetExtent())
+		time.Sleep(5 * time.Second)
+		require.True(t, bytes.Equal(cluster.ReadReplica(disks[0], first.GetExtent()), cluster.ReadReplica(disks[4], first.GetExtent())))
+	})
+}

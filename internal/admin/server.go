@@ -31,6 +31,7 @@ type Backend interface {
 	// The getters fail until the node has joined a cluster.
 	GetControlClient() (*control.Client, error)
 	GetInspector() (Inspector, error)
+	GetRecoverer() (Recoverer, error)
 	GetRepairService() (*repair.Service, error)
 	// CheckReady returns nil if the node can serve S3 requests.
 	CheckReady() error
@@ -68,6 +69,7 @@ func NewHandler(config Config) http.Handler {
 	private.Handle("POST /v1/decommission/{name}", handleJSON(s.decommissionNode))
 	private.Handle("DELETE /v1/decommission/{name}", handleJSON(s.cancelDecommission))
 	private.Handle("POST /v1/scrub", handleJSON(s.scrub))
+	private.Handle("POST /v1/recover", handleJSON(s.recoverShards))
 	private.Handle("GET /v1/keys", handleJSON(s.listKeys))
 	private.Handle("POST /v1/keys", handleJSON(s.createKey))
 	private.Handle("DELETE /v1/keys/{id}", handleJSON(s.revokeKey))

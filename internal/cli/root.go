@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newVersionCommand(),
 		newFaultCommand(),
 		newKeyCommand(),
+		newRecoverCommand(),
 		newScrubCommand(),
 		newServerCommand(),
 		newStatusCommand(),

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -135,33 +134,39 @@ func (a *Agent) startAction(ctx context.Context, action *ShardAction) {
 	index := slices.IndexFunc(replicas, func(replica *journal.Replica) bool {
 		return replica.ShardID() == action.ShardId && replica.Shard().GetGeneration() == action.Generation
 	})
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if index < 0 || a.busyShards[action.ShardId] {
+	if index < 0 || !a.reserveShard(action.ShardId) {
 		return
 	}
-	a.busyShards[action.ShardId] = true
 	a.actions.Go(func() {
+		defer a.releaseShard(action.ShardId)
 		err := a.executeAction(ctx, replicas[index], action)
 		a.config.Logger.Info("shard action ended", "shard", action.ShardId,
 			"replaced_store", action.ReplacedStore, "target_store", action.TargetStore, "error", err)
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		delete(a.busyShards, action.ShardId)
 	})
 }
 
+// reserveShard marks shard busy, and returns false if it already is.
+func (a *Agent) reserveShard(shard topology.ShardID) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	isFree := !a.busyShards[shard]
+	a.busyShards[shard] = true
+	return isFree
+}
+
+func (a *Agent) releaseShard(shard topology.ShardID) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	delete(a.busyShards, shard)
+}
+
 func (a *Agent) executeAction(ctx context.Context, replica *journal.Replica, action *ShardAction) error {
-	if action.ReplacedStore == 0 {
+	if action.ReplacedStore == 0 && !action.IsAddition {
 		ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 		defer cancel()
 		return replica.TransferLeadership(ctx, action.TargetStore)
 	}
-	snapshot := a.config.View.Snapshot()
 	targetNode := topology.GetStoreNode(action.TargetStore)
-	if from, to := snapshot.FindNode(topology.GetStoreNode(action.ReplacedStore)), snapshot.FindNode(targetNode); from.GetZone() != to.GetZone() {
-		return fmt.Errorf("the replacement is in zone %q, and the voter in zone %q (I1)", to.GetZone(), from.GetZone())
-	}
 	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
 	defer cancel()
 	// A target that fails while it catches up would otherwise block the shard's next replacement.

@@ -290,6 +290,8 @@ type ShardAction struct {
 	// The voter to replace with target_store. If 0, leadership moves to target_store instead.
 	ReplacedStore uint64 `protobuf:"varint,3,opt,name=replaced_store,json=replacedStore,proto3" json:"replaced_store,omitempty"`
 	TargetStore   uint64 `protobuf:"varint,4,opt,name=target_store,json=targetStore,proto3" json:"target_store,omitempty"`
+	// target_store becomes a further voter of a shard that a rebuild left with fewer than nine.
+	IsAddition    bool `protobuf:"varint,5,opt,name=is_addition,json=isAddition,proto3" json:"is_addition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +352,13 @@ func (x *ShardAction) GetTargetStore() uint64 {
 		return x.TargetStore
 	}
 	return 0
+}
+
+func (x *ShardAction) GetIsAddition() bool {
+	if x != nil {
+		return x.IsAddition
+	}
+	return false
 }
 
 type HeartbeatRequest struct {
@@ -1171,14 +1180,16 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"liveVoters\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x17\n" +
-	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\"\x92\x01\n" +
+	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\"\xb3\x01\n" +
 	"\vShardAction\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12%\n" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
-	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\"\x95\x02\n" +
+	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
+	"\vis_addition\x18\x05 \x01(\bR\n" +
+	"isAddition\"\x95\x02\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +

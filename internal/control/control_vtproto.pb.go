@@ -114,6 +114,7 @@ func (m *ShardAction) CloneVT() *ShardAction {
 	r.Generation = m.Generation
 	r.ReplacedStore = m.ReplacedStore
 	r.TargetStore = m.TargetStore
+	r.IsAddition = m.IsAddition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -598,6 +599,9 @@ func (this *ShardAction) EqualVT(that *ShardAction) bool {
 		return false
 	}
 	if this.TargetStore != that.TargetStore {
+		return false
+	}
+	if this.IsAddition != that.IsAddition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1373,6 +1377,16 @@ func (m *ShardAction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAddition {
+		i--
+		if m.IsAddition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.TargetStore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetStore))
@@ -2341,6 +2355,9 @@ func (m *ShardAction) SizeVT() (n int) {
 	}
 	if m.TargetStore != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetStore))
+	}
+	if m.IsAddition {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3465,6 +3482,26 @@ func (m *ShardAction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAddition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAddition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6116,6 +6153,26 @@ func (m *ShardAction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAddition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAddition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

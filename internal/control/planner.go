@@ -84,6 +84,24 @@ func (p *planner) planReplacement(shard LedShard) *ShardAction {
 			return p.buildReplacement(shard, voter, target)
 		}
 	}
+	return p.planAddition(shard)
+}
+
+// planAddition fills a zone that a rebuild left with fewer than three voters.
+func (p *planner) planAddition(shard LedShard) *ShardAction {
+	voterCounts := map[string]int{}
+	for _, voter := range shard.Report.Shard.Voters {
+		voterCounts[p.snapshot.FindNode(topology.GetStoreNode(voter)).GetZone()]++
+	}
+	for _, zone := range p.snapshot.Zones {
+		if voterCounts[zone] >= topology.VotersPerZone || len(shard.Report.Shard.Voters) >= topology.ZoneCount*topology.VotersPerZone {
+			continue
+		}
+		if target := p.chooseTargetInZone(shard, 0, zone); target != nil {
+			p.voterCounts[target.Id]++
+			return &ShardAction{TargetStore: target.StoreId, IsAddition: true}
+		}
+	}
 	return nil
 }
 
@@ -102,8 +120,11 @@ func (p *planner) buildReplacement(shard LedShard, voter topology.StoreID, targe
 // chooseTarget returns the node that should take over from voter, or nil. It is in the voter's
 // zone and holds no other voter of the shard (I1).
 func (p *planner) chooseTarget(shard LedShard, voter topology.StoreID) *topology.Node {
+	return p.chooseTargetInZone(shard, voter, p.snapshot.FindNode(topology.GetStoreNode(voter)).GetZone())
+}
+
+func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zone string) *topology.Node {
 	descriptor := shard.Report.Shard
-	zone := p.snapshot.FindNode(topology.GetStoreNode(voter)).GetZone()
 	var best *topology.Node
 	for _, node := range p.snapshot.Nodes {
 		holdsVoter := slices.ContainsFunc(descriptor.Voters, func(other topology.StoreID) bool {

@@ -75,6 +75,10 @@ func (c *plannedCluster) converge() int {
 			for _, action := range actions {
 				actionCount++
 				shard := c.clusterMap.Shards[action.ShardId-1]
+				if action.IsAddition {
+					shard.Voters = append(shard.Voters, action.TargetStore)
+					continue
+				}
 				if action.ReplacedStore == 0 {
 					c.leaders[shard.Id] = topology.GetStoreNode(action.TargetStore)
 				} else {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"log"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -72,10 +71,6 @@ type group struct {
 	timerDeadline clock.Instant
 	// changed, if not nil, is closed after the next event.
 	changed chan struct{}
-
-	// These need no mutex.
-	sizeBytes atomic.Uint64
-	load      loadMeter
 }
 
 // addGroup reserves the shard's range. The group is inert until its worker starts.

@@ -44,7 +44,7 @@ func (s *Store) estimateSizes() error {
 			}
 			totalBytes += size
 		}
-		replica.group.sizeBytes.Store(totalBytes)
+		replica.sizeBytes.Store(totalBytes)
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (m *loadMeter) noteKey(key []byte) {
 
 // TakeLoad returns the load since the previous call.
 func (r *Replica) TakeLoad() Load {
-	meter := &r.group.load
+	meter := &r.load
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	load := Load{KeyCount: meter.keyCount.Swap(0), ScanCount: meter.scanCount.Swap(0), Keys: meter.keys}

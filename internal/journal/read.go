@@ -83,7 +83,7 @@ func (r *Replica) runRead(before *lease, mode ReadMode, read func(view ReadView)
 		return &NotLeaderError{}
 	}
 	defer store.db.release()
-	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.group.load}
+	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.load}
 	reader.keyBuffer = reader.initialBuffer[:0]
 	err := read(ReadView{Reader: reader, Term: before.term, LeaseExpiry: before.expiry})
 	// A replica that was deposed meanwhile may have applied entries that the new leader has not, and a

@@ -17,6 +17,9 @@ type Replica struct {
 	machine StateMachine
 	shard   atomic.Pointer[topology.Shard]
 	lease   atomic.Pointer[lease]
+	// sizeBytes is 0 until the first estimate.
+	sizeBytes atomic.Uint64
+	load      loadMeter
 }
 
 func newReplica(g *group, shard *topology.Shard) *Replica {

@@ -45,7 +45,7 @@ type FollowerStatus struct {
 // use Shard and LeaderTerm instead.
 func (r *Replica) Status() Status {
 	g := r.group
-	status := Status{Shard: r.Shard(), SizeBytes: g.sizeBytes.Load()}
+	status := Status{Shard: r.Shard(), SizeBytes: r.sizeBytes.Load()}
 	g.store.update(func() {
 		last := g.log.getLast()
 		status.Term, status.Leader = g.log.term, g.leader

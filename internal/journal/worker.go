@@ -196,7 +196,7 @@ func (w *worker) applyCommands(entries []*raftpb.Entry) error {
 	batch := newStateBatch(g.store.db.DB, state.Shard)
 	defer batch.batch.Close()
 	if w.replica.LeaderTerm() != 0 {
-		batch.load = &g.load
+		batch.load = &w.replica.load
 	}
 	clear(w.results)
 	w.results, w.resultStarts = w.results[:0], w.resultStarts[:0]

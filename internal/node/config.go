@@ -60,6 +60,7 @@ type Config struct {
 	CacheBytes       int64
 	Coherence        coherence.Mode
 	JournalTiming    journal.Timing
+	ShardResizing    control.ResizeConfig
 	VoterGracePeriod time.Duration
 	EpochInterval    time.Duration
 	// Tune, if not nil, receives a pointer to each component's configuration, such as a

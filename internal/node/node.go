@@ -196,6 +196,14 @@ func (n *Node) GetInspector() (admin.Inspector, error) {
 	return admin.Inspector{}, errNotJoined
 }
 
+// GetRecoverer implements admin.Backend.
+func (n *Node) GetRecoverer() (admin.Recoverer, error) {
+	if started := n.services.Load(); started != nil {
+		return admin.Recoverer{Transport: n.transport, View: started.view}, nil
+	}
+	return admin.Recoverer{}, errNotJoined
+}
+
 // GetRepairService implements admin.Backend.
 func (n *Node) GetRepairService() (*repair.Service, error) {
 	if started := n.services.Load(); started != nil {

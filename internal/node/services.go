@@ -98,6 +98,7 @@ func (n *Node) startServices(view *topology.View) *services {
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)
 		n.startLoop(s.keepStoreOpen)
+		n.startLoop(func(ctx context.Context) { s.agent.RunResizer(ctx, tune(n, config.ShardResizing)) })
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
 			GetStore: s.store.Load, Logger: logger, Registerer: registerer,

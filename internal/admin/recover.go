@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Recoverer reaches the journal stores without the controller, whose shard may be lost too.
+type Recoverer struct {
+	Transport *rpc.Transport
+	View      *topology.View
+}
+
+// RecoverOptions is the request of the recover route.
+type RecoverOptions struct {
+	// Without Confirm, the call changes nothing.
+	Confirm bool `json:"confirm"`
+	// AcceptDataLoss also rebuilds the shards that may lose acknowledged writes.
+	AcceptDataLoss bool `json:"accept_data_loss"`
+}
+
+// LostShard describes a shard with too few reachable voters to elect a leader.
+type LostShard struct {
+	ID         topology.ShardID `json:"id"`
+	VoterCount int              `json:"voter_count"`
+	// Survivors are node names, the one with the most current log first.
+	Survivors []string `json:"survivors"`
+	NewVoters []string `json:"new_voters"`
+	// If MayLoseWrites is true, the writes after log entry LastIndex may be missing. A survivor last heard
+	// from a leader, or restarted, LeaderlessSeconds ago.
+	MayLoseWrites     bool    `json:"may_lose_writes"`
+	LastIndex         uint64  `json:"last_index"`
+	LeaderlessSeconds float64 `json:"leaderless_seconds"`
+	IsRebuilt         bool    `json:"is_rebuilt"`
+	Error             string  `json:"error,omitempty"`
+}
+
+func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([]LostShard, error) {
+	recoverer, err := s.Backend.GetRecoverer()
+	if err != nil {
+		return nil, err
+	}
+	ctx, snapshot := request.Context(), recoverer.View.Snapshot()
+	listNames := func(stores []topology.StoreID) (names []string) {
+		for _, store := range stores {
+			names = append(names, snapshot.FindNode(topology.GetStoreNode(store)).GetName())
+		}
+		return names
+	}
+	shards := []LostShard{}
+	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, snapshot) {
+		shard := LostShard{
+			ID: lost.Shard.Id, VoterCount: len(lost.Shard.Voters), Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters),
+			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
+		}
+		if options.Confirm && (options.AcceptDataLoss || !lost.MayLoseWrites) {
+			err := lost.Rebuild(ctx, recoverer.Transport, snapshot)
+			if shard.IsRebuilt = err == nil; err != nil {
+				shard.Error = err.Error()
+			}
+		}
+		shards = append(shards, shard)
+	}
+	return shards, nil
+}
+
+// Recover lists the lost shards, and rebuilds those that options allows.
+func (c Client) Recover(ctx context.Context, options RecoverOptions) ([]LostShard, error) {
+	return callJSON[[]LostShard](ctx, c, http.MethodPost, "/v1/recover", options)
+}

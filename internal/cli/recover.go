@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/journal"
+)
+
+func newRecoverCommand() *cobra.Command {
+	var connection adminConnection
+	var options admin.RecoverOptions
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "recover",
+		Short: "Rebuild the shards whose majority is lost for good",
+		Long: "Lists the shards that have too few reachable voters to elect a leader. With --confirm, rebuilds\n" +
+			"each from its most current survivor. A shard heals by itself when its voters return, so confirm\n" +
+			"only if they never will, and only after making sure that they are not running behind a partition.",
+		Args: cobra.NoArgs,
+		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
+			shards, err := client.Recover(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				err = printJSON(command.OutOrStdout(), shards)
+			} else {
+				printLostShards(command.OutOrStdout(), shards)
+			}
+			return errors.Join(err, checkRebuilt(shards, options.Confirm))
+		}),
+	}
+	connection.addFlags(command)
+	command.Flags().BoolVar(&options.Confirm, "confirm", false, "rebuild the shards whose survivors hold every acknowledged write")
+	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false, "with --confirm, also rebuild the shards that may lose acknowledged writes")
+	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return command
+}
+
+func printLostShards(output io.Writer, shards []admin.LostShard) {
+	if len(shards) == 0 {
+		fmt.Fprintf(output, "No shard has been without a majority for %v.\n", journal.LostShardDelay)
+	}
+	for _, shard := range shards {
+		fmt.Fprintf(output, "Shard %d: %d of %d voters are reachable (%s).\n", shard.ID, len(shard.Survivors), shard.VoterCount, strings.Join(shard.Survivors, ", "))
+		switch {
+		case len(shard.Survivors) == 0:
+			fmt.Fprintln(output, "  It cannot be rebuilt until one of them returns.")
+		case shard.MayLoseWrites:
+			fmt.Fprintf(output, "  Writes after log entry %d may be missing. A survivor last heard from a leader, or restarted, %.0f s ago.\n",
+				shard.LastIndex, shard.LeaderlessSeconds)
+		default:
+			fmt.Fprintln(output, "  The survivors hold every acknowledged write.")
+		}
+		if shard.IsRebuilt {
+			fmt.Fprintf(output, "  Rebuilt from %s, with the voters %s.\n", shard.Survivors[0], strings.Join(shard.NewVoters, ", "))
+		} else if shard.Error != "" {
+			fmt.Fprintf(output, "  The rebuild failed: %s\n", shard.Error)
+		}
+	}
+}
+
+func checkRebuilt(shards []admin.LostShard, isConfirmed bool) error {
+	for _, shard := range shards {
+		switch {
+		case shard.IsRebuilt:
+		case !isConfirmed:
+			return errors.New("nothing was changed: add --confirm to rebuild")
+		case shard.Error == "":
+			return fmt.Errorf("shard %d was not rebuilt: it needs --accept-data-loss", shard.ID)
+		default:
+			return fmt.Errorf("shard %d was not rebuilt: %s", shard.ID, shard.Error)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// DefaultSplitBytes holds several million objects, and is sent as a snapshot in about ten seconds.
+	DefaultSplitBytes = 512 << 20
+	// DefaultSplitLoad is the default of ResizeConfig.SplitLoad.
+	DefaultSplitLoad = 60_000
+	// DefaultMergeDelay is the default of ResizeConfig.MergeDelay.
+	DefaultMergeDelay = 10 * time.Minute
+
+	// scanLoad is the load of one listing, in accesses of single keys.
+	scanLoad = 15
+	// A shard is cold below SplitLoad divided by coldLoadDivisor.
+	coldLoadDivisor = 100
+	// minSplitShare is the part of the load that a split must take from the larger half.
+	minSplitShare = 0.2
+	// nodesPerExtentShard spreads repair and compaction, which the leaders of the extent shards run.
+	nodesPerExtentShard = 8
+	resizeTimeout       = time.Minute
+	// Shard IDs are random, so that a split needs no controller. They stay exact as JSON numbers.
+	minRandomShardID, maxRandomShardID = 1 << 20, 1 << 53
+)
+
+// ResizeConfig sets when a leader splits or merges its shard. Zero values select defaults.
+type ResizeConfig struct {
+	Interval time.Duration
+	// SplitBytes is the size of the tables above which a shard splits.
+	SplitBytes uint64
+	// SplitLoad is the number of key accesses a second above which a shard splits.
+	SplitLoad float64
+	// A shard merges when it has been cold for MergeDelay and holds at most MergeBytes.
+	MergeDelay time.Duration
+	MergeBytes int
+}
+
+func (c *ResizeConfig) applyDefaults() {
+	c.Interval = cmp.Or(c.Interval, 3*time.Second)
+	c.SplitBytes = cmp.Or(c.SplitBytes, DefaultSplitBytes)
+	c.SplitLoad = cmp.Or(c.SplitLoad, DefaultSplitLoad)
+	c.MergeDelay = cmp.Or(c.MergeDelay, DefaultMergeDelay)
+	c.MergeBytes = cmp.Or(c.MergeBytes, int(min(journal.MaxMergeBytes/2, c.SplitBytes/8)))
+}
+
+// shardHistory is what a leader remembers of one range between intervals. It does no I/O.
+type shardHistory struct {
+	// candidateKey is the median key of the previous interval if that was hot, and otherwise nil.
+	candidateKey []byte
+	coldFor      time.Duration
+}
+
+// resize is at most one decision.
+type resize struct {
+	splitKey       []byte
+	isSplitBySize  bool
+	isMergeAttempt bool
+}
+
+func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapshot, status journal.Status, load journal.Load) resize {
+	rate := float64(load.KeyCount+scanLoad*load.ScanCount) / config.Interval.Seconds()
+	candidate := h.candidateKey
+	if h.candidateKey = nil; rate > config.SplitLoad && len(load.Keys) > 0 {
+		h.candidateKey = load.Keys[len(load.Keys)/2]
+	}
+	if h.coldFor += config.Interval; rate*coldLoadDivisor > config.SplitLoad {
+		h.coldFor = 0
+	}
+	shard, nodeCount := status.Shard, countStoreNodes(snapshot)
+	switch {
+	case shard.Id == topology.RootShardID:
+	case status.SizeBytes > config.SplitBytes:
+		return resize{isSplitBySize: true}
+	case len(listCaughtUpVoters(status))+1 < topology.ZoneCount*topology.VotersPerZone:
+		// The other changes can wait for a healthy shard.
+	case keys.GetExtentSpan().Contains(shard.StartKey):
+		return resize{splitKey: findExtentSplitKey(shard, nodeCount/nodesPerExtentShard)}
+	case h.candidateKey != nil && len(snapshot.Shards) < nodeCount && dividesLoad(candidate, load.Keys):
+		// More shards than nodes would spread no leader's work, and would only make batches smaller.
+		return resize{splitKey: candidate}
+	case h.coldFor >= config.MergeDelay:
+		h.coldFor = 0
+		return resize{isMergeAttempt: true}
+	}
+	return resize{}
+}
+
+func countStoreNodes(snapshot *topology.Snapshot) (count int) {
+	for _, node := range snapshot.Nodes {
+		if node.StoreId != 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// dividesLoad tests the previous interval's median on new keys. It fails for time-ordered keys and
+// for a single hot key, which no split helps.
+func dividesLoad(splitKey []byte, sample [][]byte) bool {
+	leftCount, _ := slices.BinarySearchFunc(sample, splitKey, bytes.Compare)
+	return float64(min(leftCount, len(sample)-leftCount)) >= minSplitShare*float64(len(sample))
+}
+
+// findExtentSplitKey returns the middle of a shard of the extent table if each half would have at
+// least the range of one of shardCount equal shards, and otherwise nil. The keys are a prefix and a hash.
+func findExtentSplitKey(shard *topology.Shard, shardCount int) []byte {
+	prefix := keys.GetExtentSpan().Start
+	getHash := func(key []byte) uint64 {
+		if !bytes.HasPrefix(key, prefix) {
+			return math.MaxUint64
+		}
+		return binary.BigEndian.Uint64(slices.Concat(key[len(prefix):], make([]byte, 8)))
+	}
+	start, end := getHash(shard.StartKey), getHash(shard.EndKey)
+	halfWidth := (end-start)/2 + (end-start)%2
+	if halfWidth < math.MaxUint64/uint64(max(1, shardCount)) {
+		return nil
+	}
+	return binary.BigEndian.AppendUint64(prefix, start+halfWidth)
+}
+
+// RunResizer splits and merges the shards that the node leads, until ctx ends. The controller learns
+// the new ranges from the heartbeats.
+func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
+	config.applyDefaults()
+	// A change of the range gives the shard a new handle, and so an empty history.
+	histories := map[*journal.Replica]*shardHistory{}
+	for clock.Sleep(ctx, config.Interval) {
+		previous := histories
+		histories = map[*journal.Replica]*shardHistory{}
+		for _, replica := range a.listReplicas() {
+			load := replica.TakeLoad()
+			if replica.LeaderTerm() == 0 {
+				continue
+			}
+			if histories[replica] = previous[replica]; histories[replica] == nil {
+				histories[replica] = &shardHistory{}
+				continue // The load covers only a part of the interval.
+			}
+			decision := histories[replica].planResize(config, a.config.View.Snapshot(), replica.Status(), load)
+			if (decision.splitKey != nil || decision.isSplitBySize || decision.isMergeAttempt) && a.reserveShard(replica.ShardID()) {
+				a.executeResize(ctx, replica, decision, config)
+				a.releaseShard(replica.ShardID())
+			}
+		}
+	}
+}
+
+func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, decision resize, config ResizeConfig) {
+	ctx, cancel := context.WithTimeout(ctx, resizeTimeout)
+	defer cancel()
+	var err error
+	if decision.isSplitBySize {
+		decision.splitKey, err = replica.FindMedianKey(ctx)
+	}
+	if decision.splitKey != nil {
+		err = replica.Split(ctx, decision.splitKey, minRandomShardID+rand.Uint64N(maxRandomShardID-minRandomShardID))
+	} else if decision.isMergeAttempt {
+		err = replica.Merge(ctx, config.MergeBytes)
+	}
+	if !errors.Is(err, journal.ErrNotMergeable) {
+		a.config.Logger.Info("shard resize ended", "shard", replica.ShardID(),
+			"is_merge", decision.isMergeAttempt, "is_by_size", decision.isSplitBySize, "error", err)
+	}
+}

@@ -1,0 +1,109 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// resizeFixture is a healthy object shard in a cluster of nine nodes and six shards.
+type resizeFixture struct {
+	shardHistory
+	config   ResizeConfig
+	snapshot *topology.Snapshot
+	status   journal.Status
+}
+
+func newResizeFixture(t *testing.T) *resizeFixture {
+	clusterMap, err := buildInitialMap(newRegistrations(3, "a", "b", "c"), keys.GetInitialSplits())
+	require.NoError(t, err)
+	f := &resizeFixture{snapshot: topology.NewSnapshot(clusterMap)}
+	f.status = journal.Status{Shard: clusterMap.Shards[3], Followers: slices.Repeat([]journal.FollowerStatus{{IsCaughtUp: true}}, 8)}
+	f.config.applyDefaults()
+	return f
+}
+
+func (f *resizeFixture) plan(load journal.Load) resize {
+	return f.planResize(f.config, f.snapshot, f.status, load)
+}
+
+// makeHotLoad samples 100 keys, from firstKey in steps of step.
+func makeHotLoad(firstKey, step int) journal.Load {
+	load := journal.Load{KeyCount: 1_000_000}
+	for index := range 100 {
+		load.Keys = append(load.Keys, fmt.Appendf(nil, "%04d", firstKey+index*step))
+	}
+	return load
+}
+
+func TestHotShardSplitsOnlyIfThatDividesTheLoad(t *testing.T) {
+	cases := map[string]struct {
+		first, second journal.Load
+		expected      []byte
+	}{
+		"stable keys":       {makeHotLoad(0, 1), makeHotLoad(0, 1), []byte("0050")},
+		"time-ordered keys": {makeHotLoad(0, 1), makeHotLoad(100, 1), nil},
+		"one key":           {makeHotLoad(7, 0), makeHotLoad(7, 0), nil},
+		"one interval":      {makeHotLoad(0, 1), journal.Load{KeyCount: 10, Keys: makeHotLoad(0, 1).Keys}, nil},
+	}
+	for name, testCase := range cases {
+		f := newResizeFixture(t)
+		require.Equal(t, resize{}, f.plan(testCase.first), name)
+		require.Equal(t, resize{splitKey: testCase.expected}, f.plan(testCase.second), name)
+	}
+}
+
+func TestHotShardDoesNotSplitBeyondOneShardPerNode(t *testing.T) {
+	f := newResizeFixture(t)
+	f.snapshot.Shards = make([]*topology.Shard, len(f.snapshot.Nodes))
+	f.plan(makeHotLoad(0, 1))
+	require.Equal(t, resize{}, f.plan(makeHotLoad(0, 1)))
+}
+
+func TestLargeShardSplitsUnlessItIsTheRoot(t *testing.T) {
+	f := newResizeFixture(t)
+	f.status.SizeBytes = DefaultSplitBytes + 1
+	require.Equal(t, resize{isSplitBySize: true}, f.plan(journal.Load{}))
+	f.status.Shard = f.snapshot.Shards[0]
+	require.Equal(t, resize{}, f.plan(journal.Load{}))
+}
+
+func TestShardMergesAfterBeingColdForTheWholeDelay(t *testing.T) {
+	f := newResizeFixture(t)
+	f.config.MergeDelay = 2 * f.config.Interval
+	for _, load := range []journal.Load{{}, {ScanCount: 1000}, {}} {
+		require.Equal(t, resize{}, f.plan(load))
+	}
+	require.Equal(t, resize{isMergeAttempt: true}, f.plan(journal.Load{}))
+}
+
+func TestExtentTableSplitsIntoEqualShards(t *testing.T) {
+	for shardCount, expected := range map[int]int{0: 2, 1: 2, 4: 4, 15: 8, 125: 64} {
+		shards := slices.Clone(newResizeFixture(t).snapshot.Shards[1:3])
+		for index := 0; index < len(shards); {
+			key := findExtentSplitKey(shards[index], shardCount)
+			if key == nil {
+				index++
+				continue
+			}
+			require.True(t, shards[index].Contains(key))
+			shards = append(shards, &topology.Shard{StartKey: key, EndKey: shards[index].EndKey})
+			shards[index] = &topology.Shard{StartKey: shards[index].StartKey, EndKey: key}
+		}
+		require.Len(t, shards, expected, "for %d shards", shardCount)
+	}
+}
+
+func TestPlannerRestoresNineVotersAfterARebuild(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 1)
+	shard := cluster.clusterMap.Shards[0]
+	shard.Voters = shard.Voters[:4]
+	require.Equal(t, 5, cluster.converge())
+	cluster.requireThreeNodesPerZone(shard)
+}

@@ -85,7 +85,8 @@ func (c *connection) waitForFirstByte() bool {
 //
 // All of this happens within one RawConn.Read, whose readiness notification is edge-triggered and is
 // only reset on entry. After a read that drained the socket it can therefore wait at once, where
-// Conn.Read would first make a system call that fails with EAGAIN.
+// Conn.Read would first make a system call that fails with EAGAIN. The cost is that a half-close that
+// arrives together with a request is noticed only at the idle timeout.
 func (c *connection) serveBufferedRequests(raw syscall.RawConn) (hasRequest bool) {
 	if !c.enterIdle(time.Now()) {
 		return false

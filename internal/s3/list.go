@@ -144,13 +144,23 @@ func (c *call) listObjectsV1() error {
 	if err != nil {
 		return err
 	}
-	// Clients do not decode Prefix in this version, so it is never URL-encoded.
-	result := l.appendSummary(c.startResult(listResultRoot), "Name", "MaxKeys", page.IsTruncated).text("Prefix", l.prefix)
+	result := l.appendSummary(c.startResult(listResultRoot), "Name", "MaxKeys", page.IsTruncated)
+	// In this version some clients decode Prefix and others do not, so it is encoded only if necessary.
+	if strings.ContainsFunc(l.prefix, needsURLEncoding) {
+		result = l.appendKey(result, "Prefix", l.prefix)
+	} else {
+		result = result.text("Prefix", l.prefix)
+	}
 	result = l.appendKey(result, "Marker", marker)
 	if page.IsTruncated {
 		result = l.appendKey(result, "NextMarker", page.NextStartAfter)
 	}
 	return c.respondResult(listResultRoot, l.appendPage(result, &page, "<Contents>", ownerElement+"</Contents>"))
+}
+
+// needsURLEncoding reports whether URL decoding gives character a meaning, or XML 1.0 forbids it.
+func needsURLEncoding(character rune) bool {
+	return character == '%' || character == '+' || (character < ' ' && !strings.ContainsRune("\t\n\r", character))
 }
 
 // listObjectVersions lists each object as its own, only version.

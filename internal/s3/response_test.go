@@ -49,6 +49,21 @@ func TestListingEscapesKeys(t *testing.T) {
 	}
 }
 
+// A client may take the prefix of its next page from the response.
+func TestListedPrefixSurvivesDecoding(t *testing.T) {
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	for _, expected := range []string{"region=ap%20south/", "a+b", "a b\n", "\x01"} {
+		for _, selector := range []string{"", "list-type=2", "versions", "uploads"} {
+			var result struct{ Prefix string }
+			response := server.send(testRequest{line: "GET /lake?encoding-type=url&prefix=" + url.QueryEscape(expected) + "&" + selector})
+			require.NoError(t, xml.Unmarshal([]byte(response.body), &result))
+			actual, err := url.QueryUnescape(result.Prefix)
+			require.NoError(t, err)
+			require.Equal(t, expected, actual, selector)
+		}
+	}
+}
+
 func TestTimestampFormat(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		value := time.UnixMilli(rapid.Int64Range(0, 1<<46).Draw(t, "milliseconds")).In(time.FixedZone("", 3600))

@@ -173,6 +173,7 @@ func hasAmazonPrefix(name string) bool {
 
 // moveParametersToHeaders restores the x-amz-* headers that a presigner moved into the query string.
 func (c *call) moveParametersToHeaders() error {
+	c.request.Headers = slices.Clip(c.request.Headers)
 	for _, parameter := range c.request.Query {
 		if !hasAmazonPrefix(parameter.Name) || sigv4.IsSignatureParameter(parameter.Name) {
 			continue
@@ -181,7 +182,7 @@ func (c *call) moveParametersToHeaders() error {
 		if !httpserver.IsToken(name) {
 			return newError("InvalidArgument", "The query parameter %q is not a valid header name.", parameter.Name)
 		}
-		c.request.Headers = append(slices.Clip(c.request.Headers), sigv4.Field{Name: name, Value: parameter.Value})
+		c.request.Headers = append(c.request.Headers, sigv4.Field{Name: name, Value: parameter.Value})
 	}
 	return nil
 }

@@ -32,6 +32,8 @@ const (
 	signatureParameter     = "X-Amz-Signature"
 	payloadHashParameter   = "X-Amz-Content-Sha256"
 
+	maxSignedHeaders     = 512
+	maxRegionLength      = 64
 	maxClockSkew         = 15 * time.Minute
 	maxPresignedLifetime = 7 * 24 * time.Hour
 )
@@ -161,19 +163,32 @@ func (a *Authorization) parseQuery(request *Request) error {
 }
 
 func (a *Authorization) parseCredential(credential string) error {
-	if a.signedHeaders == "" || a.signature == "" {
-		return errors.New("SignedHeaders and Signature are required")
+	if a.signature == "" || !isSortedAndDistinct(a.signedHeaders) {
+		return fmt.Errorf("expected a Signature, and SignedHeaders with 1 to %d distinct names in order", maxSignedHeaders)
 	}
 	rest, hasSuffix := strings.CutSuffix(credential, scopeSuffix)
 	a.AccessKey, rest, _ = strings.Cut(rest, "/")
 	var hasRegion bool
-	if a.date, a.Region, hasRegion = strings.Cut(rest, "/"); !hasSuffix || !hasRegion {
+	if a.date, a.Region, hasRegion = strings.Cut(rest, "/"); !hasSuffix || !hasRegion || len(a.Region) > maxRegionLength {
 		return errors.New("expected the credential ACCESS_KEY/YYYYMMDD/REGION" + scopeSuffix)
 	}
 	if a.date != a.timestamp[:dateLength] {
 		return fmt.Errorf("the credential's date %q is not the date of the request time %s", a.date, a.timestamp)
 	}
 	return nil
+}
+
+// isSortedAndDistinct bounds the work for a request that is not yet authenticated: a name that was
+// listed thousands of times would repeat its value as often in the canonical request.
+func isSortedAndDistinct(signedHeaders string) bool {
+	previous, count := "", 0
+	for name := range strings.SplitSeq(signedHeaders, ";") {
+		if count++; name <= previous || count > maxSignedHeaders {
+			return false
+		}
+		previous = name
+	}
+	return true
 }
 
 func (a *Authorization) checkTime(now time.Time) error {

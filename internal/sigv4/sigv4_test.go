@@ -145,6 +145,8 @@ func TestAlteredRequestsAreRefused(t *testing.T) {
 		"invalid day":     {func(r *Request) { setHeader(r, timestampHeader, "20260231T050607Z") }, ErrMissingTimestamp},
 		"version 2":       {func(r *Request) { setHeader(r, "authorization", "AWS key:signature") }, ErrUnsupportedAlgorithm},
 		"unsigned host":   {replaceInAuthorization("host;", ""), ErrUnsignedHeader},
+		"repeated name":   {replaceInAuthorization("host;", "host;host;"), ErrMalformedHeader},
+		"long region":     {replaceInAuthorization(testRegion, strings.Repeat("r", maxRegionLength+1)), ErrMalformedHeader},
 		"region":          {replaceInAuthorization(testRegion, "eu-west-1"), ErrSignatureMismatch},
 		"service":         {replaceInAuthorization("/s3/", "/iam/"), ErrMalformedHeader},
 		"scope date":      {replaceInAuthorization("20260304", "20260303"), ErrMalformedHeader},

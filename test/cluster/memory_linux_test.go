@@ -41,7 +41,7 @@ func readMemoryMiB(t *testing.T, pid int, field string) int {
 }
 
 func TestGibibyteObjectStreamsInBoundedMemory(t *testing.T) {
-	const objectSize, cacheMiB, maxGrowthMiB = 1 << 30, 64, 256
+	const objectSize, cacheMiB, maxGrowthMiB = 1 << 30, 16, 256
 	cluster := clustertest.Start(t, devcluster.Config{ServerArguments: []string{fmt.Sprintf("--cache-size=%dMiB", cacheMiB)}})
 	writer, reader := newDefaultSDKClient(t, cluster, "a1"), newDefaultSDKClient(t, cluster, "b2")
 	bucket, key := aws.String("large"), aws.String("key")

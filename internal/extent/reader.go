@@ -86,6 +86,8 @@ func (b blockRange) getSequenceIndex(index int) int64 {
 	return int64(b.segment.Start/BlockSize) + int64(b.first+index)
 }
 
+func (b blockRange) getEndIndex() int64 { return b.getSequenceIndex(b.count) }
+
 // getStoredSize returns the bytes that the blocks and their checksums occupy.
 func (b blockRange) getStoredSize() int {
 	return min(b.count*BlockSize, int(b.segment.Length)-b.first*BlockSize) + b.count*checksumSize

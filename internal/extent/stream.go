@@ -41,7 +41,7 @@ type prefetch struct {
 }
 
 // Open returns a stream of length bytes from offset of the byte sequence writeID. segments are in
-// order, and cover at least that range. Nothing is read before the first call of Next.
+// order, and cover at least that range. Nothing is read before Next or Prefetch.
 func (r *Reader) Open(ctx context.Context, writeID WriteID, segments []*Segment, offset, length int64) *Stream {
 	return &Stream{
 		reader: r, ctx: ctx, writeID: writeID, segments: segments, offset: offset, end: offset + length,
@@ -93,7 +93,7 @@ func (s *Stream) fetchNext() (err error) {
 		next := s.readAhead[0]
 		s.readAhead = s.readAhead[1:]
 		s.reservedBytes = int64(next.blocks.getStoredSize())
-		s.startReadAhead(next.blocks)
+		s.startReadAhead(next.blocks.getEndIndex())
 		<-next.done
 		s.current = next.fetched
 		return next.err
@@ -111,7 +111,7 @@ func (s *Stream) fetchNext() (err error) {
 		s.current, err = s.reader.fetchShared(s.ctx, blocks)
 		return err
 	}
-	s.startReadAhead(blocks)
+	s.startReadAhead(blocks.getEndIndex())
 	s.current, err = s.reader.fetchBlocks(s.ctx, blocks)
 	return err
 }
@@ -131,13 +131,19 @@ func (s *Stream) planFetch(blockIndex int64) (blockRange, error) {
 	}, nil
 }
 
-// startReadAhead starts the fetches that follow current, as far as the budget allows.
-func (s *Stream) startReadAhead(current blockRange) {
+// Prefetch starts the first fetches of a long stream without waiting for them. Call it before Next.
+func (s *Stream) Prefetch() {
+	if !s.isCached {
+		s.startReadAhead(s.offset / BlockSize)
+	}
+}
+
+// startReadAhead starts the fetches from block nextIndex that are not yet running, as far as the budget allows.
+func (s *Stream) startReadAhead(nextIndex int64) {
 	for len(s.readAhead) < maxReadAhead {
 		if len(s.readAhead) > 0 {
-			current = s.readAhead[len(s.readAhead)-1].blocks
+			nextIndex = s.readAhead[len(s.readAhead)-1].blocks.getEndIndex()
 		}
-		nextIndex := current.getSequenceIndex(current.count)
 		if nextIndex*BlockSize >= s.end {
 			return
 		}

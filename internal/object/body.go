@@ -15,6 +15,9 @@ import (
 // for the layout of an object of terabytes.
 const layoutWindow = 4 << 30
 
+// prefetchDistance is how far before the end of a part the fetches of the next part start.
+const prefetchDistance = 3 << 20
+
 // body streams a byte range of one version, part by part.
 type body struct {
 	service     *Service
@@ -26,13 +29,10 @@ type body struct {
 	// position is the offset of the first byte that has not been fetched, and end that of the range's end.
 	position, end uint64
 	// parts are loaded but not yet opened. Their segments beyond partsEnd may be missing.
-	parts    []*metadata.Part
-	partsEnd uint64
-	// stream reads the open part, if there is one.
-	stream *extent.Stream
-	// streamEnd is the position at which stream must end.
-	streamEnd uint64
-	// chunk is fetched but not yet delivered. It is valid until the next call on stream.
+	parts         []*metadata.Part
+	partsEnd      uint64
+	current, next partStream
+	// chunk is fetched but not yet delivered. It is valid until the next call on current.
 	chunk []byte
 	err   error
 }
@@ -53,20 +53,22 @@ func (s *Service) openBody(ctx context.Context, bucket, key string, record *meta
 func (b *body) fetchChunk() error {
 	defer b.stall.pause()
 	for attempt := 1; len(b.chunk) == 0; {
-		if b.stream == nil {
-			if err := b.openNextPart(); err != nil {
+		if b.current.Stream == nil {
+			if err := b.advancePart(); err != nil {
 				return err
 			}
 		}
-		chunk, err := b.stream.Next()
+		chunk, err := b.current.Next()
 		if err == nil {
 			b.chunk = chunk
 			b.position += uint64(len(chunk))
+			b.prefetchNextPart()
 			continue
 		}
-		b.closeStream()
+		isPartComplete := errors.Is(err, io.EOF) && b.position == b.current.end
+		b.current.release()
 		switch {
-		case errors.Is(err, io.EOF) && b.position == b.streamEnd:
+		case isPartComplete:
 		case errors.Is(err, extent.ErrLocationGone) && attempt < maxAttempts:
 			attempt++
 			if err := b.resolveAgain(); err != nil {
@@ -79,23 +81,41 @@ func (b *body) fetchChunk() error {
 	return nil
 }
 
-func (b *body) openNextPart() error {
+// advancePart makes current the stream of the part at position.
+func (b *body) advancePart() (err error) {
+	if b.current, b.next = b.next, (partStream{}); b.current.Stream != nil {
+		return nil
+	}
 	if len(b.parts) == 0 {
-		var err error
 		b.partsEnd = min(b.end, b.position+layoutWindow)
-		b.parts, err = b.service.metadata.ReadParts(b.ctx, b.bucket, b.key, b.record, b.position, b.partsEnd-b.position)
-		if err != nil {
+		if b.parts, err = b.service.metadata.ReadParts(b.ctx, b.bucket, b.key, b.record, b.position, b.partsEnd-b.position); err != nil {
 			return err
 		}
 	}
-	if len(b.parts) == 0 || b.position < b.parts[0].Offset || b.position >= b.parts[0].Offset+b.parts[0].Size {
+	if b.current = b.openPart(b.position); b.current.Stream == nil {
 		return ErrInternal.withCause(fmt.Errorf("version %x has no part at offset %d", b.record.WriteId, b.position))
+	}
+	return nil
+}
+
+// openPart consumes the first of parts if it holds offset, and otherwise returns the zero value.
+func (b *body) openPart(offset uint64) partStream {
+	if len(b.parts) == 0 || offset < b.parts[0].Offset || offset >= b.parts[0].Offset+b.parts[0].Size {
+		return partStream{}
 	}
 	part := b.parts[0]
 	b.parts = b.parts[1:]
-	b.streamEnd = min(b.partsEnd, part.Offset+part.Size)
-	b.stream = b.service.reader.Open(b.ctx, extent.WriteID(part.WriteId), part.Segments, int64(b.position-part.Offset), int64(b.streamEnd-b.position))
-	return nil
+	end := min(b.partsEnd, part.Offset+part.Size)
+	return partStream{b.service.reader.Open(b.ctx, extent.WriteID(part.WriteId), part.Segments, int64(offset-part.Offset), int64(end-offset)), end}
+}
+
+// prefetchNextPart keeps the read-ahead running across the boundary between two parts.
+func (b *body) prefetchNextPart() {
+	if b.next.Stream == nil && b.current.end-b.position <= prefetchDistance {
+		if b.next = b.openPart(b.current.end); b.next.Stream != nil {
+			b.next.Prefetch()
+		}
+	}
 }
 
 // resolveAgain loads the new location of the same version (I12).
@@ -107,6 +127,7 @@ func (b *body) resolveAgain() error {
 	case err != nil:
 		return err
 	}
+	b.next.release()
 	b.record, b.parts = record, nil
 	return nil
 }
@@ -158,13 +179,20 @@ func (b *body) Close() error {
 
 func (b *body) release() {
 	b.stall.stop()
-	b.closeStream()
+	b.current.release()
+	b.next.release()
 	b.chunk, b.err = nil, io.ErrClosedPipe
 }
 
-func (b *body) closeStream() {
-	if b.stream != nil {
-		b.stream.Close()
-		b.stream = nil
+// partStream reads one part up to the object offset end. The zero value is no stream.
+type partStream struct {
+	*extent.Stream
+	end uint64
+}
+
+func (p *partStream) release() {
+	if p.Stream != nil {
+		p.Close()
+		*p = partStream{}
 	}
 }

@@ -118,7 +118,7 @@ func (f *fixture) compactExtents(key string, beforeCompaction func()) {
 
 // openMultipartObject returns a body that has opened only the first of two parts.
 func (f *fixture) openMultipartObject() (expected []byte, body Body) {
-	expected = generateBytes(MinPartSize + 1000)
+	expected = generateBytes(2 * MinPartSize)
 	f.complete(f.uploadParts(CreateUploadInput{Key: "key"}, expected[:MinPartSize], expected[MinPartSize:]))
 	output, err := f.reader.GetObject(background, GetInput{Bucket: testBucket, Key: "key"})
 	require.NoError(f, err)
@@ -141,7 +141,7 @@ func TestBodyFollowsCompaction(t *testing.T) {
 // I12: a reader never mixes versions, and never reports a 404 for a response that has begun.
 func TestBodyFailsWhenItsVersionIsReclaimed(t *testing.T) {
 	for name, replace := range map[string]func(*fixture){
-		"overwritten": func(f *fixture) { f.put("key", make([]byte, MinPartSize+1000)) },
+		"overwritten": func(f *fixture) { f.put("key", make([]byte, 2*MinPartSize)) },
 		"deleted": func(f *fixture) {
 			require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
 		},

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -10,20 +11,27 @@ import (
 )
 
 const (
-	garbageBudgetBytes = 96 << 20
-	minGCPercent       = 15
-	maxGCPercent       = 800
-	gcPacingInterval   = 50 * time.Millisecond
+	serverGarbageBytes = 96 << 20
+	// A collection in the load generator delays requests, and would be reported as server latency.
+	generatorGarbageBytes = 512 << 20
+	// Each collection scans, and often shrinks, the stack of every connection's goroutine. So many
+	// connections need rarer collections (journal/hot-key.md).
+	garbageBytesPerGoroutine = 64 << 10
+	maxCountedGoroutines     = 8192
+	minGCPercent             = 15
+	maxGCPercent             = 800
+	gcPacingInterval         = 50 * time.Millisecond
 )
 
-// paceGarbageCollector lets a constant amount of garbage accumulate between collections. With Go's
-// default, garbage may equal the live heap: a full cache would double the node's memory, and an
-// empty one would cause constant collections.
-func paceGarbageCollector(ctx context.Context) {
+// paceGarbageCollector lets garbageBytes, plus an amount per goroutine, accumulate between collections.
+// With Go's default, garbage may equal the live heap: a full cache would double the node's memory,
+// and an empty one would cause constant collections.
+func paceGarbageCollector(ctx context.Context, garbageBytes uint64) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := 0; clock.Sleep(ctx, gcPacingInterval); {
 		metrics.Read(sample)
-		percent := int(100 * garbageBudgetBytes / max(sample[0].Value.Uint64(), 1))
+		budgetBytes := garbageBytes + garbageBytesPerGoroutine*uint64(min(runtime.NumGoroutine(), maxCountedGoroutines))
+		percent := int(100 * budgetBytes / max(sample[0].Value.Uint64(), 1))
 		percent = min(max(percent, minGCPercent), maxGCPercent)
 		// Setting the percentage stops the world, so small changes are skipped.
 		if difference := percent - current; max(difference, -difference) > current/10 {

@@ -188,7 +188,7 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 	if o.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, logOptions)); o.logAsJSON {
 		o.config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, logOptions))
 	}
-	go paceGarbageCollector(ctx)
+	go paceGarbageCollector(ctx, serverGarbageBytes)
 
 	server, err := node.Start(o.config)
 	if err != nil {

@@ -37,7 +37,7 @@ func (t *bodyTable) findSlot(writeID []byte) *atomic.Pointer[BodyOffer] {
 
 func (t *bodyTable) add(offer *BodyOffer) {
 	if len(offer.Body) <= maxOfferedBodySize {
-		t.findSlot(offer.WriteId).Store(offer.CloneVT()) // offer aliases the receive buffer.
+		t.findSlot(offer.WriteId).Store(offer)
 	}
 }
 

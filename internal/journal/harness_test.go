@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/journal"
@@ -296,4 +297,17 @@ func (c *testCluster) publishDirectory() {
 	for _, node := range c.Nodes {
 		node.View.Update(clusterMap)
 	}
+}
+
+// sumCounters returns the sum of each counter over its labels.
+func sumCounters(test testing.TB, registry *prometheus.Registry) map[string]float64 {
+	families, err := registry.Gather()
+	require.NoError(test, err)
+	counters := make(map[string]float64)
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			counters[family.GetName()] += metric.GetCounter().GetValue()
+		}
+	}
+	return counters
 }

@@ -38,12 +38,7 @@ func TestFollowerCatchesUpFromTheLogOnDisk(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.Restart(c.Nodes[0])
 		c.requireConvergence(1)
-		families, err := registry.Gather()
-		require.NoError(t, err)
-		counters := make(map[string]float64)
-		for _, family := range families {
-			counters[family.GetName()] = family.Metric[0].GetCounter().GetValue()
-		}
+		counters := sumCounters(t, registry)
 		require.Contains(t, counters, "tyto_journal_installed_snapshots_total")
 		require.Zero(t, counters["tyto_journal_installed_snapshots_total"])
 

@@ -40,6 +40,7 @@ type event struct {
 // simulation is the run of one seed. Its methods run on the test's main goroutine.
 type simulation struct {
 	t        *testing.T
+	seed     uint64
 	random   *rand.Rand
 	cluster  *cluster
 	workload *workload
@@ -54,7 +55,7 @@ type simulation struct {
 }
 
 func newSimulation(t *testing.T, seed uint64) *simulation {
-	s := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0))}
+	s := &simulation{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0))}
 	s.cluster = newCluster(t, drawSettings(s.random, seed), seed)
 	s.workload = &workload{cluster: s.cluster, recorder: history.NewRecorder()}
 	s.damage = damages[seed%uint64(len(damages))]
@@ -169,6 +170,9 @@ func (s *simulation) runFaultPhase() {
 		})
 	}
 	s.damage.schedule(s, drawDuration(s.random, 2*time.Second, faultPhaseDuration-5*time.Second))
+	if s.seed%3 != 0 {
+		defer s.scheduleResizing(ctx, s.seed)()
+	}
 
 	for startTime := time.Now(); len(s.events) > 0; {
 		slices.SortStableFunc(s.events, func(left, right event) int { return cmp.Compare(left.time, right.time) })

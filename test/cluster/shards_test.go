@@ -1,0 +1,66 @@
+package cluster_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/internal/workload"
+	"github.com/tyto-store/tyto/test/clustertest"
+)
+
+func waitForShardCount(cluster *clustertest.Cluster, isExpected func(int) bool) {
+	cluster.WaitForStatus(func(status *admin.Status) error {
+		if !status.Healthy || !isExpected(len(status.Shards)) {
+			return fmt.Errorf("the cluster has %d shards and the problems %q", len(status.Shards), status.Problems)
+		}
+		return nil
+	})
+}
+
+func TestShardsSplitUnderLoadAndMergeWhenIdle(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{ServerArguments: []string{"--shard-split-load", "20", "--shard-merge-delay", "3s"}})
+	initialCount := len(cluster.WaitUntilHealthy().Shards)
+	load := cluster.StartLoad(workload.Config{Mix: "4:4:1"})
+	waitForShardCount(cluster, func(count int) bool { return count > initialCount })
+	load.WaitForProgress(cluster.GetNodes(devcluster.AllNodes))
+	load.Stop()
+	waitForShardCount(cluster, func(count int) bool { return count == initialCount })
+	load.Verify()
+}
+
+func TestRecoverRebuildsShardsThatLostTheirMajority(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.StartLoad(writeHeavy)
+	load.Stop()
+	shardCount := len(cluster.WaitUntilHealthy().Shards)
+	cluster.Apply(cluster.Kill, "a", "b1", "c1")
+	client, err := cluster.FindAdminClient(t.Context())
+	require.NoError(t, err)
+	countShards := func(options admin.RecoverOptions, isCounted func(admin.LostShard) bool) int {
+		shards, err := client.Recover(t.Context(), options)
+		require.NoError(t, err)
+		return len(slices.DeleteFunc(shards, func(shard admin.LostShard) bool { return !isCounted(shard) }))
+	}
+	isRebuilt := func(shard admin.LostShard) bool { return shard.IsRebuilt }
+	clustertest.WaitUntil(t, func() error {
+		if count := countShards(admin.RecoverOptions{}, func(shard admin.LostShard) bool { return shard.MayLoseWrites }); count != shardCount {
+			return fmt.Errorf("%d shards are lost, expected %d", count, shardCount)
+		}
+		return nil
+	})
+	require.Zero(t, countShards(admin.RecoverOptions{Confirm: true}, isRebuilt))
+	require.Equal(t, shardCount, countShards(admin.RecoverOptions{Confirm: true, AcceptDataLoss: true}, isRebuilt))
+	load.Verify()
+
+	t.Log("the lost nodes return with their old replicas, which are replaced")
+	cluster.Apply(cluster.Restart, "a", "b1", "c1")
+	cluster.WaitUntilHealthy()
+	load.Resume()
+	load.WaitForProgress(cluster.GetNodes(devcluster.AllNodes))
+	load.Verify()
+}

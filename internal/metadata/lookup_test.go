@@ -12,6 +12,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
@@ -208,6 +209,25 @@ func TestLookupLeasesEndWithoutAWaitAtATransferOrSplit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLookupAfterAMergeIgnoresLeasesAndStampsOfBothShards(t *testing.T) {
+	runWithManifest(t, coherence.ModeLease, func(f *lookupFixture) {
+		// This gateway keeps a stamp from the shard that the key leaves and returns to.
+		idle := f.AddGateway()
+		require.NoError(f.t, f.read(idle))
+		_, left := f.findLeader()
+		require.NoError(f.t, left.Split(f.t.Context(), keys.EncodeObject(f.bucket.Id, manifestKey), 100))
+		f.overwrite()
+		f.acquireLease(f.reader)
+
+		_, right := f.findLeader()
+		require.NoError(f.t, right.Merge(f.t.Context(), journal.MaxMergeBytes))
+		f.findLeader()
+		require.NoError(f.t, f.read(idle))
+		f.overwrite()
+		require.NoError(f.t, f.read(f.reader))
+	})
 }
 
 func TestLookupMessagesPerOverwriteDoNotGrowWithReaders(t *testing.T) {

@@ -9,6 +9,9 @@ import (
 // MaxSessionsPerShard is the number of sessions at which a shard starts to evict them.
 const MaxSessionsPerShard = maxSessionsPerShard
 
+// MaxAcceptedCommands is the number of writes that a client takes one by one while a shard is silent.
+const MaxAcceptedCommands = maxBatchesInFlight + maxQueuedCommands
+
 // CreateBucketWithID lets a test place shard boundaries inside a bucket.
 func (c *Client) CreateBucketWithID(ctx context.Context, name string, id uint64) (*Bucket, error) {
 	return c.createBucket(ctx, name, id)

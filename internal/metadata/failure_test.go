@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -117,7 +118,7 @@ func (f *fixture) retryWhileBusy(key string, change func(*journal.Replica) error
 	})
 }
 
-func TestRequestsFollowSplitsWithoutTheDirectory(t *testing.T) {
+func TestRequestsFollowSplitsAndMergesWithoutTheDirectory(t *testing.T) {
 	runInCluster(t, nil, func(f *fixture) {
 		f.Network.SetDefaultConditions(rpc.Conditions{Delay: time.Millisecond})
 		longestStep := f.runWriters(func() {
@@ -127,6 +128,9 @@ func TestRequestsFollowSplitsWithoutTheDirectory(t *testing.T) {
 				})
 				f.retryWhileBusy(key, func(replica *journal.Replica) error { return replica.TransferLeadership(f.ctx, 0) })
 			}
+			f.retryWhileBusy("key4", func(replica *journal.Replica) error { return replica.Merge(f.ctx, journal.MaxMergeBytes) })
+			_, merged := f.findLeader("key4")
+			require.True(t, merged.Shard().Contains(keys.EncodeObject(bucketID, "key2")))
 		})
 		t.Logf("longest PUT and LIST: %v", longestStep)
 		require.Less(t, longestStep, maxFailoverGap)
@@ -181,5 +185,28 @@ func TestClientReplacesAnEvictedSession(t *testing.T) {
 			require.NoError(t, f.other.PutObject(f.ctx, f.bucket, "other", makeObject("content"), nil))
 		}
 		require.NoError(t, f.client.PutObject(f.ctx, f.bucket, "key", makeObject("new"), makeIfMatch("old")))
+	})
+}
+
+func TestFullQueueShedsWritesAtOnce(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		const excessCount = 100
+		f.putObject("key", makeObject("content"))
+		f.Network.SetPaused("gateway1", true)
+		var overloadedCount atomic.Int64
+		var writers sync.WaitGroup
+		for range metadata.MaxAcceptedCommands + excessCount {
+			writers.Go(func() {
+				if err := f.client.DeleteObject(f.ctx, bucketName, "key", nil); errors.Is(err, metadata.ErrOverloaded) {
+					overloadedCount.Add(1)
+				} else {
+					assert.NoError(t, err)
+				}
+			})
+		}
+		synctest.Wait()
+		assert.EqualValues(t, excessCount, overloadedCount.Load())
+		f.Network.Heal()
+		writers.Wait()
 	})
 }

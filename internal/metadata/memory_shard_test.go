@@ -59,6 +59,15 @@ func (m *memoryShard) split(key []byte) (right *memoryShard) {
 	return right
 }
 
+// mergeIntoEmptyShard returns a neighbor without a history that has absorbed m.
+func (m *memoryShard) mergeIntoEmptyShard() *memoryShard {
+	merged := newMemoryShard(m.t)
+	copy(merged.tables[:localTable], m.tables[:localTable])
+	require.NoError(m.t, merged.state.MergeLocal(merged, m))
+	merged.reopen()
+	return merged
+}
+
 func (m *memoryShard) applyBatch(header *CommandBatch, commands ...*Command) *CommitResponse {
 	header.FormatVersion = formatVersion
 	batch := encodeMessage(header)

@@ -79,6 +79,7 @@ func runAcrossHandovers(t *testing.T, test func(shard *memoryShard, handOver fun
 		"none":    func(shard *memoryShard) *memoryShard { return shard },
 		"restart": func(shard *memoryShard) *memoryShard { shard.reopen(); return shard },
 		"split":   func(shard *memoryShard) *memoryShard { return shard.split(encodeTestKey("m")) },
+		"merge":   (*memoryShard).mergeIntoEmptyShard,
 	} {
 		t.Run(name, func(t *testing.T) {
 			shard := newMemoryShard(t)

@@ -32,7 +32,7 @@ func getProcessCPU(b *testing.B) time.Duration {
 func BenchmarkOneShard(b *testing.B) {
 	registry := prometheus.NewRegistry()
 	cluster := journaltest.Start(b, journaltest.Config{
-		NewApplication: func(*node) journal.Application { return &keyValueApplication{} },
+		NewApplication: func(*node) journal.Application { return &keyValueApplication{isBlind: true} },
 		Configure: func(node *node, config *journal.Config) {
 			realDisk, err := disk.Open(b.TempDir())
 			require.NoError(b, err)

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		Logger:                      pebbleLogger{config.Logger, onFailure},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
-		CacheSize:                   config.CacheBytes,
+		CacheSize:                   config.CacheBytes + 2*config.MemtableBytes, // Memtables are charged to the cache.
 		MemTableSize:                uint64(config.MemtableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
@@ -66,6 +67,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 	// Without a write-ahead log, an ingestion that is queued behind memtables is not durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.FileCacheShards = 4
+	options.Experimental.SpanPolicyFunc = findFileBoundary
 	options.EnsureDefaults()
 
 	directory := path.Join(config.Directory, databaseDirectory)
@@ -90,6 +92,17 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		return nil, errors.Join(err, opened.close())
 	}
 	return opened, nil
+}
+
+// findFileBoundary ends each file where the table or the first byte of the application's key changes.
+// Every flush holds the journal's own rows, so without this each file would overlap all earlier ones,
+// and ascending keys would be rewritten by every compaction (journal/journal-batching.md).
+func findFileBoundary(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+	if len(startKey) == 0 || startKey[0] < tablePrefix {
+		return pebble.SpanPolicy{}, []byte{tablePrefix}, nil
+	}
+	prefix := append(bytes.Clone(startKey[:min(2, len(startKey))]), 0)[:2]
+	return pebble.SpanPolicy{}, makePrefixSpan(prefix).upper, nil
 }
 
 func (d *database) close() error { return errors.Join(d.Close(), d.options.Lock.Close()) }

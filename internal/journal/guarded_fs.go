@@ -1,17 +1,23 @@
 package journal
 
 import (
+	"bufio"
 	"errors"
 	"io/fs"
 	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// failedReadDelay is the backoff that Pebble lacks when it retries a compaction whose reads fail.
-const failedReadDelay = 5 * time.Millisecond
+const (
+	// failedReadDelay is the backoff that Pebble lacks when it retries a compaction whose reads fail.
+	failedReadDelay  = 5 * time.Millisecond
+	tableSuffix      = ".sst"
+	tableBufferBytes = 128 << 10
+)
 
 // guardedFS keeps write errors from Pebble, which would exit the process or retry without backoff.
 // The first one is reported to onFailure. From then on every write is discarded and appears to
@@ -71,7 +77,13 @@ func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 }
 
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.guardOpen(func() (vfs.File, error) { return g.FS.Create(name, category) })
+	return g.guardOpen(func() (vfs.File, error) {
+		file, err := g.FS.Create(name, category)
+		if err != nil || !strings.HasSuffix(name, tableSuffix) {
+			return file, err
+		}
+		return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes)}, nil
+	})
 }
 
 func (g *guardedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -135,4 +147,21 @@ func (f *guardedFile) SyncTo(length int64) (isFullSync bool, err error) {
 func (f *guardedFile) Close() error {
 	err := f.File.Close()
 	return f.guard.guardWrite(func() error { return err })
+}
+
+// bufferedFile spares a table one system call for every 4 KiB. Pebble syncs each table before closing it.
+type bufferedFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *bufferedFile) Sync() error                    { return errors.Join(f.buffer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) SyncData() error                { return errors.Join(f.buffer.Flush(), f.File.SyncData()) }
+
+func (f *bufferedFile) SyncTo(length int64) (bool, error) {
+	if err := f.buffer.Flush(); err != nil {
+		return false, err
+	}
+	return f.File.SyncTo(length)
 }

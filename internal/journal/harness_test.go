@@ -43,6 +43,8 @@ type keyValueMachine struct {
 }
 
 type keyValueApplication struct {
+	// isBlind makes a write read nothing and have no result, like a plain PUT.
+	isBlind bool
 	// revokeLeases, if set, implements RevokeLeases.
 	revokeLeases atomic.Pointer[func(context.Context) error]
 }
@@ -63,7 +65,9 @@ func (m *keyValueMachine) Apply(batch journal.Batch, command []byte) (any, error
 	if !batch.Shard().Contains(key) {
 		return errOutsideShard, nil
 	}
-	m.count++
+	if m.count++; m.application.isBlind {
+		return nil, batch.Set(0, key, value)
+	}
 	previous, _, err := batch.Get(0, key)
 	return string(previous), errors.Join(err, batch.Set(0, key, value))
 }

@@ -39,8 +39,9 @@ type leadership struct {
 	readEpoch        uint64
 	isChangingVoters bool
 	// changeIndex is the last membership change that this leader proposed.
-	changeIndex   uint64
-	isHandingOver bool
+	changeIndex     uint64
+	learnerDeadline clock.Instant
+	isHandingOver   bool
 }
 
 type appendTime struct {
@@ -159,6 +160,7 @@ func (g *group) tickLeader() {
 			g.startSnapshot(store)
 		}
 	}
+	g.removeAbandonedLearner()
 	g.sendRound()
 	if hasLostEntries {
 		// The library never lowers a follower's match index within a term.

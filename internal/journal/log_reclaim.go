@@ -12,6 +12,9 @@ const (
 	maintenanceInterval = time.Second
 	// maxFlushDelay is how long an obsolete segment may wait for the database to flush by itself.
 	maxFlushDelay = 15 * time.Second
+	// One flush makes several segments obsolete. They are kept for reuse while the log is busy.
+	maxReusableFiles = 4
+	maxReuseDelay    = time.Minute
 	// loadBytes is how much of the log one background read fetches for a follower that is behind.
 	loadBytes = 2 << 20
 )
@@ -20,8 +23,9 @@ const (
 type logReclaimer struct {
 	store *Store
 	spare *spareSegment
-	// reusablePath is an obsolete full-sized file that waits to become the spare, or is empty.
-	reusablePath string
+	// reusablePaths are obsolete full-sized files that wait to become the spare.
+	reusablePaths []string
+	lastSupply    time.Time
 	// lastFlush is when no segment last waited for a flush.
 	lastFlush time.Time
 }
@@ -37,15 +41,26 @@ func (r *logReclaimer) run() error {
 		case <-r.store.ctx.Done():
 			return nil
 		case <-r.spare.taken:
-			err = r.spare.supply(r.reusablePath)
-			r.reusablePath = ""
+			r.lastSupply = time.Now()
+			err = r.spare.supply(r.takeReusable())
 		case <-ticker.C:
 			err = r.reclaimSegments()
+			if err == nil && len(r.reusablePaths) > 0 && time.Since(r.lastSupply) > maxReuseDelay {
+				err = r.spare.files.disk.FS().Remove(r.takeReusable())
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// takeReusable returns "" if there is no reusable file.
+func (r *logReclaimer) takeReusable() (reusablePath string) {
+	if len(r.reusablePaths) > 0 {
+		reusablePath, r.reusablePaths = r.reusablePaths[0], r.reusablePaths[1:]
+	}
+	return reusablePath
 }
 
 func (r *logReclaimer) reclaimSegments() error {
@@ -138,9 +153,9 @@ func (r *logReclaimer) removeSegments(obsolete []frameLocation) error {
 		if err != nil {
 			return err
 		}
-		if r.reusablePath == "" && info.Size() == r.spare.maxBytes {
-			r.reusablePath = r.spare.getPath() + ".next"
-			err = files.disk.FS().Rename(segmentPath, r.reusablePath)
+		if len(r.reusablePaths) < maxReusableFiles && info.Size() == r.spare.maxBytes {
+			r.reusablePaths = append(r.reusablePaths, segmentPath+".obsolete")
+			err = files.disk.FS().Rename(segmentPath, segmentPath+".obsolete")
 		} else {
 			err = files.disk.FS().Remove(segmentPath)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -54,6 +55,8 @@ func replayLog(files logFiles, states map[topology.ShardID]*ShardState) (map[top
 	return logs, segments, nil
 }
 
+// listSegments also deletes the other files. After a rollback, their old frames could carry the number
+// of a future segment.
 func listSegments(files logFiles) ([]uint64, error) {
 	if err := files.disk.MakeDirectory(files.directory); err != nil {
 		return nil, err
@@ -62,8 +65,10 @@ func listSegments(files logFiles) ([]uint64, error) {
 	var numbers []uint64
 	for _, name := range names {
 		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
-		if number, err := strconv.ParseUint(digits, 16, 64); isSegment && err == nil {
+		if number, parseErr := strconv.ParseUint(digits, 16, 64); isSegment && parseErr == nil {
 			numbers = append(numbers, number)
+		} else {
+			err = errors.Join(err, files.disk.FS().Remove(path.Join(files.directory, name)))
 		}
 	}
 	slices.Sort(numbers)

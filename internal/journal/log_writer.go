@@ -2,7 +2,6 @@ package journal
 
 import (
 	"errors"
-	"io/fs"
 	"path"
 
 	"github.com/tyto-store/tyto/internal/disk"
@@ -146,16 +145,12 @@ func (s *spareSegment) take(segmentPath string) (int64, error) {
 func (s *spareSegment) supply(reusablePath string) error {
 	size := s.nextBytes
 	s.nextBytes = min(2*size, s.maxBytes)
-	fileSystem := s.files.disk.FS()
 	if reusablePath != "" {
-		if err := fileSystem.Rename(reusablePath, s.getPath()); err != nil {
+		if err := s.files.disk.FS().Rename(reusablePath, s.getPath()); err != nil {
 			return err
 		}
 		s.ready <- s.maxBytes
 		return nil
-	}
-	if err := fileSystem.Remove(s.getPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
 	}
 	file, err := s.files.disk.OpenFile(s.getPath(), disk.Create|disk.Direct)
 	if err != nil {

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
+
+// learnerTimeout is how long a learner waits for an interrupted replacement to be resumed.
+const learnerTimeout = time.Minute
 
 func (s *ShardState) isJoint() bool { return len(s.OutgoingVoters) > 0 }
 
@@ -83,15 +87,28 @@ func (r *Replica) ReplaceVoter(ctx context.Context, oldStore, newStore topology.
 		if err := g.checkReplacement(oldStore, newStore); err != nil || g.state.isVoter(newStore) {
 			return true, err
 		}
-		changes := g.planReplacement(oldStore, newStore)
-		if len(changes) == 0 {
-			return false, nil
-		}
-		l.changeIndex = g.log.getLast().index + 1
-		err := g.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes})
-		g.processReady(nil)
-		return false, err
+		g.proposeChanges(g.planReplacement(oldStore, newStore))
+		return false, nil
 	})
+}
+
+func (g *group) proposeChanges(changes []*raftpb.ConfChangeSingle) {
+	if len(changes) > 0 {
+		g.leadership.changeIndex = g.log.getLast().index + 1
+		_ = g.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes}) // A leader drops no proposal.
+		g.processReady(nil)
+	}
+}
+
+// removeAbandonedLearner ends a replacement that nobody resumes. Its learner would keep the log from
+// being reclaimed if it failed.
+func (g *group) removeAbandonedLearner() {
+	l := g.leadership
+	if len(g.state.Shard.Learners) == 0 || l.isChangingVoters || l.learnerDeadline == 0 {
+		l.learnerDeadline = g.store.now.Add(learnerTimeout)
+	} else if g.store.now > l.learnerDeadline && g.isMembershipSettled() && l.suspension == nil {
+		g.proposeChanges([]*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &g.state.Shard.Learners[0]}})
+	}
 }
 
 // isMembershipSettled reports whether the leader's applied membership is also its latest one.

@@ -49,6 +49,19 @@ func TestI1LearnerIsPromotedOnlyAfterCatchingUp(t *testing.T) {
 	})
 }
 
+func TestAbandonedLearnerIsRemoved(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		c.Crash(c.Nodes[9])
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		replica := c.getLeaderReplica(1)
+		require.Error(t, replica.ReplaceVoter(ctx, c.Nodes[0].StoreID, c.Nodes[9].StoreID))
+		time.Sleep(50 * time.Second)
+		require.Len(t, replica.Shard().Learners, 1)
+		c.WaitUntil("the learner is removed", func() bool { return len(replica.Shard().Learners) == 0 })
+	})
+}
+
 func TestRemovedReplicaIsDeletedAndCanReturn(t *testing.T) {
 	for name, isDown := range map[string]bool{"leader": false, "down during its removal": true} {
 		t.Run(name, func(t *testing.T) {

@@ -90,7 +90,7 @@ func (s *Store) listTables() (map[string]uint64, error) {
 	levels, err := s.db.SSTables()
 	tables := make(map[string]uint64)
 	for _, table := range slices.Concat(levels...) {
-		tables[fmt.Sprintf("%06d.sst", uint64(table.BackingSSTNum))] += max(1, table.Size)
+		tables[fmt.Sprintf("%06d%s", uint64(table.BackingSSTNum), tableSuffix)] += max(1, table.Size)
 	}
 	return tables, err
 }

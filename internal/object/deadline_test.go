@@ -20,6 +20,14 @@ func (f *fixture) requireUnavailableInTime(name string, operation func() error) 
 	require.Less(f, time.Since(start), 5*time.Second, name)
 }
 
+func (f *fixture) setZonePaused(zone byte, isPaused bool) {
+	for _, node := range f.cluster.Nodes {
+		if node.Name[0] == zone {
+			f.cluster.Network.SetPaused(node.Name, isPaused)
+		}
+	}
+}
+
 func getError[Output any](_ Output, err error) error { return err }
 
 func TestEveryOperationFailsInTimeWithoutMajority(t *testing.T) {
@@ -28,10 +36,9 @@ func TestEveryOperationFailsInTimeWithoutMajority(t *testing.T) {
 		f.put("key", data)
 		f.requireBytes(GetInput{Key: "key"}, data)
 		upload := f.uploadParts(CreateUploadInput{Key: "key"}, data)
-		for _, node := range f.cluster.Nodes {
-			if node.Name[0] != 'a' {
-				f.cluster.Network.SetPaused(node.Name, true)
-			}
+		for _, zone := range []byte("bc") {
+			f.setZonePaused(zone, true)
+			defer f.setZonePaused(zone, false)
 		}
 		time.Sleep(time.Second) // Leases outlast the majority by less than this.
 
@@ -67,9 +74,6 @@ func TestEveryOperationFailsInTimeWithoutMajority(t *testing.T) {
 		} {
 			f.requireUnavailableInTime(name, operation)
 		}
-		for _, node := range f.cluster.Nodes {
-			f.cluster.Network.SetPaused(node.Name, false)
-		}
 	})
 }
 
@@ -99,6 +103,37 @@ func TestUploadsThatQueueForSlowDisksSucceed(t *testing.T) {
 		require.NoError(f, uploads.Wait())
 		require.Greater(f, time.Since(start), stepTimeout, "the last upload waits for longer than the timeout")
 	})
+}
+
+// triggerReader calls a function when it is read, and yields no bytes.
+type triggerReader func()
+
+func (r triggerReader) Read([]byte) (int, error) {
+	r()
+	return 0, io.EOF
+}
+
+func TestTransfersSurviveZonePause(t *testing.T) {
+	for _, zone := range []byte("abc") {
+		t.Run(string(zone), func(t *testing.T) {
+			runInCluster(t, func(f *fixture) {
+				data := generateBytes(8 << 20)
+				pauseZone := triggerReader(func() { f.setZonePaused(zone, true) })
+				body := io.MultiReader(bytes.NewReader(data[:2<<20]), pauseZone, bytes.NewReader(data[2<<20:]))
+				require.NoError(f, f.tryPut("key", Payload{Reader: body, Size: int64(len(data))}))
+				f.setZonePaused(zone, false)
+
+				f.put("key", data)
+				output, err := f.reader.GetObject(background, GetInput{Bucket: testBucket, Key: "key"})
+				require.NoError(f, err)
+				defer output.Body.Close()
+				actual, err := io.ReadAll(io.MultiReader(pauseZone, output.Body))
+				require.NoError(f, err)
+				require.True(f, bytes.Equal(data, actual))
+				f.setZonePaused(zone, false)
+			})
+		})
+	}
 }
 
 // slowReader waits for longer than any deadline before each read.

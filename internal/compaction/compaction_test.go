@@ -91,6 +91,16 @@ func TestDeletingEverythingFreesEveryExtent(t *testing.T) {
 	})
 }
 
+func TestExtentDeletedDuringAPassIsNotEvacuatedAgain(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		row, service := f.extents.GetRow(f.fillExtent(20)), NewService(f.getConfig(0))
+		require.NoError(t, service.deleteExtent(row))
+		deadShare, err := service.estimateDeadShare(row)
+		require.NoError(t, err)
+		require.Zero(t, deadShare)
+	})
+}
+
 func TestLeasedRecordsFollowTheMove(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.fillExtent(19)

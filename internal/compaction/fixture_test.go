@@ -69,8 +69,12 @@ func (m *interceptedMetadata) ScanExtents(_ context.Context, _ *topology.Shard, 
 }
 
 func (m *interceptedMetadata) GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error) {
-	row, err := m.table.GetExtent(ctx, id)
-	return &extent.Sample{Frames: row.GetSample().GetFrames()}, err
+	row, _ := m.table.GetExtent(ctx, id) // An absent row has an empty sample.
+	return &extent.Sample{Frames: row.GetSample().GetFrames()}, nil
+}
+
+func (m *interceptedMetadata) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, error) {
+	return m.table.GetExtent(ctx, id)
 }
 
 func (m *interceptedMetadata) UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error {

@@ -80,7 +80,14 @@ func (s *Service) estimateDeadShare(row *extent.Row) (float64, error) {
 	defer cancel()
 	s.metrics.estimates.Inc()
 	sample, err := s.config.Metadata.GetExtentSample(ctx, extent.ID(row.Id))
-	if err != nil || len(sample.Frames) == 0 {
+	if err != nil {
+		return 0, err
+	}
+	if len(sample.Frames) == 0 {
+		// The sample is also absent if the extent was deleted after the pass read its row.
+		if _, err = s.config.Metadata.GetExtent(ctx, extent.ID(row.Id)); errors.Is(err, extent.ErrNotFound) {
+			return 0, nil
+		}
 		return 1, err
 	}
 	frames := make([]*extent.Frame, len(sample.Frames))

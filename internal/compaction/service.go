@@ -48,6 +48,7 @@ const (
 // Metadata is the part of *metadata.Client that compaction uses.
 type Metadata interface {
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
+	GetExtent(ctx context.Context, id extent.ID) (*extent.Row, error)
 	GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error)
 	UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error
 	FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)

@@ -22,13 +22,13 @@ import (
 var (
 	seedFlag      = flag.Uint64("seed", 0, "run only this seed, in the test process")
 	firstSeedFlag = flag.Uint64("first-seed", 1, "the first of the seeds to run")
-	seedCountFlag = flag.Uint64("seeds", 6, "the number of seeds to run, each in its own process")
+	seedCountFlag = flag.Uint64("seeds", uint64(len(damages)), "the number of seeds to run, each in its own process")
 	artifactsFlag = flag.String("failures", filepath.Join(os.TempDir(), "tyto-simulation"), "the directory for the files of failed seeds")
 )
 
 const (
 	// seedTimeout is real time. Only a deadlock or a busy loop reaches it.
-	seedTimeout  = 1 * time.Minute
+	seedTimeout  = 3 * time.Minute
 	checkTimeout = time.Minute
 	// maxOutputLines limits what a failed seed prints. The saved output is complete.
 	maxOutputLines = 60

@@ -5,8 +5,9 @@ func (r *Replica) NewUnprovenReader() Reader {
 	return &stateReader{source: r.group.store.db.DB, shard: r.Shard()}
 }
 
-// DeliverMethod lets a test play the other replicas of a shard.
-var DeliverMethod = deliverMethod
-
-// MergeMethod lets a test repeat an offer.
-var MergeMethod = mergeMethod
+// The methods let a test play the other replicas of a shard.
+var (
+	DeliverMethod  = deliverMethod
+	SnapshotMethod = snapshotMethod
+	MergeMethod    = mergeMethod
+)

@@ -104,7 +104,9 @@ func (g *group) openNode() {
 		panic(fmt.Errorf("open shard %d: %w", g.id, err))
 	}
 	g.node, g.role, g.leader, g.needsSnapshot = node, raft.StateFollower, 0, false
-	g.postponeElection()
+	if g.postponeElection(); g.recovery.isComplete && g.log.term == initialTerm {
+		g.scheduleFirstCampaign()
+	}
 	g.processReady(nil)
 	g.advance()
 }

@@ -81,6 +81,9 @@ func TestRemovedReplicaIsDeletedAndCanReturn(t *testing.T) {
 				time.Sleep(time.Second)
 				c.Restart(removed)
 				require.Empty(t, removed.Store.Replicas())
+				outdated := &journal.SnapshotRequest{ToStore: removed.StoreID, State: &journal.ShardState{Shard: c.Map.Shards[0], AppliedIndex: 5}}
+				_, err := journal.SnapshotMethod.Call(t.Context(), spare.Transport, removed.Name, outdated)
+				require.ErrorContains(t, err, "was removed")
 				c.replaceVoter(1, spare.StoreID, removed.StoreID)
 				c.requireConvergence(1)
 			})

@@ -278,6 +278,7 @@ func (w *worker) applyMerge(entry *raftpb.Entry) error {
 		return err
 	}
 	store.update(func() { g.noteRangeChange(merged, entry) })
+	store.metrics.merges.Inc()
 	g.logger.Info("applied a merge", "absorbed_shard", right.Id)
 	return w.openMachine()
 }

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	commands, entries, messages, envelopes prometheus.Counter
 	logBytes, elections, snapshots         prometheus.Counter
+	splits, merges                         prometheus.Counter
 	syncSeconds                            prometheus.Histogram
 	registerer                             prometheus.Registerer
 	collectors                             []prometheus.Collector
@@ -28,6 +29,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.logBytes = newCounter("log_bytes", "Bytes written to the log, with padding.")
 	m.elections = newCounter("elections_won", "Terms in which a local replica became leader.")
 	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")
+	m.splits = newCounter("applied_splits", "Splits applied by a local replica.")
+	m.merges = newCounter("applied_merges", "Merges applied by a local replica.")
 	m.syncSeconds = factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "tyto_journal_log_sync_seconds",
 		Help:    "Duration of a group commit's write and fsync.",

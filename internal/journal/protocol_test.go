@@ -210,6 +210,19 @@ func TestI3HeartbeatDoesNotCommitAnUnverifiedSuffix(t *testing.T) {
 	})
 }
 
+func TestI3ReplicaCreatedByAReplayedSplitPollsToo(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		s.report(2, 1, 1, 1, 1, 2)
+		command, err := (&journal.SplitCommand{Key: []byte("m"), ShardId: 2}).MarshalVT()
+		require.NoError(t, err)
+		split := &journal.Entry{Term: 1, Index: 2, Data: append([]byte{2}, command...)}
+		s.send(0, makeMessage(raftpb.MsgApp, &message{Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*journal.Entry{split}}))
+		s.waitFor(0, func(m *message) bool { return isPoll(m) && m.ShardId == 2 })
+		time.Sleep(2 * recoveryWait)
+		require.True(t, s.subject.Store.Replica(2).Status().IsRecovering)
+	})
+}
+
 func TestI3CandidateCountsNoOldVote(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
 		term := s.makeCandidate()

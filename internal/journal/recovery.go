@@ -37,6 +37,13 @@ func newRecovery() recovery {
 
 func (r *recovery) isCurrentEnough(last position) bool { return comparePositions(last, r.floor) >= 0 }
 
+// isCommittedAfterStart is false for every entry that was committed before the store started. A shard
+// that a later entry splits off cannot have existed on this store, so its replica has nothing to
+// recover. That lets it serve with five voters, where a poll would never end.
+func (r *recovery) isCommittedAfterStart(committed position) bool {
+	return r.isComplete && comparePositions(committed, r.floor) > 0
+}
+
 func (r *recovery) noteVerified(matched position) {
 	if comparePositions(matched, r.verified) > 0 {
 		r.verified = matched
@@ -192,6 +199,10 @@ func (g *group) completeRecovery() {
 	})
 	g.processReady(nil)
 	g.recovery.isComplete = true
+	g.scheduleFirstCampaign()
+}
+
+func (g *group) scheduleFirstCampaign() {
 	delay := g.getTiming().getStagger() + g.getRankDelay()
 	if g.store.now.Sub(g.getRecoveryStart()) < g.getTiming().ElectionTimeout {
 		delay += g.getRankDelay() // Nodes that start together finish waiting at slightly different times.

@@ -48,6 +48,37 @@ func TestCommandsShareEntriesAndCompleteInOrder(t *testing.T) {
 	})
 }
 
+func TestProposalQueueIsBounded(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		leader := c.WaitForLeader(1)
+		c.isolate(leader)
+		const commandCount = 60
+		outcomes, command := make(chan error, commandCount), make([]byte, 1<<20)
+		for range commandCount {
+			leader.Store.Replica(1).Propose(0, command, func(_ any, err error) { outcomes <- err })
+		}
+		actual := make(map[string]int)
+		for range commandCount {
+			actual[(<-outcomes).Error()]++
+		}
+		require.Equal(t, map[string]int{
+			journal.ErrOutcomeUnknown.Error(): 16, new(journal.NotLeaderError).Error(): 32, journal.ErrOverloaded.Error(): 12,
+		}, actual)
+	})
+}
+
+func TestPauseOfEveryNodeCausesNoElection(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		expected := c.getLeaderReplica(1).LeaderTerm()
+		for _, node := range c.Nodes {
+			node.Clock.Advance(5 * time.Second)
+		}
+		time.Sleep(3 * time.Second)
+		require.Equal(t, expected, c.getLeaderReplica(1).LeaderTerm())
+	})
+}
+
 func TestFollowerAndOldTermAreRefused(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		leader := c.WaitForLeader(1)

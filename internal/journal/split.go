@@ -33,7 +33,7 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 		if !g.isMembershipSettled() || g.leadership.isChangingVoters {
 			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
 		}
-		// Each new replica needs the reports of five others before it takes part (I3).
+		// With a bare majority, one more failure would leave the new shard on fewer than five disks.
 		if healthyCount := len(g.listSuccessors(0)); 2*healthyCount < len(shard.Voters) {
 			return fmt.Errorf("%w: shard %d has only %d healthy followers", ErrBusy, g.id, healthyCount)
 		}
@@ -85,9 +85,12 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 	store.update(func() {
 		g.noteRangeChange(left, entry)
 		if !wasRemoved {
-			created = append(created, store.addGroup(right, &shardLog{}))
+			child := store.addGroup(right, &shardLog{})
+			child.recovery.isComplete = g.recovery.isCommittedAfterStart(position{entry.GetTerm(), entry.GetIndex()})
+			created = append(created, child)
 		}
 	})
+	store.metrics.splits.Inc()
 	g.logger.Info("applied a split", "new_shard", right.Shard.Id)
 	if err := store.openGroups(created); err != nil {
 		return err

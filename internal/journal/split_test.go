@@ -1,6 +1,8 @@
 package journal_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,9 +57,8 @@ func TestReplicaThatMissedASplitGetsBothHalves(t *testing.T) {
 	}
 }
 
-func TestNewShardWithTooFewReplicasToElectALeaderIsCompleted(t *testing.T) {
+func TestShardSplitByABareMajorityServesAndIsCompleted(t *testing.T) {
 	runCluster(t, shortLog, func(t *testing.T, c *testCluster) {
-		c.put(1, "z", "value")
 		absent := c.listOthers(c.WaitForLeader(1))[:4]
 		for _, node := range absent {
 			c.Crash(node)
@@ -65,8 +66,13 @@ func TestNewShardWithTooFewReplicasToElectALeaderIsCompleted(t *testing.T) {
 		require.NoError(t, c.getLeaderReplica(1).Split(t.Context(), []byte("m"), 2))
 		c.putMany(1, "a", 1000, 1000)
 		time.Sleep(5 * time.Second)
-		require.Nil(t, c.FindLeader(2))
+		c.put(2, "z", "value")
 		require.ErrorIs(t, c.getLeaderReplica(1).Split(t.Context(), []byte("b"), 3), journal.ErrBusy)
+
+		// The restarted replica needs five others, and the absent stores skip the split by snapshot.
+		c.Restart(c.WaitForLeader(2))
+		time.Sleep(2 * recoveryWait)
+		require.Nil(t, c.FindLeader(2))
 		for _, node := range absent {
 			c.Restart(node)
 		}
@@ -75,7 +81,7 @@ func TestNewShardWithTooFewReplicasToElectALeaderIsCompleted(t *testing.T) {
 	})
 }
 
-func TestI3ReplicaCreatedByAReplayedSplitRecovers(t *testing.T) {
+func TestReplicaRolledBackToBeforeASplitCatchesUp(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		follower := c.getFollower()
 		earlier := follower.Disk.Clone()
@@ -86,5 +92,26 @@ func TestI3ReplicaCreatedByAReplayedSplitRecovers(t *testing.T) {
 		c.Restart(follower)
 		c.WaitUntil("the split is replayed", func() bool { return follower.Store.Replica(2) != nil })
 		c.requireConvergence(2)
+	})
+}
+
+func TestLeaderMeasuresSizeLoadAndMedianKey(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		replica := c.getLeaderReplica(1)
+		median, err := replica.FindMedianKey(t.Context())
+		require.NoError(t, err)
+		require.Nil(t, median)
+		c.putMany(1, "", 3000, 1000)
+		median, err = replica.FindMedianKey(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, "001504", string(median))
+		c.WaitUntil("the size is estimated", func() bool { return replica.Status().SizeBytes > 1<<20 })
+
+		load := replica.TakeLoad()
+		require.Equal(t, uint64(2*3000), load.KeyCount)
+		require.True(t, slices.IsSortedFunc(load.Keys, bytes.Compare))
+		require.Less(t, string(load.Keys[0]), "001000")
+		require.Greater(t, string(load.Keys[len(load.Keys)-1]), "002000")
+		require.Equal(t, journal.Load{}, replica.TakeLoad())
 	})
 }

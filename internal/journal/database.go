@@ -94,15 +94,19 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 	return opened, nil
 }
 
-// findFileBoundary ends each file where the table or the first byte of the application's key changes.
-// Every flush holds the journal's own rows, so without this each file would overlap all earlier ones,
-// and ascending keys would be rewritten by every compaction (journal/journal-batching.md).
+// fileBoundaries are the keys at which every file ends: the start of table 0, of its first few key
+// spaces, and of the other tables together. Every flush holds the journal's own rows, so without them
+// each file would overlap all earlier ones, and every compaction would rewrite ascending keys. They are
+// few because a range deletion makes one file for each that it crosses (journal/journal-batching.md).
+var fileBoundaries = [][]byte{{tablePrefix}, {tablePrefix, 1}, {tablePrefix, 2}, {tablePrefix + 1}}
+
 func findFileBoundary(startKey []byte) (pebble.SpanPolicy, []byte, error) {
-	if len(startKey) == 0 || startKey[0] < tablePrefix {
-		return pebble.SpanPolicy{}, []byte{tablePrefix}, nil
+	for _, boundary := range fileBoundaries {
+		if bytes.Compare(startKey, boundary) < 0 {
+			return pebble.SpanPolicy{}, boundary, nil
+		}
 	}
-	prefix := append(bytes.Clone(startKey[:min(2, len(startKey))]), 0)[:2]
-	return pebble.SpanPolicy{}, makePrefixSpan(prefix).upper, nil
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 func (d *database) close() error { return errors.Join(d.Close(), d.options.Lock.Close()) }

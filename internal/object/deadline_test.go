@@ -2,8 +2,10 @@ package object
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,11 +15,18 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-func (f *fixture) requireUnavailableInTime(name string, operation func() error) {
-	f.Helper()
-	start := time.Now()
-	require.ErrorIs(f, operation(), ErrUnavailable, name)
-	require.Less(f, time.Since(start), 5*time.Second, name)
+// requireUnavailableInTime runs the operations concurrently.
+func (f *fixture) requireUnavailableInTime(operations map[string]func() error) {
+	var group sync.WaitGroup
+	for name, operation := range operations {
+		group.Go(func() {
+			start := time.Now()
+			if err := operation(); !errors.Is(err, ErrUnavailable) || time.Since(start) >= 5*time.Second {
+				f.Errorf("%s returned %v after %v", name, err, time.Since(start))
+			}
+		})
+	}
+	group.Wait()
 }
 
 func (f *fixture) setZonePaused(zone byte, isPaused bool) {
@@ -43,7 +52,7 @@ func TestEveryOperationFailsInTimeWithoutMajority(t *testing.T) {
 		time.Sleep(time.Second) // Leases outlast the majority by less than this.
 
 		s, source := f.writer, CopySource{Bucket: testBucket, Key: "key"}
-		for name, operation := range map[string]func() error{
+		f.requireUnavailableInTime(map[string]func() error{
 			"CreateBucket": func() error { return s.CreateBucket(background, "other") },
 			"GetBucket":    func() error { return getError(s.GetBucket(background, testBucket)) },
 			"ListBuckets":  func() error { return getError(s.ListBuckets(background)) },
@@ -71,9 +80,7 @@ func TestEveryOperationFailsInTimeWithoutMajority(t *testing.T) {
 			"ListParts":      func() error { return getError(s.ListParts(background, upload.UploadName, PartPage{})) },
 			"CompleteUpload": func() error { return getError(s.CompleteUpload(background, upload)) },
 			"AbortUpload":    func() error { return s.AbortUpload(background, upload.UploadName) },
-		} {
-			f.requireUnavailableInTime(name, operation)
-		}
+		})
 	})
 }
 
@@ -84,8 +91,10 @@ func TestStalledDisksFailTransfersInTime(t *testing.T) {
 			device.Stall()
 			defer device.Resume()
 		}
-		f.requireUnavailableInTime("GET", func() error { return getError(f.get(GetInput{Key: "key"})) })
-		f.requireUnavailableInTime("PUT", func() error { return f.tryPut("key", streamPayload(generateBytes(1<<20))) })
+		f.requireUnavailableInTime(map[string]func() error{
+			"GET": func() error { return getError(f.get(GetInput{Key: "key"})) },
+			"PUT": func() error { return f.tryPut("key", streamPayload(generateBytes(1<<20))) },
+		})
 	})
 }
 
@@ -117,13 +126,12 @@ func TestTransfersSurviveZonePause(t *testing.T) {
 	for _, zone := range []byte("abc") {
 		t.Run(string(zone), func(t *testing.T) {
 			runInCluster(t, func(f *fixture) {
-				data := generateBytes(8 << 20)
+				data := generateBytes(6 << 20)
 				pauseZone := triggerReader(func() { f.setZonePaused(zone, true) })
 				body := io.MultiReader(bytes.NewReader(data[:2<<20]), pauseZone, bytes.NewReader(data[2<<20:]))
 				require.NoError(f, f.tryPut("key", Payload{Reader: body, Size: int64(len(data))}))
 				f.setZonePaused(zone, false)
 
-				f.put("key", data)
 				output, err := f.reader.GetObject(background, GetInput{Bucket: testBucket, Key: "key"})
 				require.NoError(f, err)
 				defer output.Body.Close()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -22,7 +23,7 @@ const testBucket = "lake"
 // background cannot be canceled, like the context that the S3 server passes.
 var background = context.Background()
 
-// fixture is a nine-node cluster in memory, with two gateways and one bucket.
+// fixture is a nine-node cluster in memory, with two shards, two gateways and one bucket.
 type fixture struct {
 	*testing.T
 	cluster        *metadatatest.Cluster
@@ -36,13 +37,8 @@ type gateway struct {
 }
 
 func runInCluster(t *testing.T, test func(*fixture)) {
-	t.Parallel()
-	runInClusterAlone(t, test)
-}
-
-func runInClusterAlone(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, cluster: metadatatest.Start(t, metadatatest.Config{})}
+		f := &fixture{T: t, cluster: metadatatest.Start(t, metadatatest.Config{SplitKeys: metadata.InitialSplitKeys()[:1]})}
 		clusterMap := f.cluster.Map.CloneVT()
 		clusterMap.Version++
 		for _, node := range clusterMap.Nodes {

@@ -64,16 +64,19 @@ func TestReadConditions(t *testing.T) {
 	}
 }
 
-// This test is not parallel, because AllocsPerRun counts the allocations of every goroutine.
+// obtainLease reads a key often enough, and for long enough after its last write, to be granted a lease.
+func (f *fixture) obtainLease(key string, expected []byte) {
+	for range 300 {
+		f.requireBytes(GetInput{Key: key}, expected)
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
 func TestCachedGetDoesNotAllocate(t *testing.T) {
-	runInClusterAlone(t, func(f *fixture) {
+	runInCluster(t, func(f *fixture) {
 		data := generateBytes(4096)
 		input := GetInput{Bucket: testBucket, Key: "key", Conditions: Conditions{IfMatch: f.put("key", data).ETag.String()}}
-		// Frequent reads of a key that is not being written obtain a lease.
-		for range 1000 {
-			f.requireBytes(input, data)
-			time.Sleep(5 * time.Millisecond)
-		}
+		f.obtainLease("key", data)
 		var output GetOutput
 		require.Zero(f, testing.AllocsPerRun(1000, func() { output, _ = f.reader.GetObject(background, input) }))
 		require.Equal(f, data, output.Data)
@@ -88,6 +91,7 @@ func (f *fixture) compactExtents(key string, beforeCompaction func()) {
 	require.NoError(f, err)
 	parts, err := host.ReadParts(background, testBucket, key, record, 0, record.Size)
 	require.NoError(f, err)
+	f.writer.writer.RotateExtents()
 	rows := map[extent.ID]*extent.Row{}
 	for _, part := range parts {
 		for _, segment := range part.Segments {

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -155,10 +154,7 @@ func TestCopyOntoItselfChangesOnlyTheRecord(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		data, headers := generateBytes(1000), AppendPair(nil, "x-amz-meta-mtime", "1")
 		written := f.complete(f.uploadParts(CreateUploadInput{Key: "key", Tags: generateTags(1)}, data))
-		for range 1000 { // The reader obtains a lease, which the change must revoke.
-			f.requireBytes(GetInput{Key: "key"}, data)
-			time.Sleep(5 * time.Millisecond)
-		}
+		f.obtainLease("key", data)
 		before, err := f.writer.host.ReadObject(background, testBucket, "key")
 		require.NoError(f, err)
 

@@ -33,10 +33,12 @@ var zones = []string{"a", "b", "c"}
 
 // settings are what a seed chooses about the cluster.
 type settings struct {
-	Coherence          coherence.Mode
-	NodesPerZone       int
-	HasJournalDisk     bool
-	NetworkDelay       time.Duration
+	Coherence      coherence.Mode
+	NodesPerZone   int
+	HasJournalDisk bool
+	NetworkDelay   time.Duration
+	// DiskDelay applies to every read, write and sync. Without it, a crash never falls before a sync.
+	DiskDelay          time.Duration
 	ExtentBytes        int64
 	CompactionInterval time.Duration
 	// RetainedLogBytes is sometimes so small that every lagging replica needs a snapshot.
@@ -52,6 +54,7 @@ func drawSettings(random *rand.Rand, seed uint64) settings {
 		NodesPerZone:       pick(random, 3, 3, 4),
 		HasJournalDisk:     pick(random, true, false),
 		NetworkDelay:       pick(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond),
+		DiskDelay:          pick(random, 0, 200*time.Microsecond, time.Millisecond, 3*time.Millisecond),
 		ExtentBytes:        pick[int64](random, 128<<10, 1<<20),
 		CompactionInterval: pick(random, time.Second, 4*time.Second),
 		RetainedLogBytes:   pick[int64](random, 256<<10, 64<<20),
@@ -151,7 +154,8 @@ func (c *cluster) start(target *machine) {
 	}
 	for _, installed := range target.disks {
 		installed.SetWaitExemption(isOpeningDatabase)
-		installed.Resume() // node.Start would wait for a stalled disk, and the schedule with it.
+		installed.Resume() // node.Start would wait for a stalled or slow disk, and the schedule with it.
+		installed.SetDelay(0)
 	}
 	started := &process{host: c.network.Host(target.name), registry: prometheus.NewRegistry()}
 	config := node.Config{
@@ -166,6 +170,9 @@ func (c *cluster) start(target *machine) {
 	var err error
 	started.node, err = node.Start(config)
 	require.NoError(c.t, err, "start of %s", target.name)
+	for _, installed := range target.disks {
+		installed.SetDelay(c.settings.DiskDelay)
+	}
 	c.registries = append(c.registries, started.registry)
 	target.process.Store(started)
 }
@@ -197,6 +204,7 @@ func (c *cluster) stop() {
 		c.crash(target, func(*disk.Disk) *disk.Disk { return disk.NewMemory() })
 	}
 	c.closing.Wait()
+	time.Sleep(time.Minute) // A journal store does not wait for the files of a slow disk to close.
 }
 
 func (c *cluster) listMachines(matches func(*machine) bool) []*machine {

@@ -163,6 +163,7 @@ func (s *simulation) applyDiskFault(victims []*machine, inject func(*disk.Disk))
 	return func() {
 		for _, target := range affected {
 			target.ClearFaults()
+			target.SetDelay(s.cluster.settings.DiskDelay)
 		}
 	}
 }

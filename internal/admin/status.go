@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -66,8 +67,23 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 		status.addShard(snapshot, shard, ledShards[shard.Id], reports)
 	}
 	status.addShardProblems()
+	if !coversAllKeys(snapshot.Shards) {
+		status.addProblem("some keys belong to a new shard that has not had a leader yet")
+	}
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+// coversAllKeys reports whether the sorted directory has no gap. A shard is listed only once it has a leader.
+func coversAllKeys(shards []*topology.Shard) bool {
+	var end []byte
+	for _, shard := range shards {
+		if !bytes.Equal(shard.StartKey, end) {
+			return false
+		}
+		end = shard.EndKey
+	}
+	return len(end) == 0
 }
 
 // addShardProblems names the nodes that are down first, since they are the usual cause.

@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -263,11 +265,14 @@ func (c *cluster) visitReplicas(visit func(*machine, *journal.Replica)) {
 	}
 }
 
-// logReplicas records the state of every replica, for the diagnosis of a failure.
-func (c *cluster) logReplicas() {
+// logState records every replica and goroutine, for the diagnosis of a failure.
+func (c *cluster) logState() {
 	c.visitReplicas(func(owner *machine, replica *journal.Replica) {
 		c.logger.Warn("REPLICA", "shard", replica.ShardID(), "machine", owner.name, "status", fmt.Sprintf("%+v", replica.Status()))
 	})
+	var goroutines strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&goroutines, 1) // A strings.Builder does not fail.
+	c.logger.Warn("GOROUTINES", "stacks", goroutines.String())
 }
 
 // sumCounters adds up each counter over all processes and label values.

@@ -103,7 +103,7 @@ func (s *simulation) waitUntil(description string, timeout time.Duration, attemp
 	deadline := time.Now().Add(timeout)
 	for err := attempt(); err != nil; err = attempt() {
 		if time.Now().After(deadline) {
-			s.cluster.logReplicas()
+			s.cluster.logState()
 			s.t.Fatalf("timeout after %v waiting until %s: %v", timeout, description, err)
 		}
 		time.Sleep(250 * time.Millisecond)

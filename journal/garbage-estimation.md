@@ -1,0 +1,62 @@
+# Finding garbage without counting it
+
+## Problem
+
+Compaction must know which extents are mostly dead. The starting design keeps a garbage counter per
+extent. But a PUT here never reads the record that it replaces, so nothing knows which extent lost bytes.
+
+## Options
+
+The costs of the first three are estimates from measured Pebble costs. Only the last was built.
+
+| option | cost | why not |
+|---|---|---|
+| Read the old record on the leader, and send counter updates to the extent table | one read per write, 9 to 20 µs | Updates are lost in a failover, and orphans of failed PUTs are never counted, so a second mechanism is needed anyway. |
+| Each shard scans its records and reports live bytes per extent | a scan of all metadata per round | Every extent holds keys of many shards, so the report grows with the object count. |
+| The compactor reads each extent once to sample it | one more read of every byte written | The disk is what limits large writes. |
+| **The writer keeps a sample, and the compactor looks those keys up** | one random number per frame; at most 48 lookups per extent and pass | |
+
+The sample is stratified and weighted by size, so one 4 MiB frame among a thousand small ones counts as
+its bytes. With 24 to 48 frames the standard error is at most about ten points. That is enough, because
+the estimate only decides whether to start; the fenced check of every frame decides what is dead.
+
+The sample is stored beside the extent's row and not in it, because repair scans the rows often and the
+sample is the larger by far.
+
+## Departures from the starting design
+
+- No garbage counters, as above.
+- The leader of an extent-table shard only chooses extents. A node with a replica does the work. A new
+  cluster has two such leaders, which would otherwise read every dead byte over the network.
+- An extent whose writer died has no sample, and is simply evacuated.
+- Padding is not counted as garbage. It looks attractive, since a lone 4 KiB object takes 8 KiB. But its
+  copy is padded too, so a small extent would be rewritten forever.
+- An upload expires only if epochs agree with the wall clock. The first version used the wall clock alone,
+  so a step of eight days on one leader would have aborted every upload in its shards.
+
+## Result
+
+Nine nodes on one busy 32-core machine, one run. Sizes are of all extent files, five copies, every 15 s.
+
+| phase | extent files |
+|---|---|
+| `steady`, 5,000 objects, 4,000 requests/s for 180 s; 3.4 MB/s written | between 815 and 1,428 MB from the 30th second on, without a trend |
+| then `hot-key`, 800 overwrites/s for 150 s; 3.3 MB/s written | between 1,255 and 1,853 MB, without a trend |
+| then all 5,122 objects deleted | 1,509 MB; 166 MB after 25 s; 1 MB after 55 s |
+
+The sawtooth is the 30 s for which an extent stays open. No answer was wrong and no request failed.
+
+## What went wrong
+
+A pass works from a page of rows that can be seconds old. For an extent that had been deleted meanwhile it
+found no sample, took that for a dead writer, and tried to evacuate files that were gone. It did no harm,
+but the simulation logged about 50 warnings per seed. A missing sample now makes the pass read the row again.
+
+## Checks of I12
+
+| removed | failing tests |
+|---|---|
+| the fence check in commits and moves | the paused gateway, the paused compactor, and two of the state machine |
+| the watermark | two of the state machine |
+| fencing before the liveness check | the paused gateway and the paused compactor, among others |
+| skipping open extents | `TestI12SlowUploadKeepsItsExtent` |

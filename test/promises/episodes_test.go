@@ -1,0 +1,173 @@
+package promises_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/internal/history"
+	"github.com/tyto-store/tyto/test/clustertest"
+)
+
+const (
+	// errorDeadline is the documented time within which a request without a majority fails.
+	errorDeadline = 5 * time.Second
+	// leaseLimit exceeds every lease. Until its lease ends, a node that is cut off may answer reads.
+	leaseLimit = 2 * time.Second
+	// errorFreeCount consecutive requests must succeed for service to count as restored.
+	errorFreeCount = 200
+)
+
+// runZoneOutage takes out a zone and one disk elsewhere, and expects service without errors.
+func (s *scenario) runZoneOutage() {
+	survivors := s.cluster.GetOtherNodes(s.victimZone)
+	s.waitForVoters()
+	s.stopNodes(s.victimZone)
+	s.keepFaults(0, time.Second)
+	s.injectDiskFault(admin.FaultFailDisk, s.victimDisk)
+	since, checkProgress := time.Now(), s.expectProgress(survivors)
+	s.waitFor(promiseAvailability, func() error {
+		results := slices.DeleteFunc(s.loads[0].GetResults(since), func(result clustertest.Result) bool { return result.Node.Zone == s.victimZone })
+		if len(results) < errorFreeCount {
+			return fmt.Errorf("%d requests have finished, expected %d", len(results), errorFreeCount)
+		}
+		for _, result := range results[len(results)-errorFreeCount:] {
+			if result.Failure != "" {
+				return fmt.Errorf("requests still fail: %v", result)
+			}
+		}
+		return checkProgress()
+	})
+	s.auditCopies()
+	// The leased manifest changes meanwhile, so an isolated gateway has something stale to serve.
+	s.keepFaults(2*time.Second, 3*time.Second)
+	require.NoError(s.t, s.checkRefusals(s.listIsolatedNodes(), since), promiseErrors)
+}
+
+// runMajorityLoss takes out two zones, and expects prompt errors from every node that clients reach.
+func (s *scenario) runMajorityLoss() {
+	remainingZone := s.drawNode().Zone
+	for _, zone := range zones {
+		if zone != remainingZone {
+			s.stopNodes(zone)
+		}
+	}
+	since, reachable := time.Now(), append(s.listIsolatedNodes(), remainingZone)
+	s.waitFor(promiseErrors, func() error {
+		if !slices.ContainsFunc(s.loads[0].GetResults(since.Add(leaseLimit)), func(result clustertest.Result) bool {
+			return result.Node.Zone == remainingZone && result.Kind == history.Get
+		}) {
+			return fmt.Errorf("no GET through zone %s has finished", remainingZone)
+		}
+		return nil
+	})
+	require.NoError(s.t, s.checkRefusals(reachable, since), promiseErrors)
+}
+
+// checkRefusals checks the requests through targets, which have had no majority from since until now.
+func (s *scenario) checkRefusals(targets []string, since time.Time) error {
+	for _, load := range s.loads {
+		for _, result := range load.GetResults(since) {
+			if !clustertest.IsSelected(*result.Node, targets...) {
+				continue
+			}
+			mayBeAnswered := result.Kind != history.Put && result.Kind != history.Delete && result.Sent.Before(since.Add(leaseLimit))
+			if result.Failure == "" && !mayBeAnswered {
+				return fmt.Errorf("expected an error, actual: %v", result)
+			}
+			// The other loads have large bodies, or connections that a restart has closed.
+			isRefused := result.Status == http.StatusServiceUnavailable || result.Failure == "" || result.Failure == "connection"
+			if load == s.loads[0] && (!isRefused || result.Finished.Sub(result.Sent) > errorDeadline) {
+				return fmt.Errorf("expected 503 within %v, actual: %v", errorDeadline, result)
+			}
+		}
+	}
+	return nil
+}
+
+// runSlowDisks delays writes to most data disks, so that an early acknowledgment finds them empty.
+func (s *scenario) runSlowDisks() {
+	fastZone := s.drawNode().Zone
+	for _, node := range s.cluster.GetOtherNodes(fastZone) {
+		for index := range node.Disks {
+			s.cluster.InjectFault(admin.Fault{Action: admin.FaultSlowDisk, Disk: fmt.Sprint(index), DelayMilliseconds: 20 + s.random.IntN(100)}, node.Name)
+		}
+	}
+	s.countFault("slow disks in two zones", "all but "+fastZone)
+	for range 5 {
+		s.auditCopies()
+	}
+}
+
+// runCorruption damages every data disk of the victim zone, whose gateways prefer those replicas.
+func (s *scenario) runCorruption() {
+	for _, disk := range s.listVictimDisks() {
+		if disk.disk != admin.JournalDisk {
+			s.injectDiskFault(admin.FaultCorruptDisk, disk)
+		}
+	}
+	// The restart empties the zone's caches.
+	s.kill(s.victimZone)
+	s.heal(s.victimZone)
+	s.waitFor(promiseRecovery, s.expectProgress(s.nodes))
+	s.keepFaults(time.Second, 2*time.Second)
+}
+
+// runOverlappingFaults starts and ends random faults. They may exceed what the cluster can serve
+// through, so only the answers are checked.
+func (s *scenario) runOverlappingFaults() {
+	faults := []func(){
+		func() { s.stopNodes(s.drawNode().Name) },
+		func() { s.stopNodes(s.drawLeader()) },
+		func() { s.stopNodes(s.drawLeader()) },
+		func() { s.stopNodes(s.drawNode().Zone) },
+		func() { s.terminate(s.drawLeader()) },
+		s.partitionOneWay,
+		s.partitionPartially,
+		s.stepClock,
+		func() { s.injectDiskFault(admin.FaultSlowDisk, s.drawDisk(s.drawNode())) },
+		func() { s.injectDiskFault(admin.FaultFillDisk, s.drawDisk(s.drawNode())) },
+		func() { s.injectDiskFault(admin.FaultFailDisk, s.drawVictimDisk()) },
+		func() { s.injectDiskFault(admin.FaultCorruptDisk, s.drawVictimDisk()) },
+		func() { s.replaceDisk(s.drawVictimDisk()) },
+		func() { s.rollBackDisk(s.drawVictimDisk()) },
+	}
+	for range 5 {
+		draw(s.random, faults)()
+		s.keepFaults(50*time.Millisecond, 1500*time.Millisecond)
+		if s.random.IntN(2) == 0 {
+			s.heal(s.drawNode().Zone)
+		}
+	}
+}
+
+// runBlackout crashes every node at once, and reads everything back before the victim zone returns.
+// Neither a cache nor a repair can hide a missing copy.
+func (s *scenario) runBlackout() {
+	s.waitForVoters()
+	s.kill(devcluster.AllNodes)
+	for _, load := range s.loads {
+		load.Stop()
+	}
+	// A restarted voter needs five others, so a journal disk is lost only after the restart.
+	if s.victimDisk.disk != admin.JournalDisk {
+		s.replaceDisk(s.victimDisk)
+	}
+	for _, node := range s.cluster.GetOtherNodes(s.victimZone) {
+		s.heal(node.Name)
+	}
+	for _, load := range s.loads {
+		s.checkSurvival(load)
+		load.Resume()
+	}
+	s.replaceDisk(s.victimDisk)
+	damage := draw(s.random, []func(diskReference){s.replaceDisk, s.rollBackDisk})
+	for _, disk := range s.listDisks(s.victimZone) {
+		damage(disk)
+	}
+}

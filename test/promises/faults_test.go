@@ -1,0 +1,263 @@
+package promises_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/devcluster"
+)
+
+var zones = []string{"a", "b", "c"}
+
+// nodeState is what the test has done to a node.
+type nodeState struct {
+	isStopped, isPaused, isIsolated bool
+	// hasFailedDisk is set until the next restart, which is what ends an injected disk failure.
+	hasFailedDisk bool
+}
+
+func (n *nodeState) isResponsive() bool { return !n.isStopped && !n.isPaused }
+
+// diskReference names a disk as `tyto fault` does.
+type diskReference struct{ node, disk string }
+
+func (d diskReference) String() string { return "disk " + d.disk + " of " + d.node }
+
+func (s *scenario) countFault(name string, target any) {
+	s.t.Logf("%s %s: %v", time.Now().Format("15:04:05.000"), name, target)
+	s.faultCounts[name]++
+}
+
+func (s *scenario) drawNode() devcluster.Node { return draw(s.random, s.nodes) }
+
+// drawLeader returns the leader of a random shard, or a random node if the cluster cannot tell.
+func (s *scenario) drawLeader() string {
+	fallback, shardIndex := s.drawNode().Name, s.random.Uint32()
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+	defer cancel()
+	if status, err := s.cluster.GetStatus(ctx); err == nil {
+		if leader := status.Shards[int(shardIndex)%len(status.Shards)].Leader; leader != "" {
+			return leader
+		}
+	}
+	return fallback
+}
+
+func (s *scenario) listDisks(target string) (disks []diskReference) {
+	for _, node := range s.cluster.GetNodes(target) {
+		disks = append(disks, diskReference{node.Name, admin.JournalDisk})
+		for index := range node.Disks {
+			disks = append(disks, diskReference{node.Name, strconv.Itoa(index)})
+		}
+	}
+	return disks
+}
+
+func (s *scenario) drawDisk(node devcluster.Node) diskReference {
+	return draw(s.random, s.listDisks(node.Name))
+}
+
+func (s *scenario) listVictimDisks() []diskReference {
+	return append(s.listDisks(s.victimZone), s.victimDisk)
+}
+
+func (s *scenario) drawVictimDisk() diskReference { return draw(s.random, s.listVictimDisks()) }
+
+func (s *scenario) getDiskPath(disk diskReference) string {
+	path, err := s.cluster.GetNodes(disk.node)[0].GetDiskPath(disk.disk)
+	require.NoError(s.t, err)
+	return path
+}
+
+func (s *scenario) listIsolatedNodes() (names []string) {
+	for name, state := range s.states {
+		if state.isIsolated && state.isResponsive() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// checkProcesses fails if a node has exited by itself.
+func (s *scenario) checkProcesses() {
+	for name, state := range s.states {
+		require.True(s.t, state.isStopped || s.cluster.IsRunning(name), "%s: node %s has exited", promiseRecovery, name)
+	}
+}
+
+// inject sends a fault to the nodes of target that can receive it, and returns their states.
+func (s *scenario) inject(fault admin.Fault, target string) (states []*nodeState) {
+	for _, node := range s.cluster.GetNodes(target) {
+		if state := s.states[node.Name]; state.isResponsive() {
+			s.cluster.InjectFault(fault, node.Name)
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+// stopNodes kills, pauses or isolates target.
+func (s *scenario) stopNodes(target string) {
+	draw(s.random, []func(string){s.kill, s.pause, s.isolate})(target)
+}
+
+func (s *scenario) markStopped(target string) {
+	for _, node := range s.cluster.GetNodes(target) {
+		*s.states[node.Name] = nodeState{isStopped: true}
+	}
+}
+
+func (s *scenario) kill(target string) {
+	s.cluster.Apply(s.cluster.Kill, target)
+	s.markStopped(target)
+	if s.disks == nil {
+		s.countFault("kill", target)
+		return
+	}
+	s.disks.dropUnsyncedWrites(s.listDisks(target))
+	s.countFault("power loss", target)
+}
+
+func (s *scenario) terminate(target string) {
+	s.countFault("graceful stop", target)
+	s.cluster.Apply(s.cluster.Terminate, target)
+	s.markStopped(target)
+}
+
+func (s *scenario) pause(target string) {
+	s.countFault("pause", target)
+	s.cluster.Apply(s.cluster.Pause, target)
+	for _, node := range s.cluster.GetNodes(target) {
+		s.states[node.Name].isPaused = true
+	}
+}
+
+func (s *scenario) isolate(target string) {
+	s.countFault("two-way partition", target)
+	for _, state := range s.inject(admin.Fault{Action: admin.FaultIsolate}, target) {
+		state.isIsolated = true
+	}
+}
+
+// block holds back what the nodes of source send to destinations for several lease periods. What a
+// connection still holds afterwards arrives late.
+func (s *scenario) block(source string, destinations ...string) {
+	s.inject(admin.Fault{Action: admin.FaultSlowZoneLinks, Peers: destinations, DelayMilliseconds: 2000 + s.random.IntN(3000)}, source)
+}
+
+// partitionOneWay leaves a leader able only to send, or only to receive.
+func (s *scenario) partitionOneWay() {
+	leader := s.drawLeader()
+	if s.random.IntN(2) == 0 {
+		s.countFault("one-way partition", "from "+leader)
+		s.block(leader, zones...)
+	} else {
+		s.countFault("one-way partition", "to "+leader)
+		s.block(devcluster.AllNodes, leader)
+	}
+}
+
+// partitionPartially separates two zones, or a leader from a zone. The third party reaches both.
+func (s *scenario) partitionPartially() {
+	first, second := draw(s.random, []string{s.drawLeader(), s.drawNode().Zone}), s.drawNode().Zone
+	s.countFault("partial partition", first+" and "+second)
+	s.block(first, second)
+	s.block(second, first)
+}
+
+// stepClock stays within the 15 minutes by which SigV4 lets a client's clock differ.
+func (s *scenario) stepClock() {
+	const maxOffsetSeconds = 600
+	target, offset := draw(s.random, []string{s.drawLeader(), s.drawNode().Zone}), s.random.IntN(2*maxOffsetSeconds)-maxOffsetSeconds
+	s.countFault("clock step", fmt.Sprintf("%s by %d s", target, offset))
+	s.inject(admin.Fault{Action: admin.FaultStepClock, OffsetSeconds: offset}, target)
+}
+
+func (s *scenario) injectDiskFault(action admin.FaultAction, disk diskReference) {
+	state := s.states[disk.node]
+	// Corruption needs a working disk.
+	if !state.isResponsive() || (state.hasFailedDisk && action == admin.FaultCorruptDisk) {
+		return
+	}
+	s.countFault(string(action), disk)
+	s.inject(admin.Fault{Action: action, Disk: disk.disk}, disk.node)
+	state.hasFailedDisk = state.hasFailedDisk || action == admin.FaultFailDisk
+}
+
+// emptyDisk stops the node and deletes everything on the disk. The directory may be a mount point.
+func (s *scenario) emptyDisk(disk diskReference) (path string) {
+	if !s.states[disk.node].isStopped {
+		s.kill(disk.node)
+	}
+	path = s.getDiskPath(disk)
+	emptyDirectory(s.t, path)
+	return path
+}
+
+func emptyDirectory(t require.TestingT, path string) {
+	entries, err := os.ReadDir(path)
+	require.NoError(t, err)
+	for _, entry := range entries {
+		require.NoError(t, os.RemoveAll(filepath.Join(path, entry.Name())))
+	}
+}
+
+func (s *scenario) replaceDisk(disk diskReference) {
+	s.emptyDisk(disk)
+	s.countFault("empty disk", disk)
+}
+
+func (s *scenario) rollBackDisk(disk diskReference) {
+	require.NoError(s.t, os.CopyFS(s.emptyDisk(disk), os.DirFS(s.backups[disk])))
+	s.countFault("rolled-back disk", disk)
+}
+
+// takeBackups copies the victims' disks under load. The pause makes each copy a crash image.
+func (s *scenario) takeBackups() {
+	for _, path := range s.backups {
+		require.NoError(s.t, os.RemoveAll(path))
+	}
+	s.backups = map[diskReference]string{}
+	for _, disk := range s.listVictimDisks() {
+		s.backups[disk] = s.t.TempDir()
+		s.whilePaused(s.cluster.GetNodes(disk.node), func() {
+			require.NoError(s.t, os.CopyFS(s.backups[disk], os.DirFS(s.getDiskPath(disk))))
+		})
+	}
+}
+
+// heal ends every fault of target, except the loss of data.
+func (s *scenario) heal(target string) {
+	s.checkProcesses()
+	for _, node := range s.cluster.GetNodes(target) {
+		state := s.states[node.Name]
+		if state.isStopped || state.hasFailedDisk {
+			s.cluster.Apply(s.cluster.Restart, node.Name)
+		} else {
+			s.cluster.Apply(s.cluster.Resume, node.Name)
+			s.cluster.InjectFault(admin.Fault{Action: admin.FaultHeal}, node.Name)
+		}
+		*state = nodeState{}
+	}
+	s.t.Logf("%s healed: %s", time.Now().Format("15:04:05.000"), target)
+}
+
+func (s *scenario) healAll() { s.heal(devcluster.AllNodes) }
+
+func (s *scenario) restartAll() {
+	s.kill(devcluster.AllNodes)
+	s.healAll()
+}
+
+// listResponsiveNodes returns the nodes with their current PIDs.
+func (s *scenario) listResponsiveNodes() []devcluster.Node {
+	return slices.DeleteFunc(s.cluster.GetNodes(devcluster.AllNodes), func(node devcluster.Node) bool { return !s.states[node.Name].isResponsive() })
+}

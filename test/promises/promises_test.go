@@ -1,0 +1,252 @@
+// Package promises_test checks the guarantees of docs/guarantees.md from outside: it is an S3 client
+// of real server processes, injects seeded and overlapping faults under load, and searches the disks
+// for acknowledged bytes. It imports no storage code.
+package promises_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/internal/workload"
+	"github.com/tyto-store/tyto/test/clustertest"
+)
+
+var (
+	seedFlag      = flag.Uint64("seed", 1, "seed of the fault schedule; 0 draws one")
+	durationFlag  = flag.Duration("duration", 0, "start new rounds until this time has passed; the default is one round")
+	rateFlag      = flag.Float64("rate", clustertest.GetDefaultRate(), "requests per second of the main load")
+	nodesFlag     = flag.Int("nodes", 9, "number of nodes")
+	powerLossFlag = flag.Bool("power-loss", false, "put each disk on a loop device, so that a crash drops unsynced writes; needs root")
+)
+
+// The promises, as they are named in a failure.
+const (
+	promiseCopies       = "PROMISE copies at acknowledgment"
+	promiseSurvival     = "PROMISE acknowledged writes survive"
+	promiseAnswers      = "PROMISE fresh and intact answers"
+	promiseOrder        = "PROMISE one order per key"
+	promiseAvailability = "PROMISE service with a zone down"
+	promiseErrors       = "PROMISE errors without a majority"
+	promiseRecovery     = "PROMISE unattended recovery"
+	promiseRepair       = "PROMISE damage is repaired"
+)
+
+func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
+
+// scenario is the state of one run.
+type scenario struct {
+	t       *testing.T
+	cluster *clustertest.Cluster
+	nodes   []devcluster.Node
+	// random decides the schedule. Only the test's goroutine uses it.
+	random *rand.Rand
+	// disks is nil without -power-loss.
+	disks *loopDisks
+
+	// loads are those of the current round. The first is the main one.
+	loads []*clustertest.Load
+	// Faults that destroy data strike only victimZone and victimDisk during a round, which is what
+	// the system promises to survive without any repair.
+	victimZone string
+	victimDisk diskReference
+	// backups holds an earlier copy of each disk that may be rolled back.
+	backups map[diskReference]string
+	states  map[string]*nodeState
+
+	faultCounts  map[string]int
+	auditedCount int
+}
+
+func TestPromises(t *testing.T) {
+	seed := *seedFlag
+	if seed == 0 {
+		seed = rand.Uint64()
+	}
+	t.Logf("-seed=%d", seed)
+	s := newScenario(t, seed)
+	var finished []*clustertest.Load
+	for start := time.Now(); len(finished) == 0 || time.Since(start) < *durationFlag; {
+		s.runRound()
+		finished = append(finished, s.loads...)
+	}
+
+	s.restartAll()
+	var answered, failed int
+	for _, load := range finished {
+		s.checkSurvival(load)
+		load.Close()
+		for _, result := range load.GetResults(time.Time{}) {
+			if result.Failure == "" {
+				answered++
+			} else {
+				failed++
+			}
+		}
+	}
+	total := 0
+	for _, name := range slices.Sorted(maps.Keys(s.faultCounts)) {
+		t.Logf("%5d %s", s.faultCounts[name], name)
+		total += s.faultCounts[name]
+	}
+	t.Logf("no violation: %d faults, %d requests answered, %d failed, %d writes found on the disks", total, answered, failed, s.auditedCount)
+}
+
+func newScenario(t *testing.T, seed uint64) *scenario {
+	s := &scenario{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, states: map[string]*nodeState{},
+		// A small cache sends most reads of the main load to the disks.
+		cluster: clustertest.Start(t, devcluster.Config{Nodes: *nodesFlag, ServerArguments: []string{"--cache-size", "8MiB"}}),
+	}
+	s.nodes = s.cluster.GetNodes(devcluster.AllNodes)
+	for _, node := range s.nodes {
+		s.states[node.Name] = &nodeState{}
+	}
+	if *powerLossFlag {
+		s.disks = moveToLoopDisks(s)
+	}
+	s.createAuditBucket()
+	return s
+}
+
+// runRound runs each kind of episode on new keys, then waits for full redundancy.
+func (s *scenario) runRound() {
+	s.victimZone = s.drawNode().Zone
+	s.victimDisk = s.drawDisk(draw(s.random, s.cluster.GetOtherNodes(s.victimZone)))
+	s.t.Logf("new round: zone %s and %v may lose data", s.victimZone, s.victimDisk)
+	s.startLoads()
+	s.takeBackups()
+	episodes := []func(){
+		s.runZoneOutage, s.runMajorityLoss, s.runSlowDisks, s.runCorruption, s.runOverlappingFaults, s.runOverlappingFaults, s.runBlackout,
+	}
+	s.random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
+	for _, episode := range episodes {
+		episode()
+		s.healAll()
+		s.waitFor(promiseRecovery, s.expectProgress(s.nodes))
+		s.auditCopies()
+	}
+	for _, load := range s.loads {
+		load.Stop()
+	}
+	for _, load := range s.loads {
+		s.checkSurvival(load)
+		require.NoError(s.t, load.CheckHistory(), promiseOrder)
+		load.Close()
+	}
+	s.restoreRedundancy()
+}
+
+func (s *scenario) startLoads() {
+	s.loads = nil
+	connections := 2 * len(s.nodes)
+	for _, load := range []struct {
+		rate   float64
+		config workload.Config
+	}{
+		// Overwrites, conditional writes, deletes and listings, which also keep compaction busy.
+		{*rateFlag, workload.Config{Workload: "steady", Mix: "12:6:1", Objects: 1000}},
+		// A manifest that changes faster than any cache can hold it.
+		{*rateFlag / 8, workload.Config{Workload: "hot-key", Connections: connections, Writers: len(s.nodes), WriteRate: *rateFlag / 16}},
+		// A manifest that changes so rarely that gateways hold leases on it.
+		{max(150, *rateFlag/4), workload.Config{Workload: "hot-key", Connections: connections, Writers: len(s.nodes), WriteRate: 0.6}},
+		// Multipart objects that span several frames.
+		{*rateFlag / 200, workload.Config{Workload: "large", Sizes: "5MiB", Mix: "4:1:0", Objects: 3, Connections: len(s.nodes), Multipart: true}},
+	} {
+		prepared := s.cluster.PrepareLoad(load.config)
+		prepared.Start(load.rate)
+		s.loads = append(s.loads, prepared)
+	}
+}
+
+// checkAnswers ends the test at the first wrong answer, while the log still shows its cause.
+func (s *scenario) checkAnswers() {
+	for _, load := range s.loads {
+		require.NoError(s.t, load.CheckAnswers(), promiseAnswers)
+	}
+}
+
+func (s *scenario) checkSurvival(load *clustertest.Load) {
+	require.NoError(s.t, load.CheckAnswers(), promiseAnswers)
+	require.NoError(s.t, load.ReadBack(s.t.Context()), promiseSurvival)
+	require.NoError(s.t, load.CheckAnswers(), promiseSurvival)
+}
+
+// waitFor waits until check returns nil. A timeout is a violation of promise.
+func (s *scenario) waitFor(promise string, check func() error) {
+	s.t.Helper()
+	clustertest.WaitUntil(s.t, func() error {
+		s.checkAnswers()
+		s.checkProcesses()
+		if err := check(); err != nil {
+			return fmt.Errorf("%s: %w", promise, err)
+		}
+		return nil
+	})
+}
+
+// expectProgress returns a check that each of nodes serves reads and writes that are sent from now on.
+func (s *scenario) expectProgress(nodes []devcluster.Node) func() error {
+	since := time.Now()
+	return func() error { return clustertest.CheckProgress(s.loads[0].GetResults(since), nodes) }
+}
+
+// keepFaults lets the load run under the current faults for a random time.
+func (s *scenario) keepFaults(minimum, maximum time.Duration) {
+	time.Sleep(minimum + time.Duration(s.random.Int64N(int64(maximum-minimum))))
+	s.checkAnswers()
+}
+
+// restoreRedundancy makes the cluster find and repair silent damage, so that the next round can
+// choose other victims.
+func (s *scenario) restoreRedundancy() {
+	s.waitForHealth()
+	s.waitFor(promiseRepair, func() error {
+		results, err := s.cluster.GetAdminClient(s.nodes[0]).Scrub(s.t.Context(), admin.ScrubRequest{})
+		for _, result := range results {
+			if result.Repaired > 0 || result.Failed > 0 || result.Skipped > 0 || result.Error != "" || result.JournalError != "" {
+				return fmt.Errorf("expected a scrub that finds nothing, actual %+v", result)
+			}
+		}
+		return err
+	})
+	s.waitForHealth()
+}
+
+func (s *scenario) waitForHealth() {
+	s.waitFor(promiseRepair, func() error {
+		status, err := s.cluster.GetStatus(s.t.Context())
+		if err == nil && !status.Healthy {
+			return fmt.Errorf("the cluster is not healthy: %v", status.Problems)
+		}
+		return err
+	})
+}
+
+// waitForVoters precedes the loss of a zone and a disk, which leaves no margin for a voter that is
+// still restarting or being replaced. Extents may still be under repair.
+func (s *scenario) waitForVoters() {
+	s.waitFor(promiseRecovery, func() error {
+		status, err := s.cluster.GetStatus(s.t.Context())
+		if err != nil {
+			return err
+		}
+		for _, shard := range status.Shards {
+			if shard.LiveVoters < len(shard.Voters) {
+				return fmt.Errorf("shard %d has %d live voters", shard.ID, shard.LiveVoters)
+			}
+		}
+		return nil
+	})
+}
+
+func draw[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }

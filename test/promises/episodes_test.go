@@ -44,6 +44,7 @@ func (s *scenario) runZoneOutage() {
 		return checkProgress()
 	})
 	s.auditCopies()
+	s.recreateBucket(draw(s.random, survivors))
 	// The leased manifest changes meanwhile, so an isolated gateway has something stale to serve.
 	s.keepFaults(2*time.Second, 3*time.Second)
 	require.NoError(s.t, s.checkRefusals(s.listIsolatedNodes(), since), promiseErrors)
@@ -130,8 +131,8 @@ func (s *scenario) runOverlappingFaults() {
 		s.partitionOneWay,
 		s.partitionPartially,
 		s.stepClock,
-		func() { s.injectDiskFault(admin.FaultSlowDisk, s.drawDisk(s.drawNode())) },
-		func() { s.injectDiskFault(admin.FaultFillDisk, s.drawDisk(s.drawNode())) },
+		func() { s.injectDiskFault(admin.FaultSlowDisk, s.drawDisk(zones...)) },
+		func() { s.injectDiskFault(admin.FaultFillDisk, s.drawDisk(zones...)) },
 		func() { s.injectDiskFault(admin.FaultFailDisk, s.drawVictimDisk()) },
 		func() { s.injectDiskFault(admin.FaultCorruptDisk, s.drawVictimDisk()) },
 		func() { s.replaceDisk(s.drawVictimDisk()) },

@@ -51,9 +51,11 @@ func (s *scenario) drawLeader() string {
 	return fallback
 }
 
-func (s *scenario) listDisks(target string) (disks []diskReference) {
-	for _, node := range s.cluster.GetNodes(target) {
-		disks = append(disks, diskReference{node.Name, admin.JournalDisk})
+func (s *scenario) listDisks(targets ...string) (disks []diskReference) {
+	for _, node := range s.cluster.GetNodes(targets...) {
+		if node.JournalDisk != "" {
+			disks = append(disks, diskReference{node.Name, admin.JournalDisk})
+		}
 		for index := range node.Disks {
 			disks = append(disks, diskReference{node.Name, strconv.Itoa(index)})
 		}
@@ -61,8 +63,8 @@ func (s *scenario) listDisks(target string) (disks []diskReference) {
 	return disks
 }
 
-func (s *scenario) drawDisk(node devcluster.Node) diskReference {
-	return draw(s.random, s.listDisks(node.Name))
+func (s *scenario) drawDisk(targets ...string) diskReference {
+	return draw(s.random, s.listDisks(targets...))
 }
 
 func (s *scenario) listVictimDisks() []diskReference {

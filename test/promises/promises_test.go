@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,7 +26,8 @@ var (
 	seedFlag      = flag.Uint64("seed", 1, "seed of the fault schedule; 0 draws one")
 	durationFlag  = flag.Duration("duration", 0, "start new rounds until this time has passed; the default is one round")
 	rateFlag      = flag.Float64("rate", clustertest.GetDefaultRate(), "requests per second of the main load")
-	nodesFlag     = flag.Int("nodes", 9, "number of nodes")
+	nodesFlag     = flag.Int("nodes", 9, "number of nodes with disks; one gateway is added")
+	serverFlags   = flag.String("server-flags", "", "further flags of every server, separated by spaces")
 	powerLossFlag = flag.Bool("power-loss", false, "put each disk on a loop device, so that a crash drops unsynced writes; needs root")
 )
 
@@ -39,6 +41,7 @@ const (
 	promiseErrors       = "PROMISE errors without a majority"
 	promiseRecovery     = "PROMISE unattended recovery"
 	promiseRepair       = "PROMISE damage is repaired"
+	promiseBuckets      = "PROMISE no answer from a deleted bucket"
 )
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
@@ -62,6 +65,8 @@ type scenario struct {
 	// backups holds an earlier copy of each disk that may be rolled back.
 	backups map[diskReference]string
 	states  map[string]*nodeState
+	// bucketContent is the current object of the bucket that is deleted and created again.
+	bucketContent string
 
 	faultCounts  map[string]int
 	auditedCount int
@@ -102,11 +107,14 @@ func TestPromises(t *testing.T) {
 }
 
 func newScenario(t *testing.T, seed uint64) *scenario {
+	// A small cache sends most reads of the main load to the disks.
+	arguments := append([]string{"--cache-size", "8MiB"}, strings.Fields(*serverFlags)...)
 	s := &scenario{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, states: map[string]*nodeState{},
-		// A small cache sends most reads of the main load to the disks.
-		cluster: clustertest.Start(t, devcluster.Config{Nodes: *nodesFlag, ServerArguments: []string{"--cache-size", "8MiB"}}),
+		cluster: clustertest.Start(t, devcluster.Config{Nodes: *nodesFlag, ServerArguments: arguments}),
 	}
+	_, err := s.cluster.AddNode(t.Context(), zones[0], 0)
+	require.NoError(t, err)
 	s.nodes = s.cluster.GetNodes(devcluster.AllNodes)
 	for _, node := range s.nodes {
 		s.states[node.Name] = &nodeState{}
@@ -115,13 +123,14 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 		s.disks = moveToLoopDisks(s)
 	}
 	s.createAuditBucket()
+	s.recreateBucket(s.nodes[0])
 	return s
 }
 
 // runRound runs each kind of episode on new keys, then waits for full redundancy.
 func (s *scenario) runRound() {
 	s.victimZone = s.drawNode().Zone
-	s.victimDisk = s.drawDisk(draw(s.random, s.cluster.GetOtherNodes(s.victimZone)))
+	s.victimDisk = s.drawDisk(slices.DeleteFunc(slices.Clone(zones), func(zone string) bool { return zone == s.victimZone })...)
 	s.t.Logf("new round: zone %s and %v may lose data", s.victimZone, s.victimDisk)
 	s.startLoads()
 	s.takeBackups()
@@ -133,6 +142,7 @@ func (s *scenario) runRound() {
 		episode()
 		s.healAll()
 		s.waitFor(promiseRecovery, s.expectProgress(s.nodes))
+		s.checkRecreatedBucket()
 		s.auditCopies()
 	}
 	for _, load := range s.loads {

@@ -85,7 +85,6 @@ func TestPromises(t *testing.T) {
 		finished = append(finished, s.loads...)
 	}
 
-	s.restartAll()
 	var answered, failed int
 	for _, load := range finished {
 		s.checkSurvival(load)
@@ -148,6 +147,9 @@ func (s *scenario) runRound() {
 	for _, load := range s.loads {
 		load.Stop()
 	}
+	// A scrub skips open extents. The restart ends all that hold data, and empties the caches.
+	s.waitForVoters()
+	s.restartAll()
 	for _, load := range s.loads {
 		s.checkSurvival(load)
 		require.NoError(s.t, load.CheckHistory(), promiseOrder)
@@ -223,7 +225,7 @@ func (s *scenario) restoreRedundancy() {
 	s.waitFor(promiseRepair, func() error {
 		results, err := s.cluster.GetAdminClient(s.nodes[0]).Scrub(s.t.Context(), admin.ScrubRequest{})
 		for _, result := range results {
-			if result.Repaired > 0 || result.Failed > 0 || result.Skipped > 0 || result.Error != "" || result.JournalError != "" {
+			if result.Repaired > 0 || result.Failed > 0 || result.Error != "" || result.JournalError != "" {
 				return fmt.Errorf("expected a scrub that finds nothing, actual %+v", result)
 			}
 		}

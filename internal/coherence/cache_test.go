@@ -2,6 +2,7 @@ package coherence
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -72,4 +73,30 @@ func TestEntryThatLeavesTheCacheLosesItsLease(t *testing.T) {
 	require.False(t, f.isValid(grant.lease))
 	require.False(t, f.isValid(grant.deliver()))
 	require.Empty(t, gateway.session.leases)
+}
+
+func BenchmarkLeasedHit(b *testing.B) {
+	const keyCount = 50_000
+	cache := NewCache(1<<30, func(encoded []byte) (string, error) { return string(encoded), nil })
+	keys, leases := make([]Key, keyCount), make([]*Lease, keyCount)
+	for index := range keys {
+		keys[index] = Key{Name: fmt.Sprintf("table/date=2027-01-07/part-%08d.parquet", index)}
+		entry, err := cache.Store(&Validation[string]{Key: keys[index], Hash: HashKey(0, keys[index].Name)}, nil, Stamp{}, 0)
+		require.NoError(b, err)
+		leases[index] = &entry.Lease
+	}
+	update := &SessionUpdate{GatewayId: 1, Term: 1, SessionId: 1, LeaseNanoseconds: int64(time.Hour)}
+	NewHolder(1).Renew(update, clock.System{}.Now(), leases)
+	b.ResetTimer()
+	b.RunParallel(func(iterations *testing.PB) {
+		popularity := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, keyCount-1)
+		for iterations.Next() {
+			key := keys[popularity.Uint64()]
+			entry := cache.Find(HashKey(key.BucketID, key.Name), key)
+			entry.CountRead()
+			if isValid, _ := entry.Lease.Check(clock.System{}.Now()); !isValid {
+				b.Error("the lease is not valid")
+			}
+		}
+	})
 }

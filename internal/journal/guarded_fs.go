@@ -61,15 +61,16 @@ func (g *guardedFS) guardOpen(open func() (vfs.File, error)) (vfs.File, error) {
 	return &guardedFile{File: file, guard: g}, nil
 }
 
-func (g *guardedFS) delayRead() {
-	if g.isDiscarding.Load() {
+// delayFailure leaves successful reads alone: closing the database waits for a running compaction.
+func (g *guardedFS) delayFailure(err error) {
+	if err != nil && g.isDiscarding.Load() {
 		time.Sleep(failedReadDelay)
 	}
 }
 
 func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	g.delayRead()
 	file, err := g.FS.Open(name, options...)
+	g.delayFailure(err)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +123,9 @@ type guardedFile struct {
 }
 
 func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.guard.delayRead()
-	return f.File.ReadAt(buffer, offset)
+	count, err := f.File.ReadAt(buffer, offset)
+	f.guard.delayFailure(err)
+	return count, err
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {

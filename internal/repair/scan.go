@@ -107,7 +107,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	}
 	writer := s.writers.getStatus(ctx, row)
 	next := s.plan.planStep(row, writer, func(*topology.Node, *topology.Disk) int { return 0 })
-	if !row.HasFinalLength() && (next.kind == stepSeal || len(row.ExaminedDisks) == 0 && (writer != writerAlive || s.hasLostCopy(row))) {
+	if !row.HasFinalLength() && (next.kind == stepSeal || len(row.ExaminedDisks) == 0 && (writer != writerAlive || hasLostCopy(s.plan.snapshot, row))) {
 		summary.UnsealedCount++
 	}
 	if next.kind == stepNone {
@@ -129,14 +129,6 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if s.candidates = append(s.candidates, candidate{id, shard, len(intact)}); len(s.candidates) >= 2*maxQueueLength {
 		s.trimCandidates()
 	}
-}
-
-// hasLostCopy reports whether a live writer's extent has a copy that needs repair once it is closed.
-func (s *scan) hasLostCopy(row *extent.Row) bool {
-	return len(row.IncompleteDisks) > 0 || slices.ContainsFunc(row.Disks, func(id topology.DiskID) bool {
-		disk, _ := s.plan.snapshot.FindDisk(id)
-		return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
-	})
 }
 
 func (s *scan) trimCandidates() {

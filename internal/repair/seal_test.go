@@ -110,3 +110,18 @@ func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
 		f.leader.RequireReadable(first, second)
 	})
 }
+
+func TestExtentThatALiveWriterHasForgottenIsStoppedAfterItLosesACopy(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, _ := f.writeTwoBatches()
+		forgotten := f.GetRow(id).CloneVT()
+		forgotten.Id++
+		require.NoError(t, f.Table.CreateExtent(t.Context(), forgotten))
+		f.SetDiskState(topology.DiskState_DISK_STATE_FAILED, disks[0])
+		f.advance(closeTimeout - 5*time.Second)
+		require.Equal(t, uint64(1), f.getSummary().UnsealedCount)
+		f.advance(10 * time.Second)
+		require.True(t, f.GetRow(extent.ID(forgotten.Id)).HasFinalLength())
+		require.Zero(t, f.getSummary().UnsealedCount)
+	})
+}

@@ -79,7 +79,8 @@ type Service struct {
 	coordinator *coordinator
 	damage      chan extent.Replica
 	// scrubSlot admits one requested scrub at a time.
-	scrubSlot chan struct{}
+	scrubSlot     chan struct{}
+	awaitedCloses awaitedCloses
 
 	sealedExtents, completedReplicas, scrubbedBytes, damagedReplicas prometheus.Counter
 }

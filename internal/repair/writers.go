@@ -2,6 +2,8 @@ package repair
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -14,6 +16,9 @@ const (
 	// the node's extents are only stopped, so that a pause fails no upload.
 	deadWriterDowntime = time.Minute
 	incarnationTimeout = time.Second
+	// closeTimeout is how long a live writer has to close an extent that has lost a copy. It may have
+	// forgotten the extent, if a call that created or closed the row failed.
+	closeTimeout = 45 * time.Second
 )
 
 // writerChecker finds the status of writers, and asks each node at most once. A wrong answer costs a
@@ -29,6 +34,43 @@ func (s *Service) newWriterChecker() *writerChecker {
 }
 
 func (w *writerChecker) getStatus(ctx context.Context, row *extent.Row) writerStatus {
+	status := w.getProcessStatus(ctx, row)
+	if status == writerAlive && !row.HasFinalLength() && hasLostCopy(w.service.config.View.Snapshot(), row) &&
+		w.service.awaitedCloses.isOverdue(extent.ID(row.Id)) {
+		return writerSilent
+	}
+	return status
+}
+
+// hasLostCopy reports whether a live writer's extent has a copy that needs repair once it is closed.
+func hasLostCopy(snapshot *topology.Snapshot, row *extent.Row) bool {
+	return len(row.IncompleteDisks) > 0 || slices.ContainsFunc(row.Disks, func(id topology.DiskID) bool {
+		disk, _ := snapshot.FindDisk(id)
+		return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
+	})
+}
+
+// awaitedCloses remembers when each open extent was first seen with a lost copy.
+type awaitedCloses struct {
+	mutex     sync.Mutex
+	firstSeen map[extent.ID]time.Time
+	resetTime time.Time
+}
+
+func (a *awaitedCloses) isOverdue(id extent.ID) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// Starting over drops the extents that were closed in time, and delays the others once.
+	if time.Since(a.resetTime) > 20*closeTimeout {
+		a.firstSeen, a.resetTime = make(map[extent.ID]time.Time), time.Now()
+	}
+	if a.firstSeen[id].IsZero() {
+		a.firstSeen[id] = time.Now()
+	}
+	return time.Since(a.firstSeen[id]) > closeTimeout
+}
+
+func (w *writerChecker) getProcessStatus(ctx context.Context, row *extent.Row) writerStatus {
 	config := &w.service.config
 	snapshot := config.View.Snapshot()
 	node, downtime := snapshot.FindNode(row.WriterNode), config.View.GetDowntime(row.WriterNode)

@@ -1,0 +1,23 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func TestGapInTheShardDirectoryIsAProblem(t *testing.T) {
+	left := &topology.Shard{Id: 1, EndKey: []byte("g")}
+	middle := &topology.Shard{Id: 2, StartKey: []byte("g"), EndKey: []byte("p")}
+	right := &topology.Shard{Id: 3, StartKey: []byte("p")}
+	listProblems := func(shards ...*topology.Shard) []string {
+		return BuildStatus(&control.ReportsResponse{Map: &topology.Map{Shards: shards}}).Problems
+	}
+	const expected = "some keys belong to a new shard that has not had a leader yet"
+	require.NotContains(t, listProblems(left, middle, right), expected)
+	require.Contains(t, listProblems(left, right), expected)
+	require.Contains(t, listProblems(left, middle), expected)
+}

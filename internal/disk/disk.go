@@ -37,7 +37,7 @@ type Disk struct {
 	path     string
 	backend  vfs.FS
 	failed   chan struct{}
-	isExempt atomic.Pointer[func() bool]
+	isExempt atomic.Pointer[func(path string) bool]
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -123,6 +123,7 @@ const (
 	lookup     operationKind = 0
 	transfers  operationKind = 1 // Is slowed by SetDelay.
 	needsSpace operationKind = 2 // Is refused after SetFull.
+	neverWaits operationKind = 4 // See SetWaitExemption.
 )
 
 // run passes operation through the gate.

@@ -215,3 +215,16 @@ func TestPebbleKeepsSyncedWritesThroughPowerLoss(t *testing.T) {
 type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
+
+func TestExemptPathIgnoresAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewMemory()
+		d.SetWaitExemption(func(path string) bool { return path == d.Join("exempt") })
+		d.Stall()
+		require.NoError(t, createFile(t, d, "exempt", 0).Sync())
+		time.AfterFunc(time.Second, d.Resume)
+		start := time.Now()
+		createFile(t, d, "other", 0)
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}

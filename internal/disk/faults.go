@@ -56,16 +56,21 @@ func (d *Disk) ClearFaults() {
 	d.Resume()
 }
 
-// SetWaitExemption makes an operation skip delays and stalls if isExempt, which runs on the operation's
-// goroutine, returns true. Under testing/synctest, time cannot advance while a goroutine waits for a
-// mutex, so an operation that holds one must not wait.
-func (d *Disk) SetWaitExemption(isExempt func() bool) { d.isExempt.Store(&isExempt) }
+// SetWaitExemption spares the paths that match isExempt from delays and stalls. It applies to files
+// that are opened afterwards. Under testing/synctest, time cannot advance while a goroutine waits for a
+// mutex, so the files of a library that holds one across I/O must not wait.
+func (d *Disk) SetWaitExemption(isExempt func(path string) bool) { d.isExempt.Store(&isExempt) }
+
+// getExemption returns neverWaits or zero.
+func (d *Disk) getExemption(path string) operationKind {
+	if isExempt := d.isExempt.Load(); isExempt != nil && (*isExempt)(path) {
+		return neverWaits
+	}
+	return 0
+}
 
 func (d *Disk) waitForFaults(kind operationKind, delay time.Duration, resumed <-chan struct{}) error {
-	if resumed == nil && delay == 0 {
-		return nil
-	}
-	if isExempt := d.isExempt.Load(); isExempt != nil && (*isExempt)() {
+	if kind&neverWaits != 0 {
 		return nil
 	}
 	if resumed != nil {

@@ -79,8 +79,9 @@ func (d *Disk) OpenFile(path string, mode OpenMode) (File, error) {
 // does not, so that a failed or stalled disk still releases its descriptors.
 type file struct {
 	vfs.File
-	disk     *Disk
-	isDirect bool
+	disk      *Disk
+	exemption operationKind
+	isDirect  bool
 }
 
 var errMisaligned = errors.Join(errors.New("direct I/O with an unaligned offset, length or buffer"), fs.ErrInvalid)
@@ -93,7 +94,7 @@ func (f *file) transfer(kind operationKind, buffer []byte, offset int64, operati
 	if offset < 0 {
 		return 0, syscall.EINVAL
 	}
-	return runWithResult(f.disk, kind, operation)
+	return runWithResult(f.disk, kind|f.exemption, operation)
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
@@ -113,17 +114,19 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f *file) Preallocate(offset, length int64) error {
-	return f.disk.run(needsSpace, func() error { return f.File.Preallocate(offset, length) })
+	return f.disk.run(needsSpace|f.exemption, func() error { return f.File.Preallocate(offset, length) })
 }
 
-func (f *file) Stat() (vfs.FileInfo, error) { return runWithResult(f.disk, lookup, f.File.Stat) }
+func (f *file) Stat() (vfs.FileInfo, error) {
+	return runWithResult(f.disk, lookup|f.exemption, f.File.Stat)
+}
 
-func (f *file) Sync() error { return f.disk.run(transfers, f.File.Sync) }
+func (f *file) Sync() error { return f.disk.run(transfers|f.exemption, f.File.Sync) }
 
-func (f *file) SyncData() error { return f.disk.run(transfers, f.File.SyncData) }
+func (f *file) SyncData() error { return f.disk.run(transfers|f.exemption, f.File.SyncData) }
 
 func (f *file) SyncTo(length int64) (bool, error) {
-	return runWithResult(f.disk, transfers, func() (bool, error) { return f.File.SyncTo(length) })
+	return runWithResult(f.disk, transfers|f.exemption, func() (bool, error) { return f.File.SyncTo(length) })
 }
 
 // Prefetch is only a hint, so its result is ignored.
@@ -133,7 +136,7 @@ func (f *file) Prefetch(offset, length int64) error {
 }
 
 func (f *file) Truncate(length int64) error {
-	return f.disk.run(transfers, func() error {
+	return f.disk.run(transfers|f.exemption, func() error {
 		if memory, ok := f.File.(*memoryFile); ok {
 			return memory.truncate(length)
 		}

@@ -13,9 +13,10 @@ type fileSystem struct {
 	disk *Disk
 }
 
-func (f fileSystem) openFile(kind operationKind, open func() (vfs.File, error)) (vfs.File, error) {
+func (f fileSystem) openFile(kind operationKind, name string, open func() (vfs.File, error)) (vfs.File, error) {
 	var opened vfs.File
-	err := f.disk.run(kind, func() error {
+	exemption := f.disk.getExemption(name)
+	err := f.disk.run(kind|exemption, func() error {
 		candidate, err := open()
 		if err == nil {
 			opened = candidate
@@ -28,47 +29,47 @@ func (f fileSystem) openFile(kind operationKind, open func() (vfs.File, error)) 
 		}
 		return nil, err
 	}
-	return &file{File: opened, disk: f.disk}, nil
+	return &file{File: opened, disk: f.disk, exemption: exemption}, nil
 }
 
 func (f fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openFile(needsSpace, func() (vfs.File, error) { return f.FS.Create(name, category) })
+	return f.openFile(needsSpace, name, func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
 func (f fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.openFile(lookup, func() (vfs.File, error) { return f.FS.Open(name, options...) })
+	return f.openFile(lookup, name, func() (vfs.File, error) { return f.FS.Open(name, options...) })
 }
 
 func (f fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return f.openFile(lookup, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
+	return f.openFile(lookup, name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (f fileSystem) OpenDir(name string) (vfs.File, error) {
-	return f.openFile(lookup, func() (vfs.File, error) { return f.FS.OpenDir(name) })
+	return f.openFile(lookup, name, func() (vfs.File, error) { return f.FS.OpenDir(name) })
 }
 
 func (f fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.openFile(lookup, func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
+	return f.openFile(lookup, newName, func() (vfs.File, error) { return f.FS.ReuseForWrite(oldName, newName, category) })
 }
 
 func (f fileSystem) Link(oldName, newName string) error {
-	return f.disk.run(lookup, func() error { return f.FS.Link(oldName, newName) })
+	return f.disk.run(f.disk.getExemption(newName), func() error { return f.FS.Link(oldName, newName) })
 }
 
 func (f fileSystem) Remove(name string) error {
-	return f.disk.run(lookup, func() error { return f.FS.Remove(name) })
+	return f.disk.run(f.disk.getExemption(name), func() error { return f.FS.Remove(name) })
 }
 
 func (f fileSystem) RemoveAll(name string) error {
-	return f.disk.run(lookup, func() error { return f.FS.RemoveAll(name) })
+	return f.disk.run(f.disk.getExemption(name), func() error { return f.FS.RemoveAll(name) })
 }
 
 func (f fileSystem) Rename(oldName, newName string) error {
-	return f.disk.run(lookup, func() error { return f.FS.Rename(oldName, newName) })
+	return f.disk.run(f.disk.getExemption(newName), func() error { return f.FS.Rename(oldName, newName) })
 }
 
 func (f fileSystem) MkdirAll(name string, mode os.FileMode) error {
-	return f.disk.run(lookup, func() error { return f.FS.MkdirAll(name, mode) })
+	return f.disk.run(f.disk.getExemption(name), func() error { return f.FS.MkdirAll(name, mode) })
 }
 
 // Lock bypasses the gate, because a lock that is already held is reported with untyped errors.
@@ -80,11 +81,11 @@ func (f fileSystem) Lock(name string) (io.Closer, error) {
 }
 
 func (f fileSystem) List(name string) ([]string, error) {
-	return runWithResult(f.disk, lookup, func() ([]string, error) { return f.FS.List(name) })
+	return runWithResult(f.disk, f.disk.getExemption(name), func() ([]string, error) { return f.FS.List(name) })
 }
 
 func (f fileSystem) Stat(name string) (vfs.FileInfo, error) {
-	return runWithResult(f.disk, lookup, func() (vfs.FileInfo, error) { return f.FS.Stat(name) })
+	return runWithResult(f.disk, f.disk.getExemption(name), func() (vfs.FileInfo, error) { return f.FS.Stat(name) })
 }
 
 func (f fileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {

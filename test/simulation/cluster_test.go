@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -141,12 +140,9 @@ func (c *cluster) getNormalConditions() rpc.Conditions {
 	return rpc.Conditions{Delay: c.settings.NetworkDelay, Jitter: c.settings.NetworkDelay / 2}
 }
 
-// isOpeningDatabase reports whether the goroutine is inside pebble.Open, which holds a mutex across I/O.
-func isOpeningDatabase() bool {
-	callers := make([]uintptr, 32)
-	return slices.ContainsFunc(callers[:runtime.Callers(0, callers)], func(caller uintptr) bool {
-		return runtime.FuncForPC(caller).Name() == "github.com/cockroachdb/pebble/v2.Open"
-	})
+// isPebblePath selects the files that must not be slowed: Pebble holds mutexes while it waits for them.
+func isPebblePath(path string) bool {
+	return strings.Contains(path, "/state") || strings.Contains(path, "/snapshots")
 }
 
 // start does nothing if the machine is up.
@@ -155,7 +151,7 @@ func (c *cluster) start(target *machine) {
 		return
 	}
 	for _, installed := range target.disks {
-		installed.SetWaitExemption(isOpeningDatabase)
+		installed.SetWaitExemption(isPebblePath)
 		installed.Resume() // node.Start would wait for a stalled or slow disk, and the schedule with it.
 		installed.SetDelay(0)
 	}

@@ -3,6 +3,7 @@ package journal_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -44,14 +45,14 @@ func BenchmarkOneShard(b *testing.B) {
 	replica := cluster.WaitForLeader(1).Store.Replica(1)
 	values := makeRandomBytes(1 << 20)
 	var pending sync.WaitGroup
-	var totalLatency time.Duration
+	var latencies []time.Duration
 	count, start, startCPU := 0, time.Now(), getProcessCPU(b)
 	for ; b.Loop(); count++ {
 		time.Sleep(time.Until(start.Add(time.Duration(count) * time.Second / time.Duration(*commandRate))))
 		command, proposed := append(fmt.Appendf(nil, "%039d=", count), values[count*160%(len(values)-160):][:160]...), time.Now()
 		pending.Add(1)
 		replica.Propose(0, command, func(_ any, err error) {
-			if totalLatency += time.Since(proposed); err != nil {
+			if latencies = append(latencies, time.Since(proposed)); err != nil {
 				b.Error(err)
 			}
 			pending.Done()
@@ -59,7 +60,9 @@ func BenchmarkOneShard(b *testing.B) {
 	}
 	pending.Wait()
 	b.ReportMetric(float64((getProcessCPU(b)-startCPU).Microseconds())/float64(count), "cpu-µs/op")
-	b.ReportMetric(totalLatency.Seconds()*1000/float64(count), "latency-ms")
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[count/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(latencies[count*99/100].Seconds()*1000, "p99-ms")
 	counters := sumCounters(b, registry)
 	b.ReportMetric(counters["tyto_journal_sent_messages_total"]/float64(count), "messages/op")
 	b.ReportMetric(float64(count)/counters["tyto_journal_proposed_entries_total"], "ops/entry")

@@ -21,7 +21,7 @@ const (
 	maxPendingEntries = 16
 	// delayPerCommand scales the time between entries with the number of commands that recent entries
 	// held. One client then never waits, and a busy shard waits MaxBatchDelay (journal/journal-batching.md).
-	delayPerCommand = 400 * time.Microsecond
+	delayPerCommand = 2 * time.Millisecond
 )
 
 // The first byte of a normal entry's data. Empty data is a new leader's first entry.

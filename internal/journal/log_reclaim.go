@@ -42,7 +42,7 @@ func (r *logReclaimer) run() error {
 			return nil
 		case <-r.spare.taken:
 			r.lastSupply = time.Now()
-			err = r.spare.supply(r.takeReusable())
+			err = r.spare.supply(r.store.ctx, r.takeReusable())
 		case <-ticker.C:
 			err = r.reclaimSegments()
 			if err == nil && len(r.reusablePaths) > 0 && time.Since(r.lastSupply) > maxReuseDelay {

@@ -1,9 +1,12 @@
 package journal
 
 import (
+	"context"
 	"errors"
 	"path"
+	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -13,7 +16,10 @@ const (
 	firstSegmentBytes = 128 << 10
 	// maxReusedBufferBytes bounds the write buffer that is kept between frames.
 	maxReusedBufferBytes = 4 << 20
-	zeroingBytes         = 1 << 20
+	// A file is zeroed in small, paced writes. At full speed that delays the log's own fsyncs, on all
+	// replicas at the same moment.
+	zeroingBytes = 256 << 10
+	zeroingPause = 8 * time.Millisecond
 )
 
 // logWriter appends frames to the log. One goroutine uses it.
@@ -142,7 +148,7 @@ func (s *spareSegment) take(segmentPath string) (int64, error) {
 }
 
 // supply makes the file ready. reusablePath, if not empty, is a full-sized obsolete segment.
-func (s *spareSegment) supply(reusablePath string) error {
+func (s *spareSegment) supply(ctx context.Context, reusablePath string) error {
 	size := s.nextBytes
 	s.nextBytes = min(2*size, s.maxBytes)
 	if reusablePath != "" {
@@ -158,7 +164,9 @@ func (s *spareSegment) supply(reusablePath string) error {
 	}
 	zeros := disk.NewAlignedBuffer(int(min(size, zeroingBytes)))
 	for offset := int64(0); offset < size && err == nil; offset += int64(len(zeros)) {
-		_, err = file.WriteAt(zeros, offset)
+		if _, err = file.WriteAt(zeros, offset); offset > 0 && !clock.Sleep(ctx, zeroingPause) {
+			return file.Close()
+		}
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ func (r *Runner) RunStep(ctx context.Context, step Step) (*StepReport, error) {
 	if err := dials.Wait(); err != nil {
 		r.printProgress("some connections are retried during the step: %v", err)
 	}
+	// Otherwise the allocations of the set-up trigger a collection during the measurement.
+	runtime.GC()
 	if err := r.group.waitForAll(ctx); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ const (
 	garbageBytesPerGoroutine = 64 << 10
 	maxCountedGoroutines     = 8192
 	minGCPercent             = 15
-	maxGCPercent             = 800
+	maxGCPercent             = 3200
 	gcPacingInterval         = 50 * time.Millisecond
 )
 

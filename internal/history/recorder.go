@@ -54,6 +54,14 @@ func (r *Recorder) Operations() []Operation {
 	return slices.Clone(r.operations)
 }
 
+// Clear frees the history so far. No request may be in flight, and Check cannot be used afterwards on
+// keys that were written before.
+func (r *Recorder) Clear() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.operations = nil
+}
+
 // WriteFile saves operations as JSON, one operation per line.
 func WriteFile(path string, operations []Operation) error {
 	file, err := os.Create(path)

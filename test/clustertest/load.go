@@ -166,6 +166,9 @@ func (l *Load) CheckHistory() error {
 	return err
 }
 
+// ClearHistory frees the history of a stopped load. Only the online checker works afterwards.
+func (l *Load) ClearHistory() { l.recorder.Clear() }
+
 // Verify stops the load, reads every key back, and fails the test on any wrong answer so far.
 func (l *Load) Verify() {
 	t := l.cluster.t

@@ -1,8 +1,10 @@
 package promises_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -155,20 +157,40 @@ func (s *scenario) runBlackout() {
 	for _, load := range s.loads {
 		load.Stop()
 	}
-	// A restarted voter needs five others, so a journal disk is lost only after the restart.
-	if s.victimDisk.disk != admin.JournalDisk {
-		s.replaceDisk(s.victimDisk)
-	}
+	// After its journal disk has failed, a node keeps its journal on a data disk.
+	journals, err := filepath.Glob(filepath.Join(s.getDiskPath(s.victimDisk), "journal-*"))
+	require.NoError(s.t, err)
+	s.replaceDisk(s.victimDisk)
 	for _, node := range s.cluster.GetOtherNodes(s.victimZone) {
 		s.heal(node.Name)
+	}
+	if len(journals) > 0 {
+		s.recoverShards()
 	}
 	for _, load := range s.loads {
 		s.checkSurvival(load)
 		load.Resume()
 	}
-	s.replaceDisk(s.victimDisk)
 	damage := draw(s.random, []func(diskReference){s.replaceDisk, s.rollBackDisk})
 	for _, disk := range s.listDisks(s.victimZone) {
 		damage(disk)
 	}
+}
+
+// recoverShards does what an operator must do when only five voters are left and all have restarted.
+// It never accepts data loss.
+func (s *scenario) recoverShards() {
+	s.countFault("tyto recover", "without zone "+s.victimZone)
+	client := s.cluster.GetAdminClient(s.cluster.GetOtherNodes(s.victimZone)[0])
+	s.waitFor(promiseSurvival, func() error {
+		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true})
+		if err != nil {
+			return err
+		}
+		status, err := client.GetStatus(s.t.Context())
+		if err != nil || slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.Leader == "" }) {
+			return errors.Join(fmt.Errorf("some shards have no leader; recovery reports %+v", lost), err)
+		}
+		return nil
+	})
 }

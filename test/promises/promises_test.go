@@ -4,6 +4,7 @@
 package promises_test
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"maps"
@@ -43,6 +44,8 @@ const (
 	promiseRepair       = "PROMISE damage is repaired"
 	promiseBuckets      = "PROMISE no answer from a deleted bucket"
 )
+
+const voterCount = 9
 
 func TestMain(m *testing.M) { os.Exit(clustertest.Main(m)) }
 
@@ -102,12 +105,16 @@ func TestPromises(t *testing.T) {
 		t.Logf("%5d %s", s.faultCounts[name], name)
 		total += s.faultCounts[name]
 	}
+	log, err := os.ReadFile(s.cluster.GetLogPath(s.nodes[0].Name))
+	require.NoError(t, err)
+	t.Logf("node %s applied %d splits and %d merges", s.nodes[0].Name, bytes.Count(log, []byte("applied a split")), bytes.Count(log, []byte("applied a merge")))
 	t.Logf("no violation: %d faults, %d requests answered, %d failed, %d writes found on the disks", total, answered, failed, s.auditedCount)
 }
 
 func newScenario(t *testing.T, seed uint64) *scenario {
-	// A small cache sends most reads of the main load to the disks.
-	arguments := append([]string{"--cache-size", "8MiB"}, strings.Fields(*serverFlags)...)
+	// A small cache sends most reads of the main load to the disks. Shards split under that load,
+	// and merge when a later round has moved to other keys.
+	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
 	s := &scenario{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, states: map[string]*nodeState{},
 		cluster: clustertest.Start(t, devcluster.Config{Nodes: *nodesFlag, ServerArguments: arguments}),
@@ -153,6 +160,7 @@ func (s *scenario) runRound() {
 	for _, load := range s.loads {
 		s.checkSurvival(load)
 		require.NoError(s.t, load.CheckHistory(), promiseOrder)
+		load.ClearHistory()
 		load.Close()
 	}
 	s.restoreRedundancy()
@@ -253,7 +261,7 @@ func (s *scenario) waitForVoters() {
 			return err
 		}
 		for _, shard := range status.Shards {
-			if shard.LiveVoters < len(shard.Voters) {
+			if shard.LiveVoters < voterCount {
 				return fmt.Errorf("shard %d has %d live voters", shard.ID, shard.LiveVoters)
 			}
 		}

@@ -65,6 +65,8 @@ type Config struct {
 	Clock     clock.Clock
 	Metadata  Metadata
 	Writer    *extent.Writer
+	// Throttle paces the reading of extents. It may be nil.
+	Throttle *extent.Throttle
 	// GetStore returns the node's journal store, or nil.
 	GetStore func() *journal.Store
 
@@ -106,7 +108,7 @@ func NewService(config Config) *Service {
 	}
 	service := &Service{
 		config:          config,
-		extents:         extent.NewClient(config.Transport, config.View),
+		extents:         extent.NewClient(config.Transport, config.View).WithThrottle(config.Throttle),
 		estimateLimiter: rate.NewLimiter(maxEstimatesPerSecond, maxEstimatesPerSecond),
 		requestSlots:    semaphore.NewWeighted(maxRequestedEvacuations),
 		workerSlots:     semaphore.NewWeighted(maxRunningEvacuations),

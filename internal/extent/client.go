@@ -24,10 +24,6 @@ var (
 )
 
 const (
-	// remoteWindowSize bounds one background transfer, and so the time for which it occupies a link
-	// that foreground messages share: 2.5 ms at 100 MB/s.
-	remoteWindowSize = 256 << 10
-
 	replicaCallTimeout    = 3 * time.Second
 	backgroundReadTimeout = 15 * time.Second
 	restoreTimeout        = 5 * time.Minute
@@ -59,11 +55,17 @@ func checkStatus(disk topology.DiskID, status Status, err error) error {
 type Client struct {
 	transport *rpc.Transport
 	view      *topology.View
+	throttle  *Throttle
 }
 
 // NewClient returns a client that finds disks in view.
 func NewClient(transport *rpc.Transport, view *topology.View) *Client {
 	return &Client{transport: transport, view: view}
+}
+
+// WithThrottle returns a client whose scans are paced by throttle, which may be nil.
+func (c *Client) WithThrottle(throttle *Throttle) *Client {
+	return &Client{transport: c.transport, view: c.view, throttle: throttle}
 }
 
 func (c *Client) findAddress(disk topology.DiskID) string {
@@ -151,6 +153,9 @@ func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) er
 		return fmt.Errorf("extent %v has no final length", ID(row.Id))
 	}
 	frames := &scanner{id: ID(row.Id), limit: row.Length, sources: c.openSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}
+	defer frames.close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for frames.offset < frames.limit {
 		frame, err := frames.scanFrame(ctx, true)
 		if err == nil && frame != nil {
@@ -188,8 +193,11 @@ func (c *Client) openSources(id ID, disks []topology.DiskID) []*scanSource {
 	var sources []*scanSource
 	for _, disk := range disks {
 		sources = append(sources, &scanSource{
-			windowSize: remoteWindowSize,
+			getWindowSize: c.throttle.getTransferSize, maxAhead: maxWindowsAhead,
 			read: func(ctx context.Context, offset uint64, length int) ([]byte, error) {
+				if err := c.throttle.wait(ctx, directionIn, length); err != nil {
+					return nil, err
+				}
 				request := &ReadRequest{Disk: disk, ExtentId: uint64(id), Offset: offset, Length: uint32(length), Background: true}
 				response, err := callDisk(ctx, c, method, disk, request, backgroundReadTimeout)
 				return response.GetData(), err

@@ -18,7 +18,7 @@ func encodeBatch(owner Owner, start uint64, payload []byte) []byte {
 }
 
 func scanBytes(id ID, data []byte) ([]*Frame, error) {
-	source := &scanSource{windowSize: alignment, read: func(_ context.Context, offset uint64, length int) ([]byte, error) {
+	source := &scanSource{getWindowSize: func() int { return alignment }, read: func(_ context.Context, offset uint64, length int) ([]byte, error) {
 		return data[offset:][:length], nil
 	}}
 	frames := &scanner{id: id, sources: []*scanSource{source}, limit: uint64(len(data))}

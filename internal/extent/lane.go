@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,7 +29,7 @@ var (
 	bulkProfile  = laneProfile{
 		class: rpc.ClassBulk, maxBatchBytes: MaxSegmentSize + BlockSize, minHedgeDelay: 400 * time.Millisecond, fifthCopyTimeout: 500 * time.Millisecond,
 	}
-	backgroundProfile = laneProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: 2 * time.Second, fifthCopyTimeout: 2 * time.Second}
+	backgroundProfile = laneProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: appendTimeout, fifthCopyTimeout: 2 * time.Second}
 )
 
 const (
@@ -267,9 +268,16 @@ func (l *lane) startAttempt(extent *openExtent) *attempt {
 		extent.firstAppendAt, extent.rotationCount = now, l.writer.rotationCount.Load()
 	}
 	stampBatch(l.batch, ID(extent.row.Id), extent.length)
+	if l.isBackground() {
+		request := &AppendRequest{ExtentId: extent.row.Id, Offset: extent.length, Data: bytes.Clone(l.batch)}
+		for _, disk := range extent.row.WriteDisks {
+			l.writer.workers.Go(func() { results <- appendResult{started, disk, l.writer.appendPaced(l.writer.ctx, disk, request)} })
+		}
+		return started
+	}
 	request := &AppendRequest{
 		ExtentId: extent.row.Id, Offset: extent.length, Data: l.batch,
-		Background: l.isBackground(), KeepInMemory: l.profile.class == rpc.ClassData,
+		KeepInMemory: l.profile.class == rpc.ClassData,
 	}
 	for _, disk := range extent.row.WriteDisks {
 		request.Disk = disk

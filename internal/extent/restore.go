@@ -5,15 +5,16 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const (
-	// restoreStepBytes bounds the work of one request, and so the work that a failure repeats.
-	restoreStepBytes  = 32 << 20
-	restoreWriteBytes = 1 << 20
-	localWindowSize   = 1 << 20
+	// restoreStepDuration is the time after which a request reports its progress, at the next batch.
+	restoreStepDuration = 2 * time.Second
+	restoreWriteBytes   = 1 << 20
+	localWindowSize     = 512 << 10
 )
 
 // restorer assembles verified units, and writes the runs that the local replica did not supply.
@@ -40,7 +41,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 	if err != nil {
 		return err
 	}
-	local := &scanSource{windowSize: localWindowSize, read: func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
+	local := &scanSource{getWindowSize: func() int { return localWindowSize }, read: func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
 		if offset < localLength {
 			err = s.readBackground(ctx, target, id, int64(offset), length, func(read []byte) { data = bytes.Clone(read) })
 		}
@@ -48,25 +49,21 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 	}}
 	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
 	sources := append([]*scanSource{local}, s.client.openSources(id, remoteDisks)...)
-	for _, source := range sources[1:] {
-		read := source.read
-		source.read = func(ctx context.Context, offset uint64, length int) ([]byte, error) {
-			if err := s.config.Throttle.wait(ctx, directionWrite, length); err != nil {
-				return nil, err
-			}
-			return read(ctx, offset, length)
-		}
-	}
 	r := &restorer{target: target, id: id, offset: request.Offset}
 	frames := &scanner{id: id, sources: sources, offset: request.Offset, limit: request.Length, onUnit: func(unit []byte, sourceIndex int) error {
 		return r.addUnit(ctx, unit, sourceIndex > 0)
 	}}
+	defer frames.close()
+	scanContext, cancel := context.WithCancel(ctx)
+	defer cancel()
 	// Every batch starts with a frame at an aligned offset, so the next step can start there too.
 	intactLength := request.Offset
 	var scanError error
-	for scanError == nil && intactLength < min(request.Length, request.Offset+restoreStepBytes) {
-		if _, scanError = frames.scanFrame(ctx, false); scanError == nil && frames.offset%alignment == 0 {
-			intactLength = frames.offset
+	for deadline := time.Now().Add(restoreStepDuration); scanError == nil && intactLength < request.Length; {
+		if _, scanError = frames.scanFrame(scanContext, false); scanError == nil && frames.offset%alignment == 0 {
+			if intactLength = frames.offset; time.Now().After(deadline) {
+				break
+			}
 		}
 	}
 	if intactLength > request.Offset {

@@ -22,16 +22,32 @@ type Frame struct {
 // Payload returns the frame's bytes, which the caller may keep and must not modify.
 func (f *Frame) Payload() []byte { return f.payload }
 
+// maxWindowsAhead bounds the reads of one source that are in flight. Windows are small, so one
+// at a time would leave a stream limited by the round trip.
+const maxWindowsAhead = 4
+
 // scanSource reads one replica sequentially, a window at a time.
 type scanSource struct {
 	// read returns fewer bytes than length only at the end of the replica.
-	read       func(ctx context.Context, offset uint64, length int) ([]byte, error)
-	windowSize int
+	read          func(ctx context.Context, offset uint64, length int) ([]byte, error)
+	getWindowSize func() int
+	// maxAhead is the number of windows to read beyond the one that is needed.
+	maxAhead int
 
 	window       []byte
 	windowOffset uint64
-	isExhausted  bool  // The replica ends with window.
-	err          error // The source is not used again after an error.
+	ahead        []*windowRead // Contiguous, from the end of window.
+	runLength    int           // Windows consumed since the last seek.
+	isExhausted  bool          // The replica ends with window.
+	err          error         // The source is not used again after an error.
+}
+
+type windowRead struct {
+	offset uint64
+	size   int
+	done   chan struct{}
+	data   []byte
+	err    error
 }
 
 // get returns the given range, or nil if the replica does not have it. Offsets must not decrease.
@@ -40,21 +56,45 @@ func (s *scanSource) get(ctx context.Context, offset uint64, length int, limit u
 		if s.isExhausted || s.err != nil {
 			return nil
 		}
-		// Reads stay aligned, and the unconsumed end of the window is not read twice.
+		next := s.windowOffset + uint64(len(s.window))
 		var carried []byte
-		next := AlignDown(offset)
-		if end := s.windowOffset + uint64(len(s.window)); offset < end {
-			carried, next = s.window[offset-s.windowOffset:], end
+		if offset < next {
+			carried = s.window[offset-s.windowOffset:]
+		} else if len(s.ahead) == 0 && AlignDown(offset) != next {
+			next, s.runLength = AlignDown(offset), 0
 		}
-		size := int(min(uint64(s.windowSize), limit-next))
-		data, err := s.read(ctx, next, size)
-		s.err, s.isExhausted = err, len(data) < size
-		s.window, s.windowOffset = data, next-uint64(len(carried))
+		// A source that only supplies a damaged unit here and there does not read ahead.
+		s.startReads(ctx, next, limit, 1+min(s.runLength/2, s.maxAhead))
+		first := s.ahead[0]
+		<-first.done
+		s.ahead, s.runLength = s.ahead[1:], s.runLength+1
+		s.err, s.isExhausted = first.err, len(first.data) < first.size
+		s.window, s.windowOffset = first.data, next-uint64(len(carried))
 		if len(carried) > 0 {
-			s.window = slices.Concat(carried, data)
+			s.window = slices.Concat(carried, first.data)
+		} else if offset >= next+uint64(first.size) {
+			s.runLength = 0
 		}
 	}
 	return s.window[offset-s.windowOffset:][:length]
+}
+
+func (s *scanSource) startReads(ctx context.Context, offset, limit uint64, count int) {
+	for len(s.ahead) < count {
+		if len(s.ahead) > 0 {
+			last := s.ahead[len(s.ahead)-1]
+			offset = last.offset + uint64(last.size)
+		}
+		if offset >= limit {
+			return
+		}
+		started := &windowRead{offset: offset, size: int(min(uint64(s.getWindowSize()), limit-offset)), done: make(chan struct{})}
+		s.ahead = append(s.ahead, started)
+		go func() {
+			defer close(started.done)
+			started.data, started.err = s.read(ctx, started.offset, started.size)
+		}()
+	}
 }
 
 // scanner walks the frames of an extent. It takes each unit from the first source that verifies
@@ -66,6 +106,15 @@ type scanner struct {
 	limit   uint64
 	// onUnit, if set, receives every unit in order, with the index of its source.
 	onUnit func(unit []byte, sourceIndex int) error
+}
+
+// close waits for the reads ahead. The caller first cancels their context.
+func (s *scanner) close() {
+	for _, source := range s.sources {
+		for _, pending := range source.ahead {
+			<-pending.done
+		}
+	}
 }
 
 // scanFrame consumes one frame. It returns nil for padding, and omits the payload unless keepPayload is set.

@@ -63,7 +63,7 @@ func NewStore(config StoreConfig) *Store {
 	config.Logger = getLogger(config.Logger)
 	s := &Store{
 		config:          config,
-		client:          NewClient(config.Transport, config.View),
+		client:          NewClient(config.Transport, config.View).WithThrottle(config.Throttle),
 		recent:          newRecentAppends(cmp.Or(config.RecentBytes, defaultRecentBytes)),
 		volumes:         make(map[topology.DiskID]*volume),
 		appendedBytes:   newCounter(config.Registerer, "stored_bytes", "Bytes that writers appended to local disks."),
@@ -183,7 +183,7 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *Append
 	queue := target.writeQueue
 	if request.Background {
 		queue = target.backgroundQueue
-		if err := s.config.Throttle.wait(ctx, directionWrite, len(request.Data)); err != nil {
+		if err := s.config.Throttle.wait(ctx, directionIn, len(request.Data)); err != nil {
 			return err
 		}
 	}
@@ -346,7 +346,7 @@ func (s *Store) readFile(source *volume, request *ReadRequest, consume func([]by
 func (s *Store) readBackground(ctx context.Context, source *volume, id ID, offset int64, length int, consume func([]byte)) error {
 	ctx, cancel := context.WithTimeout(ctx, backgroundReadTimeout)
 	defer cancel()
-	if err := s.config.Throttle.wait(ctx, directionRead, length); err != nil {
+	if err := s.config.Throttle.wait(ctx, directionOut, length); err != nil {
 		return err
 	}
 	err := source.backgroundQueue.run(ctx, func() error {

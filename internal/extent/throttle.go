@@ -2,13 +2,13 @@ package extent
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/clock"
 )
@@ -27,44 +27,59 @@ const (
 type direction int
 
 const (
-	directionRead  direction = iota // From the node's disks.
-	directionWrite                  // From other nodes.
+	directionOut direction = iota // From the node's disks, or to other nodes.
+	directionIn                   // From other nodes.
 	directionCount
 )
 
+// journal/repair-rate.md has the measurements behind these values.
 const (
 	// Rates are in bytes per second. The floor guarantees that repair ends.
-	minBackgroundRate     = 8 << 20
-	initialBackgroundRate = 32 << 20
-	maxBackgroundRate     = 2 << 30
-	backgroundBurst       = 1 << 20
+	minBackgroundRate     = 2 << 20
+	initialBackgroundRate = 8 << 20
+	maxBackgroundRate     = 4 << 30
 
-	adjustInterval = 200 * time.Millisecond
-	// Every node suspends background traffic for probeDuration at the same wall times, and measures
-	// the baseline once queues have drained. Skewed clocks only make the baseline less accurate.
-	probePeriod   = 3 * time.Second
-	probeDuration = 250 * time.Millisecond
-	probeDrain    = 50 * time.Millisecond
+	// A transfer has the bytes of transferDuration, so a foreground message waits about that long
+	// behind it on a link of any speed.
+	transferDuration = 3 * time.Millisecond
+	minTransferSize  = 32 << 10
+	maxTransferSize  = 512 << 10
+	// timerSlack is the unused time that later transfers may make up for.
+	timerSlack = 2 * time.Millisecond
 
-	allowedLatencyRatio  = 1.25
+	adjustInterval = 250 * time.Millisecond
+	// Every node suspends background traffic for probeDuration at the same wall times. Operations that
+	// start at least probeMargin inside that time give the baseline. Skewed clocks only blur it.
+	probePeriod   = 5 * time.Second
+	probeDuration = 350 * time.Millisecond
+	probeMargin   = 40 * time.Millisecond
+
+	// fastGrowthDelay is the time without excess latency after which the rate grows quickly.
+	fastGrowthDelay = 2 * time.Second
+
+	allowedLatencyRatio  = 1.3
 	allowedLatencyExcess = time.Millisecond
-	minSampleCount       = 4
+	minSampleCount       = 5
 )
 
 // Throttle limits one node's background traffic to the rate at which its foreground latency stays
 // near the latency without that traffic. It is safe for concurrent use. A nil Throttle does not
 // limit anything.
 type Throttle struct {
-	clock    clock.Clock
-	limiters [directionCount]*rate.Limiter
-	signals  [signalCount]struct{ probe, loaded latencyMean }
+	clock   clock.Clock
+	signals [signalCount]struct{ probe, loaded latencyMean }
 
-	mutex         sync.Mutex // Guards the fields below.
-	rate          float64
-	baselines     [signalCount]time.Duration
-	adjustedAt    time.Time
-	usedBytes     [directionCount]int
-	hasForeground bool
+	mutex      sync.Mutex // Guards the fields below.
+	rate       float64
+	nextStarts [directionCount]time.Time
+	baselines  [signalCount]time.Duration
+	adjustedAt time.Time
+	usedBytes  [directionCount]int
+	// foregroundAt is the last adjustment that had foreground samples, and loadedRate the rate then.
+	foregroundAt time.Time
+	loadedRate   float64
+	// delayedAt is the last adjustment that found a latency above its limit.
+	delayedAt time.Time
 }
 
 type latencyMean struct{ sum, count atomic.Int64 }
@@ -79,28 +94,42 @@ func (m *latencyMean) take() (time.Duration, bool) {
 
 // NewThrottle returns the throttle that one node's Store, Writer and Reader share.
 func NewThrottle(source clock.Clock, registerer prometheus.Registerer) *Throttle {
-	throttle := &Throttle{clock: source, rate: initialBackgroundRate}
-	for index := range throttle.limiters {
-		throttle.limiters[index] = rate.NewLimiter(initialBackgroundRate, backgroundBurst)
-	}
+	throttle := &Throttle{clock: source, rate: initialBackgroundRate, loadedRate: initialBackgroundRate}
 	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tyto_extent_background_limit_bytes_per_second", Help: "The present limit on repair, scrub and compaction, in each direction.",
-	}, func() float64 { return float64(throttle.limiters[directionRead].Limit()) })
+	}, throttle.getRate)
 	return throttle
 }
 
-func (t *Throttle) getProbePhase() time.Duration {
-	return time.Duration(uint64(t.clock.Wall().UnixNano()) % uint64(probePeriod))
+func (t *Throttle) getRate() float64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.rate
 }
 
+// getTransferSize returns the bytes that one background message should carry; a multiple of alignment.
+func (t *Throttle) getTransferSize() int {
+	if t == nil {
+		return maxTransferSize
+	}
+	return min(max(alignUp(int(t.getRate()*transferDuration.Seconds())), minTransferSize), maxTransferSize)
+}
+
+// getProbePhase returns the time from the start of a probe to the instant that is offset from now.
+func (t *Throttle) getProbePhase(offset time.Duration) time.Duration {
+	return time.Duration(uint64(t.clock.Wall().Add(offset).UnixNano()) % uint64(probePeriod))
+}
+
+// observe records a foreground operation that has just ended.
 func (t *Throttle) observe(signal latencySignal, latency time.Duration) {
 	if t == nil {
 		return
 	}
 	mean := &t.signals[signal].loaded
-	if phase := t.getProbePhase(); phase < probeDrain {
-		return
-	} else if phase < probeDuration {
+	if phase := t.getProbePhase(-latency); phase < probeDuration {
+		if phase < probeMargin || phase > probeDuration-probeMargin {
+			return
+		}
 		mean = &t.signals[signal].probe
 	}
 	mean.sum.Add(int64(latency))
@@ -112,62 +141,69 @@ func (t *Throttle) wait(ctx context.Context, stream direction, byteCount int) er
 	if t == nil {
 		return nil
 	}
-	for ; byteCount > 0; byteCount -= backgroundBurst {
-		size := min(byteCount, backgroundBurst)
-		hasForeground := t.recordUse(stream, size)
-		if err := t.limiters[stream].WaitN(ctx, size); err != nil {
-			return err
-		}
-		if phase := t.getProbePhase(); hasForeground && phase < probeDuration {
-			if !clock.Sleep(ctx, probeDuration-phase) {
-				return ctx.Err()
-			}
-		}
+	if delay := t.reserve(stream, byteCount); delay > 0 && !clock.Sleep(ctx, delay) {
+		return ctx.Err()
 	}
 	return nil
 }
 
-// recordUse adjusts the rate when that is due, and reports whether the node has foreground load.
-func (t *Throttle) recordUse(stream direction, byteCount int) bool {
+// reserve returns the time until the bytes' turn. Turns are evenly spaced, so nothing is saved up
+// for a burst.
+func (t *Throttle) reserve(stream direction, byteCount int) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.usedBytes[stream] += byteCount
-	if elapsed := time.Since(t.adjustedAt); elapsed >= adjustInterval {
-		t.adjustLocked(elapsed)
+	now := time.Now()
+	if now.Sub(t.adjustedAt) >= adjustInterval {
+		t.adjustLocked(now)
 	}
-	return t.hasForeground
+	t.usedBytes[stream] += byteCount
+	delay := max(t.nextStarts[stream].Sub(now), -timerSlack)
+	if phase := t.getProbePhase(max(delay, 0)); phase < probeDuration && now.Sub(t.foregroundAt) < probePeriod {
+		delay = max(delay, 0) + probeDuration - phase
+	}
+	t.nextStarts[stream] = now.Add(delay + time.Duration(float64(byteCount)/t.rate*float64(time.Second)))
+	return delay
 }
 
-func (t *Throttle) adjustLocked(elapsed time.Duration) {
-	isDelayed := false
-	t.hasForeground = false
+func (t *Throttle) adjustLocked(now time.Time) {
+	// excess is the worst ratio of a mean latency to its limit.
+	excess := 0.0
 	for signal := range t.signals {
 		baseline := &t.baselines[signal]
 		if probed, found := t.signals[signal].probe.take(); found && *baseline == 0 {
 			*baseline = probed
 		} else if found {
-			*baseline = (*baseline + probed) / 2
+			*baseline += (probed - *baseline) / 3
 		}
 		if loaded, found := t.signals[signal].loaded.take(); found {
-			t.hasForeground = true
-			limit := time.Duration(float64(*baseline)*allowedLatencyRatio) + allowedLatencyExcess
-			isDelayed = isDelayed || *baseline > 0 && loaded > limit
+			t.foregroundAt = now
+			if *baseline > 0 {
+				excess = max(excess, float64(loaded)/(float64(*baseline)*allowedLatencyRatio+float64(allowedLatencyExcess)))
+			}
 		}
 	}
-	usedRate := float64(max(t.usedBytes[directionRead], t.usedBytes[directionWrite])) / elapsed.Seconds()
+	usedRate := float64(max(t.usedBytes[directionOut], t.usedBytes[directionIn])) / now.Sub(t.adjustedAt).Seconds()
+	hasForeground := now.Sub(t.foregroundAt) < probePeriod
+	if hasForeground {
+		// A rate that was reached without foreground load can be far above what the link carries.
+		t.rate = t.loadedRate
+	}
 	switch {
-	case isDelayed:
-		t.rate = 0.85 * min(t.rate, 2*usedRate+initialBackgroundRate)
+	case excess > 1:
+		t.rate, t.delayedAt = min(t.rate, 2*usedRate+initialBackgroundRate)*max(0.95/excess, 0.7), now
 	case usedRate < t.rate/2:
 		// A limit that is not reached must not grow, or it would take long to come back down.
-	case t.hasForeground:
-		t.rate = 1.05*t.rate + 1<<20
+	case !hasForeground:
+		t.rate *= 2
+	case now.Sub(t.delayedAt) > fastGrowthDelay:
+		t.rate *= 1.2
 	default:
-		t.rate *= 1.5
+		// Lower rates grow faster, so nodes that see the same delays converge on the same rate.
+		t.rate *= 1 + max(0.02, 0.07*math.Sqrt(initialBackgroundRate/t.rate))
 	}
 	t.rate = min(max(t.rate, minBackgroundRate), maxBackgroundRate)
-	for _, limiter := range t.limiters {
-		limiter.SetLimit(rate.Limit(t.rate))
+	if hasForeground {
+		t.loadedRate = t.rate
 	}
-	t.adjustedAt, t.usedBytes = time.Now(), [directionCount]int{}
+	t.adjustedAt, t.usedBytes = now, [directionCount]int{}
 }

@@ -236,6 +236,22 @@ func (w *Writer) Relocate(ctx context.Context, frames []*Frame) (*Written, error
 	return collect(ctx, requests)
 }
 
+// appendPaced sends a background batch to one disk in throttled pieces, because a whole frame would
+// hold up foreground messages on a slow link. It does not modify batch.
+func (w *Writer) appendPaced(ctx context.Context, disk topology.DiskID, batch *AppendRequest) error {
+	piece := &AppendRequest{Disk: disk, ExtentId: batch.ExtentId, Offset: batch.Offset, Background: true}
+	for piece.Data = range slices.Chunk(batch.Data, w.config.Throttle.getTransferSize()) {
+		if err := w.config.Throttle.wait(ctx, directionOut, len(piece.Data)); err != nil {
+			return err
+		}
+		if _, err := callDisk(ctx, w.client, appendMethod.WithClass(rpc.ClassBackground), disk, piece, appendTimeout); err != nil {
+			return err
+		}
+		piece.Offset += uint64(len(piece.Data))
+	}
+	return nil
+}
+
 func acquireBudget(ctx context.Context, budget *semaphore.Weighted, byteCount int, timeout time.Duration) error {
 	if budget.TryAcquire(int64(byteCount)) {
 		return nil

@@ -101,7 +101,7 @@ func (n *Node) startServices(view *topology.View) *services {
 		n.startLoop(func(ctx context.Context) { s.agent.RunResizer(ctx, tune(n, config.ShardResizing)) })
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
-			GetStore: s.store.Load, Logger: logger, Registerer: registerer,
+			Throttle: throttle, GetStore: s.store.Load, Logger: logger, Registerer: registerer,
 		})).Run)
 	}
 	for _, watched := range n.listWorkingDisks() {

@@ -56,6 +56,8 @@ type coordinator struct {
 type runningTask struct {
 	shard  topology.ShardID
 	cancel context.CancelFunc
+	// restoredBytes is the progress on the replica that the task is restoring.
+	restoredBytes uint64
 }
 
 type failure struct {
@@ -147,7 +149,7 @@ func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
 			continue
 		}
 		taskContext, cancel := context.WithCancel(ctx)
-		c.running[next.id] = runningTask{next.shard, cancel}
+		c.running[next.id] = runningTask{shard: next.shard, cancel: cancel}
 		tasks.Go(func() {
 			defer cancel()
 			c.finishTask(next.id, c.repairExtent(taskContext, next.id))

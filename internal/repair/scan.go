@@ -113,8 +113,9 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if next.kind == stepNone {
 		return
 	}
-	summary.PendingBytes += row.Length * uint64(s.plan.countPendingCopies(row))
+	pendingBytes := row.Length * uint64(s.plan.countPendingCopies(row))
 	s.coordinator.mutex.Lock()
+	summary.PendingBytes += pendingBytes - min(pendingBytes, s.coordinator.running[id].restoredBytes)
 	lastFailure, hasFailed := s.coordinator.failures[id]
 	s.coordinator.mutex.Unlock()
 	if hasFailed {

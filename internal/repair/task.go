@@ -104,11 +104,26 @@ func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *ex
 		c.addTransfers(source.GetId(), 1)
 		defer c.addTransfers(source.GetId(), -1)
 	}
-	if _, err := c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) { c.progress.add(verifiedBytes) }); err != nil {
+	restoredBytes := uint64(0)
+	defer c.setProgress(extent.ID(row.Id), 0)
+	_, err := c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) {
+		restoredBytes += verifiedBytes
+		c.setProgress(extent.ID(row.Id), restoredBytes)
+		c.progress.add(verifiedBytes)
+	})
+	if err != nil {
 		return err
 	}
 	c.completedReplicas.Inc()
 	return c.updateRow(ctx, row, func(row *extent.Row) { row.IncompleteDisks = removeDisk(row.IncompleteDisks, disk) })
+}
+
+func (c *coordinator) setProgress(id extent.ID, restoredBytes uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	task := c.running[id]
+	task.restoredBytes = restoredBytes
+	c.running[id] = task
 }
 
 func (c *coordinator) dropReplica(ctx context.Context, row *extent.Row, disk topology.DiskID) error {

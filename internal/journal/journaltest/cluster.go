@@ -92,7 +92,10 @@ func Start(test testing.TB, config Config) *Cluster {
 	}
 	test.Cleanup(func() {
 		for _, node := range c.Nodes {
-			c.Crash(node)
+			if node.host != nil {
+				node.host.Crash()
+				c.stopProcess(node, node.Disk)
+			}
 		}
 	})
 	for _, node := range c.Nodes {
@@ -155,7 +158,12 @@ func (c *Cluster) CrashWithTornWrites(node *Node, random *rand.Rand) {
 	node.host.Crash()
 	previous := node.Disk
 	node.Disk = previous.CloneAfterPowerLoss(random)
-	previous.Fail()
+	c.stopProcess(node, previous)
+}
+
+// stopProcess first fails the process's disk, which ends any stall.
+func (c *Cluster) stopProcess(node *Node, used *disk.Disk) {
+	used.Fail()
 	if node.Store != nil {
 		require.NoError(c.test, node.Store.Close())
 	}

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -91,6 +92,9 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 	if err := opened.checkIdentity(config.StoreID); err != nil {
 		return nil, errors.Join(err, opened.close())
 	}
+	// Pebble keeps the previous run's manifest until its first change. A read error is left to Scrub.
+	inherited, _ := readManifest(config.Disk, directory)
+	guard.syncedManifest.CompareAndSwap(nil, cmp.Or(inherited, &manifestPrefix{}))
 	return opened, nil
 }
 

@@ -14,9 +14,10 @@ import (
 
 const (
 	// failedReadDelay is the backoff that Pebble lacks when it retries a compaction whose reads fail.
-	failedReadDelay  = 5 * time.Millisecond
-	tableSuffix      = ".sst"
-	tableBufferBytes = 128 << 10
+	failedReadDelay    = 5 * time.Millisecond
+	manifestNamePrefix = "MANIFEST-"
+	tableSuffix        = ".sst"
+	tableBufferBytes   = 128 << 10
 )
 
 // guardedFS keeps write errors from Pebble, which would exit the process or retry without backoff.
@@ -27,6 +28,8 @@ type guardedFS struct {
 	vfs.FS
 	onFailure    func(error)
 	isDiscarding atomic.Bool
+	// syncedManifest is the part of the newest manifest that is known to have been intact.
+	syncedManifest atomic.Pointer[manifestPrefix]
 }
 
 func (g *guardedFS) guardWrite(write func() error) error {
@@ -80,6 +83,9 @@ func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return g.guardOpen(func() (vfs.File, error) {
 		file, err := g.FS.Create(name, category)
+		if err == nil && strings.HasPrefix(g.PathBase(name), manifestNamePrefix) {
+			return &manifestFile{File: file, guard: g, written: manifestPrefix{path: name}}, nil
+		}
 		if err != nil || !strings.HasSuffix(name, tableSuffix) {
 			return file, err
 		}
@@ -166,4 +172,29 @@ func (f *bufferedFile) SyncTo(length int64) (bool, error) {
 		return false, err
 	}
 	return f.File.SyncTo(length)
+}
+
+type manifestPrefix struct {
+	path   string
+	length int64
+}
+
+// manifestFile tells Scrub how much of a manifest must verify. Pebble syncs it after each record.
+type manifestFile struct {
+	vfs.File
+	guard   *guardedFS
+	written manifestPrefix
+}
+
+func (f *manifestFile) Write(data []byte) (int, error) {
+	f.written.length += int64(len(data))
+	return f.File.Write(data)
+}
+
+func (f *manifestFile) Sync() error {
+	err := f.File.Sync()
+	if err == nil {
+		f.guard.syncedManifest.Store(new(f.written))
+	}
+	return err
 }

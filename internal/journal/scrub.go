@@ -112,39 +112,49 @@ func (s *Store) scrubTable(tablePath string) error {
 	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
-// scrubManifest tolerates a damaged last record, which looks like one that is being written. Its loss
-// is a rollback (I3).
+// scrubManifest compares lengths, because Pebble's reader takes any damage in the last 32 KiB for a
+// record that is still being written, and the next start would then fail or roll the state back.
 func (s *Store) scrubManifest(directory string) error {
 	var damage error
 	for range 2 { // The manifest may be rotated during the first attempt.
-		var description *pebble.DBDesc
-		if description, damage = pebble.Peek(directory, s.config.Disk.FS()); damage != nil {
+		expected := s.db.fs.syncedManifest.Load()
+		var actual *manifestPrefix
+		if actual, damage = readManifest(s.config.Disk, directory); damage != nil {
 			continue
 		}
-		if !description.Exists {
-			damage = errors.New("no manifest")
-		} else if damage = readManifest(s.config.Disk, description.ManifestFilename); damage == nil {
+		if actual.path != expected.path || actual.length >= expected.length {
 			return nil
 		}
+		damage = fmt.Errorf("only %d of %d synced bytes are valid", actual.length, expected.length)
 	}
 	return s.describeDamage("manifest", damage)
 }
 
-func readManifest(source *disk.Disk, manifestPath string) error {
-	file, err := source.OpenFile(manifestPath, 0)
+// readManifest returns the valid records of the database's current manifest.
+func readManifest(source *disk.Disk, directory string) (*manifestPrefix, error) {
+	description, err := pebble.Peek(directory, source.FS())
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if !description.Exists {
+		return nil, errors.New("no manifest")
+	}
+	file, err := source.OpenFile(description.ManifestFilename, 0)
+	if err != nil {
+		return nil, err
 	}
 	defer file.Close()
-	reader := record.NewReader(file, 0)
+	file.DropCache(0, 0)
+	valid, reader := &manifestPrefix{path: description.ManifestFilename}, record.NewReader(file, 0)
 	for err == nil {
+		valid.length = reader.Offset()
 		var content io.Reader
 		if content, err = reader.Next(); err == nil {
 			_, err = io.Copy(io.Discard, content)
 		}
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, record.ErrUnexpectedEOF) {
-		return nil
+		return valid, nil
 	}
-	return err
+	return nil, err
 }

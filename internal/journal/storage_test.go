@@ -200,20 +200,22 @@ func TestDamageIsFoundByScrubAndByOpen(t *testing.T) {
 }
 
 func TestScrubFindsDamageInTheLastBlockOfTheManifest(t *testing.T) {
-	for _, isInherited := range []bool{false, true} {
-		runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
-			subject := c.getFollower()
-			c.putMany(1, "key", 3000, 1000)
-			if isInherited {
-				c.restartCleanly(subject)
-			}
-			require.NoError(t, subject.Store.Scrub(t.Context()))
-			for _, path := range c.listFiles(subject, "state", "") {
-				if info, err := subject.Disk.FS().Stat(path); err == nil && strings.Contains(path, "/MANIFEST-") {
-					require.NoError(t, subject.Disk.FlipBits(path, info.Size()-1))
+	for name, isInherited := range map[string]bool{"written by this run": false, "inherited": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+				subject := c.getFollower()
+				c.putMany(1, "key", 3000, 1000)
+				if isInherited {
+					c.restartCleanly(subject)
 				}
-			}
-			require.ErrorIs(t, subject.Store.Scrub(t.Context()), journal.ErrCorrupt)
+				require.NoError(t, subject.Store.Scrub(t.Context()))
+				for _, path := range c.listFiles(subject, "state", "") {
+					if info, err := subject.Disk.FS().Stat(path); err == nil && strings.Contains(path, "/MANIFEST-") {
+						require.NoError(t, subject.Disk.FlipBits(path, info.Size()-1))
+					}
+				}
+				require.ErrorIs(t, subject.Store.Scrub(t.Context()), journal.ErrCorrupt)
+			})
 		})
 	}
 }

@@ -95,6 +95,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 	// Pebble keeps the previous run's manifest until its first change. A read error is left to Scrub.
 	inherited, _ := readManifest(config.Disk, directory)
 	guard.syncedManifest.CompareAndSwap(nil, cmp.Or(inherited, &manifestPrefix{}))
+	guard.isOpen.Store(true)
 	return opened, nil
 }
 

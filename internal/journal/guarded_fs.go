@@ -28,6 +28,8 @@ type guardedFS struct {
 	vfs.FS
 	onFailure    func(error)
 	isDiscarding atomic.Bool
+	// isOpen is set once the database has opened. Until then, a refused read would count as corruption.
+	isOpen atomic.Bool
 	// syncedManifest is the part of the newest manifest that is known to have been intact.
 	syncedManifest atomic.Pointer[manifestPrefix]
 }
@@ -64,16 +66,22 @@ func (g *guardedFS) guardOpen(open func() (vfs.File, error)) (vfs.File, error) {
 	return &guardedFile{File: file, guard: g}, nil
 }
 
-// delayFailure leaves successful reads alone: closing the database waits for a running compaction.
-func (g *guardedFS) delayFailure(err error) {
-	if err != nil && g.isDiscarding.Load() {
-		time.Sleep(failedReadDelay)
+var errStoreStopped = errors.New("journal: the store has stopped")
+
+// refuseRead ends a running compaction, which closing the database would otherwise wait for.
+func (g *guardedFS) refuseRead() error {
+	if !g.isOpen.Load() || !g.isDiscarding.Load() {
+		return nil
 	}
+	time.Sleep(failedReadDelay)
+	return errStoreStopped
 }
 
 func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if err := g.refuseRead(); err != nil {
+		return nil, err
+	}
 	file, err := g.FS.Open(name, options...)
-	g.delayFailure(err)
 	if err != nil {
 		return nil, err
 	}
@@ -129,9 +137,10 @@ type guardedFile struct {
 }
 
 func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	count, err := f.File.ReadAt(buffer, offset)
-	f.guard.delayFailure(err)
-	return count, err
+	if err := f.guard.refuseRead(); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(buffer, offset)
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {

@@ -10,7 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 )
 
-func TestFailedStoreDelaysOnlyTheReadsThatFail(t *testing.T) {
+func TestFailedStoreRefusesReadsAfterABackoff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := disk.NewMemory()
 		require.NoError(t, memory.WriteFileAtomic(memory.Join("table"), []byte("content")))
@@ -23,9 +23,9 @@ func TestFailedStoreDelaysOnlyTheReadsThatFail(t *testing.T) {
 		require.NoError(t, err)
 		require.Zero(t, time.Since(start))
 
-		memory.Fail()
+		guard.isOpen.Store(true)
 		_, err = file.ReadAt(make([]byte, 1), 0)
-		require.ErrorIs(t, err, disk.ErrFailed)
+		require.ErrorIs(t, err, errStoreStopped)
 		require.Equal(t, failedReadDelay, time.Since(start))
 	})
 }

@@ -38,3 +38,22 @@ every large PUT depend on the root's leader, so the gateway reads the key from i
 
 That read could also refuse a failed `If-None-Match` before the transfer. It does not: a client that is still sending may
 see a reset instead of the 412, and Delta Lake depends on that 412.
+
+## Long copies
+
+A copy sends nothing until it ends, so the client's own timeout is a total deadline. With disks slowed by 100 ms per
+operation, a 100 MiB copy took 3.5 s. boto3 succeeded; pyarrow's `move` failed after three attempts and 11.8 s, because
+the AWS SDK for C++ gives up on 3 s of silence. I had assumed that only boto3's 60 s mattered. At the disk's full speed,
+every move above about 800 MB would have failed.
+
+After one second of transfer, the server now sends status 200 and then white space, as S3 does. Three details keep the
+status meaningful:
+
+- The second counts from the start of the transfer, after the source, the bucket and the conditions have been checked. So
+  404, 412 and the 503 of a lost majority still arrive as statuses.
+- A later failure sends the error document and then aborts the connection. S3 completes such a response, and a client that
+  reads only the status then deletes the source of its move.
+- A failed write of white space cancels the copy, so an abandoned copy stops using the disks.
+
+Periodic `100 Continue` responses would keep the real status, but not every client or proxy accepts several. I did not
+build that.

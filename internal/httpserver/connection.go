@@ -137,7 +137,7 @@ func (c *connection) serveRequest() {
 		c.server.config.Handler(e)
 		e.finishBody()
 	}
-	c.isFinished = c.isFinished || e.Err != nil || !e.hasResponded
+	c.isFinished = c.isFinished || e.Err != nil || !e.hasResponded || e.hasOpenChunks
 	e.release()
 	c.releaseInput()
 }

@@ -41,7 +41,9 @@ type Exchange struct {
 	// head holds the response headers, after statusLineCapacity bytes of room for the status line.
 	head         []byte
 	hasResponded bool
-	stream       streamWriter
+	// hasOpenChunks is set from RespondChunked until FinishChunks.
+	hasOpenChunks bool
+	stream        streamWriter
 }
 
 var exchangePool = sync.Pool{New: func() any { return &Exchange{head: make([]byte, statusLineCapacity, 512)} }}

@@ -44,7 +44,9 @@ func (e *Exchange) finishHead(status int, length int64) []byte {
 	c.isFinished = !e.isKeepAlive || !e.canSkipBody() || c.server.isStopping.Load()
 
 	head := AppendDate(append(e.head, "Date: "...), c.socket.recentTime)
-	if status != http.StatusNoContent && status != http.StatusNotModified {
+	if length == LengthChunked {
+		head = append(head, "\r\nTransfer-Encoding: chunked"...)
+	} else if status != http.StatusNoContent && status != http.StatusNotModified {
 		head = strconv.AppendInt(append(head, "\r\nContent-Length: "...), length, 10)
 	}
 	if c.isFinished {

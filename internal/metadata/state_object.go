@@ -29,6 +29,9 @@ func (c *Conditions) evaluate(current *Object) Status {
 	return Status_STATUS_OK
 }
 
+// Check returns the error that a write with these conditions gets while current is the key's object.
+func (c *Conditions) Check(current *Object) error { return c.evaluate(current).toError() }
+
 // checkConditions reads the current object only if the command has a condition.
 func checkConditions(reader journal.Reader, command *Command) (Status, error) {
 	if command.Conditions.isEmpty() {

@@ -21,7 +21,7 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (WriteOutput,
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	target := &destination{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions()}
+	target := &destination{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions(), onTransferStart: input.Source.OnTransferStart}
 	target.headers, target.tags = input.selectAttributes(&source.Info)
 	return s.copyBytes(ctx, &source, cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm), target)
 }
@@ -66,6 +66,7 @@ func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (Writ
 	if err != nil {
 		return WriteOutput{}, err
 	}
+	target.onTransferStart = input.Source.OnTransferStart
 	return s.copyBytes(ctx, &source, ChecksumNone, target)
 }
 

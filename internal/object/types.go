@@ -135,6 +135,9 @@ type WriteOutput struct {
 type CopySource struct {
 	Bucket, Key string
 	Conditions  Conditions
+	// OnTransferStart, if not nil, is called at most once, on the caller's goroutine: when the source and
+	// the destination have passed every check, and a transfer begins that can take long.
+	OnTransferStart func()
 }
 
 // CopyInput is the input of CopyObject.

@@ -18,6 +18,10 @@ type destination struct {
 
 	uploadID   uploadID
 	partNumber int
+
+	// onTransferStart is set for a copy. Its conditions are also checked before the transfer, which an
+	// upload's are not: a client that is still sending might see a reset instead of the response.
+	onTransferStart func()
 }
 
 // PutObject stores a new version of a key.
@@ -96,6 +100,9 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	if err != nil {
 		return WriteOutput{}, translateError(err)
 	}
+	if target.onTransferStart != nil {
+		target.onTransferStart()
+	}
 
 	transferContext, stall := startStallTimer(ctx, s.writer.GetLastBulkAppendTime)
 	defer stall.stop()
@@ -138,14 +145,20 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 func (s *Service) proveDestination(ctx context.Context, target *destination) (*metadata.Bucket, error) {
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
+	var current *metadata.Object
 	var err error
 	if target.uploadID != nil {
 		_, err = s.listUploadedParts(ctx, target.bucket, target.key, target.uploadID, 0, 0)
 	} else {
-		_, err = s.metadata.ReadObject(ctx, target.bucket, target.key)
+		current, err = s.metadata.ReadObject(ctx, target.bucket, target.key)
 	}
 	if err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
 		return nil, err
+	}
+	if target.onTransferStart != nil && target.conditions != nil {
+		if err := target.conditions.Check(current); err != nil {
+			return nil, err
+		}
 	}
 	return s.metadata.ResolveBucket(ctx, target.bucket)
 }

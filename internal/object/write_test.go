@@ -137,7 +137,11 @@ func TestCopyAndTags(t *testing.T) {
 			_, err := f.writer.CopyObject(background, input)
 			return err
 		}
-		require.NoError(f, tryCopy(CopyInput{Key: "copy"}))
+		transferCount := 0
+		ifAbsent := CopyInput{Key: "copy", Conditions: Conditions{IfNoneMatch: "*"}, Source: CopySource{OnTransferStart: func() { transferCount++ }}}
+		require.NoError(f, tryCopy(ifAbsent))
+		require.ErrorIs(f, tryCopy(ifAbsent), ErrPreconditionFailed)
+		require.Equal(f, 1, transferCount, "a failed condition starts no transfer")
 		require.ErrorIs(f, tryCopy(CopyInput{Key: "source"}), ErrInvalidRequest)
 		require.ErrorIs(f, tryCopy(CopyInput{Key: "copy", Conditions: Conditions{IfNoneMatch: "*"}}), ErrPreconditionFailed)
 		require.ErrorIs(f, tryCopy(CopyInput{Key: "copy", Source: CopySource{Conditions: Conditions{IfNoneMatch: "*"}}}), ErrPreconditionFailed)

@@ -43,6 +43,8 @@ type call struct {
 	bodyBuffer *[]byte
 	// scratch is for formatting one header value or the response body.
 	scratch []byte
+	// hasSentDeclaration is set once a long copy has begun its response.
+	hasSentDeclaration bool
 
 	status                   int
 	receivedBytes, sentBytes int64

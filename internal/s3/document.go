@@ -10,6 +10,7 @@ import (
 
 const (
 	xmlDeclaration = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
+	xmlContentType = "application/xml"
 	storageClass   = "STANDARD"
 
 	// Every bucket and object has the same owner.
@@ -37,7 +38,11 @@ func (c *call) respondResult(root string, body document) error {
 
 func (c *call) respondDocument(status int, body document) error {
 	c.scratch = body
-	c.exchange.AddHeader("Content-Type", "application/xml")
+	if c.hasSentDeclaration {
+		c.finishKeptAliveResponse(status, body)
+		return nil
+	}
+	c.exchange.AddHeader("Content-Type", xmlContentType)
 	return c.respond(status, body)
 }
 

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
 	"net/http"
 	"slices"
@@ -72,7 +73,9 @@ func (c *call) uploadPartCopy() (err error) {
 			return newError("InvalidArgument", "x-amz-copy-source-range is %q; expected bytes=FIRST-LAST.", text)
 		}
 	}
-	output, err := c.objects.UploadPartCopy(c.server.copyContext, input)
+	output, err := c.runCopy(&input.Source, func(ctx context.Context) (object.WriteOutput, error) {
+		return c.objects.UploadPartCopy(ctx, input)
+	})
 	if err != nil {
 		return err
 	}

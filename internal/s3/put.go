@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"strings"
@@ -59,7 +60,9 @@ func (c *call) copyObject() (err error) {
 	if input.ChecksumAlgorithm, err = c.parseAlgorithmHeader("x-amz-checksum-algorithm"); err != nil {
 		return err
 	}
-	output, err := c.objects.CopyObject(c.server.copyContext, input)
+	output, err := c.runCopy(&input.Source, func(ctx context.Context) (object.WriteOutput, error) {
+		return c.objects.CopyObject(ctx, input)
+	})
 	if err != nil {
 		return err
 	}

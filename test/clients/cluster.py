@@ -120,8 +120,8 @@ class Cluster:
     def get_status(self) -> Any:
         return json.loads(run_program(str(TYTO_BINARY), "status", "--dir", self.directory, "--json"))
 
-    def inject_fault(self, action: str, target: str) -> None:
-        run_program(str(TYTO_BINARY), "fault", "--dir", self.directory, action, target)
+    def inject_fault(self, *arguments: str) -> None:
+        run_program(str(TYTO_BINARY), "fault", "--dir", self.directory, *arguments)
 
 
 @contextmanager

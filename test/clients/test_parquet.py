@@ -2,6 +2,7 @@
 
 import os
 import sys
+import time
 
 import duckdb
 import polars as pl
@@ -10,7 +11,7 @@ import pyarrow.dataset as ds
 import pyarrow.parquet as pq
 from pyarrow import fs
 
-from cluster import Endpoint
+from cluster import Cluster, Endpoint
 
 
 def connect_duckdb(endpoint: Endpoint) -> duckdb.DuckDBPyConnection:
@@ -93,6 +94,23 @@ def test_pyarrow_file_operations(writer: Endpoint, reader: Endpoint, bucket: str
         "events.parquet": True,
     }
     assert pq.read_table(f"{bucket}/a/b/events.parquet", filesystem=destination).equals(events)
+
+
+def test_pyarrow_move_outlasts_its_timeout(
+    cluster: Cluster, writer: Endpoint, reader: Endpoint, bucket: str, large_payload: bytes
+) -> None:
+    content = large_payload * 7
+    writer.create_client().put_object(Bucket=bucket, Key="source", Body=content)
+    for disk_index in "01":
+        cluster.inject_fault("slow-disk", "all", disk_index, "--delay", "100ms")
+    try:
+        start = time.monotonic()
+        connect_arrow(writer).move(f"{bucket}/source", f"{bucket}/moved")
+        assert time.monotonic() - start > 3, "pyarrow gives up on a response that is silent for 3 s"
+    finally:
+        cluster.inject_fault("heal", "all")
+    assert reader.list_keys(bucket) == ["moved"]
+    assert connect_arrow(reader).open_input_stream(f"{bucket}/moved").read() == content
 
 
 def test_polars_sinks_and_scans(writer: Endpoint, reader: Endpoint, bucket: str, events: pa.Table) -> None:

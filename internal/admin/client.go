@@ -40,8 +40,10 @@ func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]
 		return nil, err
 	}
 	request.SetBasicAuth(UserName, DerivePassword(c.Token))
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	// A shared transport keeps the connection of a cancelled request, and the server may have timed it
+	// out by the time a POST, which is never retried, picks it up.
+	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}}
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}

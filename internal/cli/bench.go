@@ -28,7 +28,7 @@ func newBenchCommand() *cobra.Command {
 			"The exit code is 1 after a wrong answer. The objects are not deleted afterwards.\n" +
 			"With --endpoints, credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.",
 		Example: "  tyto bench --cluster tyto-dev/cluster.json --rate max,70%\n" +
-			"  tyto bench --endpoints http://node1:9000,http://node2:9000 --workload hot-key --rate 100000 --json",
+			"  tyto bench --endpoints http://host1:9000,http://host2:9000 --workload hot-key --rate 100000 --json",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			steps, err := workload.ParseSteps(rates, warmup, duration)

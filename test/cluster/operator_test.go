@@ -87,7 +87,9 @@ func checkAdminAuthentication(t *testing.T, cluster *clustertest.Cluster) {
 func checkForeignNode(t *testing.T, cluster *clustertest.Cluster) {
 	const token = "the token of another cluster"
 	description := cluster.GetDescription()
-	formatAddress := func(offset int) string { return fmt.Sprintf("127.0.0.1:%d", description.BasePort+offset+len(description.Nodes)) }
+	formatAddress := func(offset int) string {
+		return fmt.Sprintf("127.0.0.1:%d", description.BasePort+offset+len(description.Nodes))
+	}
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	require.NoError(t, err)
 	defer log.Close()

@@ -121,6 +121,24 @@ func (s *scenario) runCorruption() {
 	s.keepFaults(time.Second, 2*time.Second)
 }
 
+// runLostReplies briefly cuts off one zone from all replies while its commits are in flight, so that its
+// gateways retry writes that have taken effect. Slow journals keep more commits in flight.
+func (s *scenario) runLostReplies() {
+	for _, zone := range zones {
+		for _, disk := range s.listDisks(devcluster.AllNodes) {
+			if disk.disk == admin.JournalDisk {
+				s.inject(admin.Fault{Action: admin.FaultSlowDisk, Disk: disk.disk, DelayMilliseconds: 40}, disk.node)
+			}
+		}
+		s.keepFaults(300*time.Millisecond, 500*time.Millisecond)
+		s.countFault("one-way partition", "to "+zone)
+		s.block(devcluster.AllNodes, zone)
+		s.keepFaults(1200*time.Millisecond, 1600*time.Millisecond)
+		s.healAll()
+		s.waitFor(promiseRecovery, s.expectProgress(s.nodes))
+	}
+}
+
 // runOverlappingFaults starts and ends random faults. They may exceed what the cluster can serve
 // through, so only the answers are checked.
 func (s *scenario) runOverlappingFaults() {

@@ -141,7 +141,8 @@ func (s *scenario) runRound() {
 	s.startLoads()
 	s.takeBackups()
 	episodes := []func(){
-		s.runZoneOutage, s.runMajorityLoss, s.runSlowDisks, s.runCorruption, s.runOverlappingFaults, s.runOverlappingFaults, s.runBlackout,
+		s.runZoneOutage, s.runMajorityLoss, s.runSlowDisks, s.runCorruption, s.runLostReplies,
+		s.runOverlappingFaults, s.runOverlappingFaults, s.runBlackout,
 	}
 	s.random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
 	for _, episode := range episodes {

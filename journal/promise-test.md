@@ -1,0 +1,42 @@
+# Checking the promises from outside
+
+## Problem
+
+Unit tests and the simulation share the implementation's view of the system. The promise test may use
+only what a user has: S3, `tyto status`, `tyto scrub`, `tyto recover`, signals, and the files on the disks.
+
+## Decisions
+
+**Which faults may overlap.** Random destructive faults soon exceed what any system promises, and the
+test then proves nothing. Each round confines lost, corrupt and rolled-back disks to one zone plus one
+disk elsewhere, which must be survivable with no repair at all. Faults that destroy nothing strike anywhere.
+A scrub that finds nothing ends the round, so the next one can choose other victims.
+
+**Copies at acknowledgment.** A search of the disks after the response would also find copies that
+arrived late. The test sends SIGSTOP to every node as the response arrives, and slows the disks of two zones
+first. A build that acknowledges after three copies was caught with copies on a2, a3 and c1.
+
+**Power loss.** SIGKILL loses nothing, because the kernel still writes the dirty pages. With
+`-power-loss`, each disk is an ext4 loop device that is shut down without a flush. A build without the
+extent fsync then fails the read-back. A drive's write cache is not modelled.
+
+**Partitions.** A delay of 2 to 5 s towards chosen peers gives one-way and partial partitions without a
+proxy or a firewall, and also delivers old messages late.
+
+## What the tests found
+
+| finding | cause | outcome |
+|---|---|---|
+| With a zone down, a journal disk was replaced. The six survivors were killed 0.4 s after the voter change, and four of six shards never elected a leader again (2 of 2 runs). | The commit of the membership change was not durable, so recovery polled the old voter set, of which only four others existed. | Fixed: the journal stores that commit index. `TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk` is the regression test. |
+| All nodes crash, a zone stays down and a journal disk is empty: 503 until the zone returns. | A restarted voter needs five others (I3). Counting itself would let one rolled-back disk and a partition lose an acknowledged write. | A documented limit. The first version of the cluster test expected unattended recovery here. The promise test now runs `tyto recover --confirm`, never with `--accept-data-loss`, and reads everything back. |
+| The same after the loss of a *data* disk, in the eighth round of a long run. | That node's journal disk had failed in an earlier round, and its journal had moved to a data disk. It does not move back. | The same limit. The test looks at what the disk holds. |
+| An admin POST failed with EOF after a node was resumed (once). | Probably a pooled connection of a cancelled request, which the server had timed out. | The admin client shares no connections. |
+
+## Wrong guesses in the test
+
+- It expected a scrub to skip nothing. A scrub skips open extents, and an idle gateway keeps empty ones
+  open for minutes. The round now restarts every node first, which ends all extents that hold data.
+- Random overlapping faults were expected to expose a build without deduplication of commits. That build
+  passed three minutes of them: a PUT needs replies from the extent stores before it commits, so a
+  partition catches only the commits of a few milliseconds. With journal disks slowed by 40 ms before a zone
+  stops receiving, the same build returned a false 412 within four seconds.

@@ -29,7 +29,8 @@ var (
 	bulkProfile  = laneProfile{
 		class: rpc.ClassBulk, maxBatchBytes: MaxSegmentSize + BlockSize, minHedgeDelay: 400 * time.Millisecond, fifthCopyTimeout: 500 * time.Millisecond,
 	}
-	backgroundProfile = laneProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: appendTimeout, fifthCopyTimeout: 2 * time.Second}
+	// Compaction does not hedge: its delays come from the throttle, and each piece has a timeout.
+	backgroundProfile = laneProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: extentLease, fifthCopyTimeout: 2 * time.Second}
 )
 
 const (

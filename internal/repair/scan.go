@@ -127,7 +127,11 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if time.Now().Before(lastFailure.retryAt) {
 		return
 	}
-	if s.candidates = append(s.candidates, candidate{id, shard, len(intact)}); len(s.candidates) >= 2*maxQueueLength {
+	copyCount := len(intact)
+	if next.kind == stepSeal {
+		copyCount = min(copyCount, minReachableCopies-1) // The table does not know which copies are whole.
+	}
+	if s.candidates = append(s.candidates, candidate{id, shard, copyCount}); len(s.candidates) >= 2*maxQueueLength {
 		s.trimCandidates()
 	}
 }

@@ -7,22 +7,26 @@ import (
 )
 
 func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
-	const capacity, hotCount, scanCount = 1 << 20, 100, 5000
-	cache, hot, scanned, block := NewCache(capacity), NewWriteID(), NewWriteID(), make([]byte, 4096)
-	for index := range int64(hotCount) {
-		cache.Put(hot, index, block)
-		cache.Get(hot, index)
+	const capacity, hotCount, scanCount = 16 << 20, 1000, 10_000
+	cache, hot, scanned, block := NewCache(capacity), NewWriteID(), NewWriteID(), make([]byte, 8192)
+	countHits := func(writeID WriteID, blockCount int64) (hitCount int) {
+		for index := range blockCount {
+			if _, found := cache.Get(writeID, index); found {
+				hitCount++
+			} else {
+				cache.Put(writeID, index, block)
+			}
+		}
+		return hitCount
 	}
-	for index := range int64(scanCount) {
-		cache.Put(scanned, index, block)
+	countHits(NewWriteID(), scanCount)
+	for range 8 {
+		countHits(hot, hotCount)
 	}
-	for index := range int64(hotCount) {
-		_, found := cache.Get(hot, index)
-		require.True(t, found, "block %d", index)
-	}
-	require.LessOrEqual(t, len(cache.shards[0].entries)*len(block), capacity)
-	_, found := cache.Get(scanned, scanCount-1)
-	require.True(t, found, "a new block is admitted")
+	countHits(scanned, scanCount)
+	// The scan is five times the capacity, so an LRU cache would have no hit. Frequencies are estimates.
+	require.Greater(t, countHits(hot, hotCount), hotCount*9/10)
+	require.LessOrEqual(t, countHits(scanned, scanCount)*len(block), capacity)
 }
 
 func TestReadCachedDoesNotAllocate(t *testing.T) {

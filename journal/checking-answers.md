@@ -27,11 +27,14 @@ ETag that parses. The generator now sends `If-Match` without quotes, so that Cep
 ## Keeping Porcupine's search small
 
 A write with an unknown outcome never returns, so k of them give 2^k orders, and an outage produces
-hundreds. Three reductions keep the result exact:
+hundreds. Four reductions keep the result exact:
 
 1. An unknown PUT whose value somebody read is a success that ended with that read.
 2. Unobserved ones are interchangeable. The model counts them, and spends one only to explain a 404 or 412.
 3. Of the reads of one value, only the first to return and the last to be called constrain the order.
+4. A value may not be replaced while reads of it remain. This came last: a manifest with 13 writers that
+   were all delayed by faults (3,271 operations) had timed out after 2 minutes, because the search tried
+   every subset of them before it reached the read that excluded its first choice.
 
 100,000 random histories gave the same verdict with and without the reductions.
 

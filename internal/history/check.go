@@ -46,7 +46,7 @@ func checkKey(key string, history *keyHistory, timeout time.Duration) error {
 		return err
 	}
 	slices.SortFunc(operations, func(a, b *Operation) int { return cmp.Compare(a.Call, b.Call) })
-	inputs := buildCheckerInputs(operations)
+	registerModel, inputs := newRegisterModel(operations), buildCheckerInputs(operations)
 	switch porcupine.CheckOperationsTimeout(registerModel, inputs, timeout) {
 	case porcupine.Ok:
 		return nil
@@ -80,7 +80,7 @@ func buildCheckerInputs(operations []*Operation) []porcupine.Operation {
 }
 
 // formatViolation prints the operations around the first response that the longest legal order
-// cannot explain.
+// cannot explain, and any read that still needs the last value of that order.
 func formatViolation(operations []*Operation, info porcupine.LinearizationInfo) string {
 	var longest []int
 	for _, order := range slices.Concat(info.PartialLinearizations()...) {
@@ -89,8 +89,12 @@ func formatViolation(operations []*Operation, info porcupine.LinearizationInfo) 
 		}
 	}
 	isOrdered := make([]bool, len(operations)+1)
+	var lastValue string
 	for _, index := range longest {
 		isOrdered[index] = true
+		if index < len(operations) && operations[index].Request.Kind == Put && operations[index].Response.Outcome == OK {
+			lastValue = operations[index].Request.Value
+		}
 	}
 	violation := -1
 	for index, operation := range operations {
@@ -100,12 +104,12 @@ func formatViolation(operations []*Operation, info porcupine.LinearizationInfo) 
 		}
 	}
 	var report strings.Builder
-	for index := max(0, violation-reportContext); index < min(len(operations), violation+reportContext); index++ {
-		marker := "  "
-		if index == violation {
-			marker = "> "
+	for index, operation := range operations {
+		if index == violation || (!isOrdered[index] && operation.isSuccessfulRead() && operation.Response.Value == lastValue) {
+			fmt.Fprintln(&report, ">", operation)
+		} else if max(index-violation, violation-index) <= reportContext {
+			fmt.Fprintln(&report, " ", operation)
 		}
-		fmt.Fprintln(&report, marker, operations[index])
 	}
 	return report.String()
 }

@@ -104,6 +104,20 @@ func TestCheckFindsViolationAmongManyUnknownWrites(t *testing.T) {
 	require.Regexp(t, `> .* GET k +-> ok old`, err.Error())
 }
 
+func TestCheckOrdersManyConcurrentWrites(t *testing.T) {
+	const writerCount = 40
+	recorder := NewRecorder()
+	for index := range writerCount {
+		recorder.Begin(put(fmt.Sprint(index), OK).request)
+	}
+	for id := range writerCount {
+		recorder.End(id, Response{Outcome: OK})
+	}
+	// The write that was called first must be ordered last.
+	recorder.End(recorder.Begin(get("0").request), get("0").response)
+	require.NoError(t, Check(recorder.Operations(), time.Minute))
+}
+
 // checkWithoutReductions is the reference: every operation is searched, and an unknown write never returns.
 func checkWithoutReductions(operations []Operation) bool {
 	var inputs []porcupine.Operation

@@ -23,6 +23,10 @@ type registerState struct {
 	pendingPuts    int
 	pendingCreates int
 	pendingDeletes int
+	// remainingReads counts the reads of value that are not ordered yet. A value never returns, so
+	// replacing it before then cannot succeed. Refusing that at once spares the search every subset
+	// of the concurrent writes.
+	remainingReads int
 	// ended is set by the marker that follows the last response.
 	ended bool
 }
@@ -30,25 +34,46 @@ type registerState struct {
 // endMarker is the input of the operation that follows every response.
 type endMarker struct{}
 
-var registerModel = (&porcupine.NondeterministicModel{
-	Init: func() []any { return []any{registerState{}} },
-	Step: func(state, input, _ any) []any { return state.(registerState).computeSuccessors(input) },
-}).ToModel()
+// newRegisterModel returns the model of a key whose history is operations.
+func newRegisterModel(operations []*Operation) porcupine.Model {
+	readCounts := map[string]int{}
+	for _, operation := range operations {
+		if operation.isSuccessfulRead() {
+			readCounts[operation.Response.Value]++
+		}
+	}
+	return (&porcupine.NondeterministicModel{
+		Init: func() []any { return []any{registerState{}} },
+		Step: func(state, input, _ any) (successors []any) {
+			current := state.(registerState)
+			operation, isOperation := input.(*Operation)
+			if !isOperation || current.ended {
+				return []any{registerState{ended: true}}
+			}
+			for _, next := range current.computeSuccessors(operation) {
+				switch {
+				case next.value != current.value && current.remainingReads > 0:
+					continue
+				case next.value != current.value:
+					next.remainingReads = readCounts[next.value]
+				case operation.isSuccessfulRead():
+					next.remainingReads--
+				}
+				successors = append(successors, next)
+			}
+			return successors
+		},
+	}).ToModel()
+}
 
-func (s registerState) computeSuccessors(input any) []any {
-	operation, isOperation := input.(*Operation)
-	switch {
-	case !isOperation:
-		return []any{registerState{ended: true}}
-	case s.ended:
-		return []any{s}
-	case operation.Response.Outcome == Unknown:
+func (s registerState) computeSuccessors(operation *Operation) []registerState {
+	if operation.Response.Outcome == Unknown {
 		return s.applyUnknown(&operation.Request)
 	}
 	if next, isLegal := s.applyCompleted(operation); isLegal {
-		return []any{next}
+		return []registerState{next}
 	}
-	var successors []any
+	var successors []registerState
 	for _, state := range s.applyPending() {
 		if next, isLegal := state.applyCompleted(operation); isLegal {
 			successors = append(successors, next)
@@ -59,7 +84,7 @@ func (s registerState) computeSuccessors(input any) []any {
 
 // applyUnknown handles a write with an unknown outcome and an unobserved value. One with IfMatch is
 // legal only where it has an effect, or after the end marker; this excludes equivalent orders.
-func (s registerState) applyUnknown(request *Request) []any {
+func (s registerState) applyUnknown(request *Request) []registerState {
 	switch {
 	case request.IfMatch != "" && request.IfMatch != s.value:
 		return nil
@@ -74,7 +99,7 @@ func (s registerState) applyUnknown(request *Request) []any {
 	default:
 		s.pendingPuts++
 	}
-	return []any{s}
+	return []registerState{s}
 }
 
 // applyPending returns the states that one pending write reaches. A longer sequence explains no

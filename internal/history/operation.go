@@ -92,6 +92,8 @@ func (o *Operation) isWrite() bool {
 	return o.Request.Kind == Put || o.Request.Kind == Delete
 }
 
+func (o *Operation) isSuccessfulRead() bool { return !o.isWrite() && o.Response.Outcome == OK }
+
 // String formats the operation on one line.
 func (o *Operation) String() string {
 	var line strings.Builder

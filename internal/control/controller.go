@@ -198,7 +198,7 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 	isQueued := false
 	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
-		node := snapshot.Map.FindNodeByName(registration.Name)
+		node := snapshot.FindNodeByName(registration.Name)
 		if !isRegistered(node, registration) {
 			if isQueued {
 				return false, nil

@@ -262,7 +262,7 @@ func TestLargeBodySpansExtentsAndIsObservedInOrder(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(object.Data, observed))
 		object.Segments = written.Segments
-		require.NotEqual(t, object.Segments[0].ExtentId, object.Segments[len(object.Segments)-1].ExtentId)
+		require.True(t, slices.ContainsFunc(object.Segments, func(segment *extent.Segment) bool { return extent.ID(segment.ExtentId) != object.GetExtent() }))
 		cluster.Nodes[5].RequireReadable(object)
 	})
 }

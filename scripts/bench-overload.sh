@@ -14,7 +14,8 @@ bench_flags=(--cluster "$cluster_file" --json --quiet --read-back=false "${@:2}"
 run_step() {
   "${TYTO:-bin/tyto}" bench "${bench_flags[@]}" --connections "$1" --rate "$2" |
     jq --compact-output '{wrong_answers} + (.steps[0] | {
-      offered: (.target_rate | round), served: (.requests_per_second | round), unsent, error_counts,
+      offered: (.target_rate | round), served: (.requests_per_second | round), served_puts: (.latencies.PUT.count / .seconds | round),
+      unsent, error_counts,
       server_us: (.server_cpu_us_per_request | round), resident_mib: (.server_memory_bytes / 1048576 | round), longest_gap_ms})'
 }
 

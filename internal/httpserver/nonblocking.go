@@ -9,7 +9,7 @@ import (
 
 func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 	for {
-		count, err := readDescriptor(descriptor, buffer)
+		count, err := unix.Read(int(descriptor), buffer)
 		switch {
 		case err == nil && count == 0:
 			return 0, io.EOF
@@ -21,4 +21,11 @@ func readNonblocking(descriptor uintptr, buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+}
+
+// writeNonblocking returns how many bytes the socket accepted. The blocking write of the rest reports
+// any error.
+func writeNonblocking(descriptor uintptr, head, body []byte) int {
+	count, _ := unix.Writev(int(descriptor), [][]byte{head, body})
+	return max(count, 0)
 }

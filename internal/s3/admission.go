@@ -16,9 +16,11 @@ const (
 	// overloadDelay is how long demand may exceed the slots before they are enforced. It is longer than
 	// a failover, so the requests that pile up behind one are delayed but not refused.
 	overloadDelay = 2 * time.Second
-	// A request holds its slot for one or two slotPeriods at most. After that it is waiting for a slow
-	// client or a failed shard rather than using the node, and must not keep others out.
-	slotPeriod = 125 * time.Millisecond
+	// A request holds its slot for one or two periods at most. After that it is waiting for a slow
+	// client or a failed shard rather than using the node, and must not keep others out. A period must
+	// exceed the latency with every slot in use, or the slots limit nothing.
+	readSlotPeriod  = 125 * time.Millisecond
+	writeSlotPeriod = time.Second
 	// queueTimeout also paces refusals, each of which costs a fifth of a request's CPU. Together with
 	// the timeout of package object, it is under five seconds.
 	queueTimeout = 400 * time.Millisecond
@@ -41,8 +43,9 @@ func (l *limit) release(amount int64) { l.used.Add(-amount) }
 
 // gate admits requests. Unless overload is sustained, that costs one atomic addition each way.
 type gate struct {
-	slotCount int
-	origin    time.Time
+	slotCount  int
+	slotPeriod time.Duration
+	origin     time.Time
 	// demand counts the requests that are admitted or waiting.
 	demand limit
 	// relaxedAt is about the last time, since origin, at which demand fitted into the slots.
@@ -71,7 +74,9 @@ type ticket struct {
 	period int64
 }
 
-func newGate(slotCount int) *gate { return &gate{slotCount: slotCount, origin: time.Now()} }
+func newGate(slotCount int, slotPeriod time.Duration) *gate {
+	return &gate{slotCount: slotCount, slotPeriod: slotPeriod, origin: time.Now()}
+}
 
 // enter admits a request that arrived at now, or refuses it within queueTimeout.
 func (g *gate) enter(now time.Time) (_ ticket, isAdmitted bool) {
@@ -120,7 +125,7 @@ func (g *gate) waitForSlot(now time.Time) (period int64) {
 
 func (g *gate) grantSlotsLocked() {
 	now := time.Now()
-	period := int64(now.Sub(g.origin)/slotPeriod) + 1
+	period := int64(now.Sub(g.origin)/g.slotPeriod) + 1
 	for range min(period-g.period, 2) {
 		g.current, g.previous = 0, g.current
 	}
@@ -137,12 +142,17 @@ func (g *gate) grantSlotsLocked() {
 
 // leave ends the admission. It may be called again.
 func (t *ticket) leave() {
-	g, period := t.gate, t.period
-	if *t = (ticket{}); g == nil {
-		return
+	if t.gate != nil {
+		t.releaseSlot()
+		t.gate.demand.release(1)
+		t.gate = nil
 	}
-	g.demand.release(1)
-	if period == 0 {
+}
+
+// releaseSlot is for a request that becomes a long transfer, which the storage layer's memory budgets pace.
+func (t *ticket) releaseSlot() {
+	g, period := t.gate, t.period
+	if t.period = 0; period == 0 {
 		return
 	}
 	g.mutex.Lock()

@@ -24,7 +24,7 @@ type gateResults struct {
 // offerLoad sends one request each interval for duration, and records those of the last second. The
 // load continues for queueTimeout, so that no recorded request sees it end.
 func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index int)) *gateResults {
-	g, results, end := newGate(testSlotCount), &gateResults{}, time.Now().Add(duration)
+	g, results, end := newGate(testSlotCount, readSlotPeriod), &gateResults{}, time.Now().Add(duration)
 	var requests sync.WaitGroup
 	for index := 0; time.Now().Before(end.Add(queueTimeout)); index++ {
 		requests.Go(func() {

@@ -68,6 +68,7 @@ func (c *call) openPayload() (object.Payload, error) {
 	}
 	if payload.Size = source.size; source.size == object.UnknownSize || source.size > maxBufferedPayloadSize {
 		payload.Reader = source
+		c.ticket.releaseSlot()
 		return payload, nil
 	}
 	if payload.Data, err = c.readWholeBody(source, maxBufferedPayloadSize, object.ErrEntityTooLarge); err != nil {

@@ -76,7 +76,7 @@ func NewServer(config Config) *Server {
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
 	slotCount := slotsPerThread * runtime.GOMAXPROCS(0)
-	s.readGate, s.writeGate = newGate(slotCount), newGate(slotCount)
+	s.readGate, s.writeGate = newGate(slotCount, readSlotPeriod), newGate(slotCount, writeSlotPeriod)
 	s.calls.New = func() any { return new(call) }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{

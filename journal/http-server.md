@@ -1,0 +1,52 @@
+# The HTTP server
+
+## Problem
+
+Nine of ten requests of the main job are small GETs, and for a cache hit HTTP is nearly the whole cost. A
+hot manifest brings 50,000 mostly idle connections. The starting design chose fasthttp, and the first
+version (`52cceb2`) used it. Reading its serving loop (v1.80) showed three mismatches:
+
+- A connection keeps its read and write buffers while idle, and they must be large enough for signed
+  headers and a one-write response: 36 KiB. `ReduceMemoryUsage` frees them, but adds a one-byte read.
+- It sends `100 Continue`, and reads up to 8 KiB of the body, before the handler runs.
+- A streamed response is written after the handler has returned, out of reach of its metrics and logs.
+
+## Options
+
+Nine nodes on 24 cores of an otherwise idle 32-core machine, the generator on the other 8; GETs of 500
+cached objects of 4 to 16 KiB (`tyto bench --mix 1:0:0 --objects 500 --probes 0 --rate max,150000`), three
+alternating runs of 3 s, on `da054b6`. The figures are server CPU per request in µs, median [range]. The
+generator limits the closed loop, so its rate says little.
+
+| | at 150,000/s | closed loop |
+|---|---|---|
+| fasthttp | 86.9 [85.6-87.1] | 62.2 [60.2-65.1] |
+| **Own loop, a goroutine per connection** (chosen) | 77.2 [76.0-78.3] | 55.8 [53.6-57.0] |
+| with `RawSyscall` for reads and writes (`1b38e57`) | 75.9 [75.4-77.8] | 54.5 [53.8-57.9] |
+| that, plus one failing read per request | 77.7 [76.5-78.3] | 55.8 [51.6-56.3] |
+| Prototype event loop | **50.3** [50.2-51.5] | **48.7** [48.5-50.9] |
+
+One server with a stub store and 15,000 connections at 30,000 GETs a second had 680 to 701 MB resident on
+fasthttp, and 254 to 298 MB on the own loop. That is still about 17 KB per connection, presumably its stack.
+
+So the own loop saves 11% of the CPU and 60% of the memory, and costs an HTTP parser to maintain. The
+parser accepts only CRLF and one unambiguous length, and is fuzzed against `net/http`.
+
+## Wrong guesses
+
+- **System calls are not where the rest is.** Waiting without a first failing read, and hiding calls from
+  the scheduler, each gain about 1 µs, which is inside the range. `RawSyscall` needed `unsafe` and was
+  removed again. The wait stays, since it shares its code with releasing an idle connection's buffer.
+- **"An event loop can gain 6% at most."** That came from the profile of one saturated server: 64% in
+  `read` and `writev`, 4% in the scheduler. On a cluster below saturation the prototype saves 35%, and halves
+  the p99 (1.4 to 2.1 ms against 2.6 to 3.9). The likely cause is that Go wakes other threads for the
+  goroutines of each poll, and they spin and sleep again; the prototype wakes none.
+
+## Why the event loop is not built
+
+The prototype is three goroutines per node that block in `epoll_wait` and run the handler inline. It works
+only while nearly every request is a lease hit: a validation, a miss or a PUT stalls all connections of its
+loop, and it has no TLS, timeouts or partial reads. A real one needs a GET in `object` that fails instead of
+blocking, a hand-off to a goroutine for everything else, and sockets that move between its epoll set and
+Go's. The gain then applies to hits only: about 26 µs each at half load and 7 µs near saturation, where
+`mixed` costs about 125 µs per request. It is the largest remaining gain in this layer.

@@ -95,7 +95,9 @@ type ShardState struct {
 	StartBoundary uint64 `protobuf:"varint,5,opt,name=start_boundary,json=startBoundary,proto3" json:"start_boundary,omitempty"`
 	EndBoundary   uint64 `protobuf:"varint,6,opt,name=end_boundary,json=endBoundary,proto3" json:"end_boundary,omitempty"`
 	// The shard never serves again, and waits for its left neighbor to absorb it.
-	IsFrozen      bool `protobuf:"varint,7,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	IsFrozen bool `protobuf:"varint,7,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	// Absent for an initial shard.
+	Origin        *SplitOrigin `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,74 @@ func (x *ShardState) GetIsFrozen() bool {
 	return false
 }
 
+func (x *ShardState) GetOrigin() *SplitOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// SplitOrigin identifies the log entry that created a shard.
+type SplitOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ParentId      uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitOrigin) Reset() {
+	*x = SplitOrigin{}
+	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitOrigin) ProtoMessage() {}
+
+func (x *SplitOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitOrigin.ProtoReflect.Descriptor instead.
+func (*SplitOrigin) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SplitOrigin) GetParentId() uint64 {
+	if x != nil {
+		return x.ParentId
+	}
+	return 0
+}
+
+func (x *SplitOrigin) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SplitOrigin) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Entry is one Raft log entry.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +263,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	mi := &file_internal_journal_journal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +275,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	mi := &file_internal_journal_journal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +288,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{1}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -260,7 +330,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_internal_journal_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +342,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +355,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{2}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SplitCommand) GetKey() []byte {
@@ -314,7 +384,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_internal_journal_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +396,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +409,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{3}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogFrame) GetRecords() []*LogRecord {
@@ -374,7 +444,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_journal_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +456,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +469,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogRecord) GetShardId() uint64 {
@@ -456,7 +526,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_journal_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +538,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +551,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{5}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Envelope) GetFromStore() uint64 {
@@ -541,7 +611,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_journal_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +623,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +636,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{6}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Message) GetShardId() uint64 {
@@ -719,7 +789,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +801,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +814,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{7}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRequest) GetToStore() uint64 {
@@ -799,7 +869,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +881,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +894,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotResponse) GetIsInstalled() bool {
@@ -845,7 +915,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +927,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +940,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MergeCommand) GetRight() *ShardState {
@@ -898,7 +968,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +980,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +993,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() []byte {
@@ -951,7 +1021,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1033,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1046,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeRequest) GetCommand() *MergeCommand {
@@ -1004,7 +1074,7 @@ type MergeResponse struct {
 
 func (x *MergeResponse) Reset() {
 	*x = MergeResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1086,7 @@ func (x *MergeResponse) String() string {
 func (*MergeResponse) ProtoMessage() {}
 
 func (x *MergeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1099,7 @@ func (x *MergeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeResponse.ProtoReflect.Descriptor instead.
 func (*MergeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeResponse) GetIsLeader() bool {
@@ -1056,7 +1126,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1138,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1151,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SurveyResponse) GetStore() uint64 {
@@ -1112,7 +1182,7 @@ type ReplicaSurvey struct {
 
 func (x *ReplicaSurvey) Reset() {
 	*x = ReplicaSurvey{}
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1194,7 @@ func (x *ReplicaSurvey) String() string {
 func (*ReplicaSurvey) ProtoMessage() {}
 
 func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1207,7 @@ func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSurvey.ProtoReflect.Descriptor instead.
 func (*ReplicaSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaSurvey) GetState() *ShardState {
@@ -1189,7 +1259,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1271,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1284,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RebuildRequest) GetToStore() uint64 {
@@ -1249,7 +1319,7 @@ var File_internal_journal_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\x90\x02\n" +
+	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\xc3\x02\n" +
 	"\n" +
 	"ShardState\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12'\n" +
@@ -1258,7 +1328,12 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\x12%\n" +
 	"\x0estart_boundary\x18\x05 \x01(\x04R\rstartBoundary\x12!\n" +
 	"\fend_boundary\x18\x06 \x01(\x04R\vendBoundary\x12\x1b\n" +
-	"\tis_frozen\x18\a \x01(\bR\bisFrozen\"Y\n" +
+	"\tis_frozen\x18\a \x01(\bR\bisFrozen\x121\n" +
+	"\x06origin\x18\b \x01(\v2\x19.tyto.journal.SplitOriginR\x06origin\"T\n" +
+	"\vSplitOrigin\x12\x1b\n" +
+	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1363,48 +1438,50 @@ func file_internal_journal_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_journal_journal_proto_goTypes = []any{
 	(Kind)(0),                // 0: tyto.journal.Kind
 	(*ShardState)(nil),       // 1: tyto.journal.ShardState
-	(*Entry)(nil),            // 2: tyto.journal.Entry
-	(*SplitCommand)(nil),     // 3: tyto.journal.SplitCommand
-	(*LogFrame)(nil),         // 4: tyto.journal.LogFrame
-	(*LogRecord)(nil),        // 5: tyto.journal.LogRecord
-	(*Envelope)(nil),         // 6: tyto.journal.Envelope
-	(*Message)(nil),          // 7: tyto.journal.Message
-	(*SnapshotRequest)(nil),  // 8: tyto.journal.SnapshotRequest
-	(*SnapshotResponse)(nil), // 9: tyto.journal.SnapshotResponse
-	(*MergeCommand)(nil),     // 10: tyto.journal.MergeCommand
-	(*Row)(nil),              // 11: tyto.journal.Row
-	(*MergeRequest)(nil),     // 12: tyto.journal.MergeRequest
-	(*MergeResponse)(nil),    // 13: tyto.journal.MergeResponse
-	(*SurveyResponse)(nil),   // 14: tyto.journal.SurveyResponse
-	(*ReplicaSurvey)(nil),    // 15: tyto.journal.ReplicaSurvey
-	(*RebuildRequest)(nil),   // 16: tyto.journal.RebuildRequest
-	(*topology.Shard)(nil),   // 17: tyto.topology.Shard
+	(*SplitOrigin)(nil),      // 2: tyto.journal.SplitOrigin
+	(*Entry)(nil),            // 3: tyto.journal.Entry
+	(*SplitCommand)(nil),     // 4: tyto.journal.SplitCommand
+	(*LogFrame)(nil),         // 5: tyto.journal.LogFrame
+	(*LogRecord)(nil),        // 6: tyto.journal.LogRecord
+	(*Envelope)(nil),         // 7: tyto.journal.Envelope
+	(*Message)(nil),          // 8: tyto.journal.Message
+	(*SnapshotRequest)(nil),  // 9: tyto.journal.SnapshotRequest
+	(*SnapshotResponse)(nil), // 10: tyto.journal.SnapshotResponse
+	(*MergeCommand)(nil),     // 11: tyto.journal.MergeCommand
+	(*Row)(nil),              // 12: tyto.journal.Row
+	(*MergeRequest)(nil),     // 13: tyto.journal.MergeRequest
+	(*MergeResponse)(nil),    // 14: tyto.journal.MergeResponse
+	(*SurveyResponse)(nil),   // 15: tyto.journal.SurveyResponse
+	(*ReplicaSurvey)(nil),    // 16: tyto.journal.ReplicaSurvey
+	(*RebuildRequest)(nil),   // 17: tyto.journal.RebuildRequest
+	(*topology.Shard)(nil),   // 18: tyto.topology.Shard
 }
 var file_internal_journal_journal_proto_depIdxs = []int32{
-	17, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
-	5,  // 1: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
-	2,  // 2: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
-	7,  // 3: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
-	0,  // 4: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
-	2,  // 5: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
-	1,  // 6: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
-	1,  // 7: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	1,  // 8: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
-	11, // 9: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
-	10, // 10: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	17, // 11: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	15, // 12: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
-	1,  // 13: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	1,  // 14: tyto.journal.RebuildRequest.missed_split:type_name -> tyto.journal.ShardState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
+	2,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
+	6,  // 2: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
+	3,  // 3: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
+	8,  // 4: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
+	0,  // 5: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
+	3,  // 6: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
+	1,  // 7: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
+	1,  // 8: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
+	1,  // 9: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	12, // 10: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	11, // 11: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	18, // 12: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	16, // 13: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
+	1,  // 14: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
+	1,  // 15: tyto.journal.RebuildRequest.missed_split:type_name -> tyto.journal.ShardState
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }
@@ -1418,7 +1495,7 @@ func file_internal_journal_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journal_proto_rawDesc), len(file_internal_journal_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ import (
 type recovery struct {
 	// isComplete allows the replica to handle Raft messages.
 	isComplete bool
+	// isFirstReplica is set if a snapshot created the group and the store has no trace of an earlier one.
+	isFirstReplica bool
 	// nonce identifies the reports that answer this group's polls.
 	nonce int64
 	// reports holds each store's latest report.
@@ -80,8 +82,19 @@ func (g *group) findInDirectory() *topology.Shard {
 	return listed
 }
 
+// isNewerThanStart reports whether a replica that missed the split that created its shard can skip
+// recovery, for the same reason as one that applied the split.
+func (g *group) isNewerThanStart() bool {
+	origin := g.state.GetOrigin()
+	parent := g.store.groups[origin.GetParentId()]
+	return g.recovery.isFirstReplica && parent != nil && parent.recovery.isCommittedAfterStart(position{origin.Term, origin.Index})
+}
+
 func (g *group) advanceRecovery() {
-	if start := g.getRecoveryStart(); g.store.now < start {
+	if g.isNewerThanStart() {
+		g.recovery.isComplete = true
+		g.postponeElection()
+	} else if start := g.getRecoveryStart(); g.store.now < start {
 		g.advanceAt(start)
 	} else {
 		g.sendPolls()

@@ -171,6 +171,10 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 		return nil
 	}
 	w.closeMachine()
+	_, wasRemoved, err := getValue(store.db, makeTombstoneKey(g.id))
+	if err != nil {
+		return err
+	}
 	if err := store.db.Ingest(context.Background(), snapshot.paths); err != nil {
 		return err
 	}
@@ -183,6 +187,11 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 	}
 	store.metrics.snapshots.Inc()
 	g.logger.Info("installed a snapshot", "index", snapshot.state.AppliedIndex, "file_count", len(snapshot.paths))
-	store.update(func() { g.state, g.incoming, g.election.lastHeard = snapshot.state, nil, store.now })
+	store.update(func() {
+		g.state, g.incoming, g.election.lastHeard = snapshot.state, nil, store.now
+		if previous.AppliedIndex == 0 {
+			g.recovery.isFirstReplica = !wasRemoved
+		}
+	})
 	return w.openMachine()
 }

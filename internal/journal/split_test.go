@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 func TestSplitDividesKeysAndCopiesLocalState(t *testing.T) {
@@ -113,5 +114,25 @@ func TestLeaderMeasuresSizeLoadAndMedianKey(t *testing.T) {
 		require.Less(t, string(load.Keys[0]), "001000")
 		require.Greater(t, string(load.Keys[len(load.Keys)-1]), "002000")
 		require.Equal(t, journal.Load{}, replica.TakeLoad())
+	})
+}
+
+func TestReplicaThatMissedASplitCompletesABareMajority(t *testing.T) {
+	runCluster(t, shortLog, func(t *testing.T, c *testCluster) {
+		c.put(1, "z", "value")
+		time.Sleep(time.Second)
+		followers := c.listOthers(c.WaitForLeader(1))
+		for _, sender := range c.Nodes {
+			c.Network.SetConditions(sender.Name, followers[0].Name, rpc.Conditions{Loss: 1})
+		}
+		require.NoError(t, c.getLeaderReplica(1).Split(t.Context(), []byte("m"), 2))
+		c.putMany(1, "a", 1000, 1000)
+		time.Sleep(5 * time.Second)
+		for _, node := range followers[1:5] {
+			c.Crash(node)
+		}
+		c.Network.Heal()
+		time.Sleep(5 * time.Second)
+		c.put(2, "z", "new")
 	})
 }

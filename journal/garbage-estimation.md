@@ -46,6 +46,21 @@ Nine nodes on one busy 32-core machine, one run. Sizes are of all extent files, 
 
 The sawtooth is the 30 s for which an extent stays open. No answer was wrong and no request failed.
 
+At a high rate, on a quiet 32-core machine with nine nodes on 24 cores: `steady` with 30,000 objects at
+70,000 requests/s for 85 s, which writes about 58 MB/s. Three runs, with no error and no wrong answer:
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| Extent files at 40, 50, 60, 70, 80 s, GB | 12.9, 16.2, 12.0, 12.9, 15.8 | 12.9, 13.0, 11.6, 14.9, 12.0 | 13.4, 14.7, 14.1, 14.4, 17.3 |
+| Scanned from 40 to 80 s, MB/s | 72 | 54 | 67 |
+| Copied, as a share of scanned | 1.7% | 2.6% | 1.9% |
+| GET p99, ms | 92 | 133 | 135 |
+
+Without compaction the files would have reached about 25 GB. So it keeps pace, but the runs are too short to
+show a level, and the p99 is far above the limit. How much of that is compaction was not measured. Its work
+comes in bursts, because all writers started together and close their extents together. The small data set
+dies within seconds, so these runs say little about the cost of copying.
+
 ## What went wrong
 
 A pass works from a page of rows that can be seconds old. For an extent that had been deleted meanwhile it

@@ -41,6 +41,26 @@ are CPU µs per operation for the whole process, from three alternating runs, wi
   `TestResultsDoNotDependOnTheStateInMemory` compares a replica that keeps it with one that loses it after
   every command.
 
+## Batches in flight
+
+A gateway limits its batches in flight to a shard, and commands that find the limit reached form the next
+batch. The first limit was 4, on the guess that fewer and larger batches save CPU. At 10,000 PUT/s a limit
+of 1 gave 7 to 9 commands per batch, 4 gave 3 to 4, and 32 gave 1.1; yielding the processor before sending
+raised the last to 2.5. On the busy machine no difference in CPU showed. So 4 and 32 were compared on a
+quiet 32-core one: nine nodes on 24 cores, `ingest` into one shard, steps of 4 s, three alternating runs.
+The host took CPU away during the first.
+
+| | limit 4 | limit 32 |
+|---|---|---|
+| 15,000 PUT/s: p50, ms | 26.8, 15.2, 14.7 | 14.7, 13.4, 12.4 |
+| 15,000 PUT/s: p99, ms | 85, 83, 75 | 75, 75, 73 |
+| 15,000 PUT/s: server CPU per PUT, µs | 702, 623, 607 | 665, 631, 585 |
+| Closed loop, PUT/s | 46,458; 62,472; 62,406 | 55,189; 64,718; 62,501 |
+| Closed loop: server CPU per PUT, µs | 288, 213, 205 | 244, 216, 213 |
+
+The guess was wrong: the transport coalesces writes and the journal joins batches into entries, so batching
+here saves nothing measurable, and waiting for a free slot costs 2 ms. The limit is now 32.
+
 ## Not done
 
 - An upload that starts and completes inside one journal batch needs no upload or part row at all. Followers

@@ -11,8 +11,9 @@ import (
 
 const (
 	// maxBatchesInFlight is per client and shard. Commands that arrive while that many batches
-	// await replies form the next batch, so batches grow with the load and need no timer.
-	maxBatchesInFlight = 4
+	// await replies form the next batch, so batches grow with the load and need no timer. A
+	// lower limit adds latency and saves no CPU; see journal/metadata-costs.md.
+	maxBatchesInFlight = 32
 	maxBatchCommands   = 1000
 	maxBatchSize       = 512 << 10
 	// maxQueuedCommands sheds load at the client when a shard cannot keep up.

@@ -27,6 +27,12 @@ func newDecommissionCommand() *cobra.Command {
 			for previous := (admin.DrainProgress{}); ; {
 				start := time.Now()
 				progress, err := client.Decommission(ctx, name)
+				// The node that answered so far may be exiting, because it has been removed too.
+				if err != nil && ctx.Err() == nil {
+					if client, err = connection.connect(ctx); err == nil {
+						progress, err = client.Decommission(ctx, name)
+					}
+				}
 				if err != nil {
 					return err
 				}

@@ -33,7 +33,7 @@ func TestPausedOrIsolatedGatewayNeverServesItsLeasedVersion(t *testing.T) {
 		return string(body), err
 	}
 	getHitCount := func() float64 {
-		return sumCounter(t, cluster, "tyto_coherence_lease_hits_total", []devcluster.Node{gateway})
+		return cluster.SumCounter("tyto_coherence_lease_hits_total", []devcluster.Node{gateway})
 	}
 	waitForLeasedHit := func(expected string) {
 		before := getHitCount()

@@ -15,12 +15,9 @@ import (
 	"github.com/tyto-store/tyto/test/clustertest"
 )
 
-// writeHeavy keeps writes and deletes in flight at the moment of a crash.
-var writeHeavy = workload.Config{Workload: "steady", Mix: "4:4:1"}
-
 func TestAcknowledgedWritesSurviveKillOfEveryNode(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
-	load := cluster.StartLoad(writeHeavy)
+	load := cluster.StartLoad(clustertest.WriteHeavy)
 	for range 2 {
 		cluster.Apply(cluster.Kill, devcluster.AllNodes)
 		load.Stop()
@@ -40,7 +37,7 @@ func restartNodes(cluster *clustertest.Cluster, nodes []devcluster.Node) {
 
 func TestAcknowledgedWritesSurviveLossOfZoneAndDataDisk(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
-	load := cluster.StartLoad(writeHeavy)
+	load := cluster.StartLoad(clustertest.WriteHeavy)
 	// All nodes stop at once, so that nothing is copied after the loss and no cache survives it.
 	cluster.Apply(cluster.Kill, devcluster.AllNodes)
 	load.Stop()
@@ -55,7 +52,7 @@ func TestAcknowledgedWritesSurviveLossOfZoneAndDataDisk(t *testing.T) {
 
 func TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
-	load := cluster.StartLoad(writeHeavy)
+	load := cluster.StartLoad(clustertest.WriteHeavy)
 	leader := cluster.GetNodes(cluster.GetObjectLeaders()...)[0]
 	zone := cluster.GetOtherNodes(leader.Zone)[0].Zone
 	cluster.Apply(cluster.Kill, leader.Name, zone)
@@ -79,7 +76,7 @@ func TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk(t *testing.T) {
 
 func TestServiceContinuesWhenZoneAndDiskFailUnderLoad(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
-	load := cluster.StartLoad(writeHeavy)
+	load := cluster.StartLoad(clustertest.WriteHeavy)
 	cluster.Apply(cluster.Kill, "b")
 	cluster.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: admin.JournalDisk}, "a3")
 	load.WaitForProgress(cluster.GetOtherNodes("b"))

@@ -35,7 +35,7 @@ func TestShardsSplitUnderLoadAndMergeWhenIdle(t *testing.T) {
 
 func TestRecoverRebuildsShardsThatLostTheirMajority(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
-	load := cluster.StartLoad(writeHeavy)
+	load := cluster.StartLoad(clustertest.WriteHeavy)
 	load.Stop()
 	shardCount := len(cluster.WaitUntilHealthy().Shards)
 	cluster.Apply(cluster.Kill, "a", "b1", "c1")

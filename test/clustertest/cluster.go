@@ -3,9 +3,11 @@
 package clustertest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -206,4 +208,18 @@ func (c *Cluster) GetObjectLeaders() (leaders []string) {
 	})
 	slices.Sort(leaders)
 	return slices.Compact(leaders)
+}
+
+// SumCounter adds up the values that nodes report for a metric.
+func (c *Cluster) SumCounter(name string, nodes []devcluster.Node) (sum float64) {
+	for _, node := range nodes {
+		metrics, err := c.GetAdminClient(node).Fetch(c.t.Context(), http.MethodGet, "/metrics", nil)
+		require.NoError(c.t, err)
+		_, line, _ := bytes.Cut(metrics, []byte("\n"+name+" "))
+		var value float64
+		_, err = fmt.Sscan(string(line), &value)
+		require.NoError(c.t, err, name)
+		sum += value
+	}
+	return sum
 }

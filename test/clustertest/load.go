@@ -18,6 +18,9 @@ import (
 	"github.com/tyto-store/tyto/internal/workload"
 )
 
+// WriteHeavy keeps writes and deletes in flight at the moment of a crash.
+var WriteHeavy = workload.Config{Workload: "steady", Mix: "4:4:1"}
+
 // Load is a workload on every node of a cluster, checked online and recorded for Porcupine.
 type Load struct {
 	*workload.Runner

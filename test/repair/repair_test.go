@@ -1,10 +1,9 @@
-package cluster_test
+package repair_test
 
 import (
 	"bytes"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -83,22 +82,9 @@ func waitForFiveCopies(t *testing.T, cluster *clustertest.Cluster) {
 	})
 }
 
-func sumCounter(t *testing.T, cluster *clustertest.Cluster, name string, nodes []devcluster.Node) (sum float64) {
-	for _, node := range nodes {
-		metrics, err := cluster.GetAdminClient(node).Fetch(t.Context(), http.MethodGet, "/metrics", nil)
-		require.NoError(t, err)
-		_, line, _ := bytes.Cut(metrics, []byte("\n"+name+" "))
-		var value float64
-		_, err = fmt.Sscan(string(line), &value)
-		require.NoError(t, err, name)
-		sum += value
-	}
-	return sum
-}
-
 func TestZoneAndTwoDisksFailAtOnce(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
-	load := cluster.StartLoad(writeHeavy)
+	load := cluster.StartLoad(clustertest.WriteHeavy)
 	cluster.Apply(cluster.Kill, "a")
 	cluster.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: "0"}, "b1", "b2")
 	load.WaitForProgress(cluster.GetOtherNodes("a"))
@@ -123,7 +109,7 @@ func TestReturningZoneCatchesUpWithoutRebuild(t *testing.T) {
 	scrub(t, cluster)
 	load := cluster.StartLoad(workload.Config{})
 	survivors := cluster.GetOtherNodes("b")
-	storedBefore := sumCounter(t, cluster, storedBytes, survivors)
+	storedBefore := cluster.SumCounter(storedBytes, survivors)
 	cluster.Apply(cluster.Kill, "b")
 	load.WaitForProgress(survivors)
 	cluster.WaitForStatus(func(status *admin.Status) error {
@@ -138,8 +124,8 @@ func TestReturningZoneCatchesUpWithoutRebuild(t *testing.T) {
 	waitForFiveCopies(t, cluster)
 
 	// The survivors stored up to four copies of each new byte, and the zone needs one or two.
-	newBytes := sumCounter(t, cluster, storedBytes, survivors) - storedBefore
-	copiedBytes := sumCounter(t, cluster, restoredBytes, cluster.GetNodes(devcluster.AllNodes))
+	newBytes := cluster.SumCounter(storedBytes, survivors) - storedBefore
+	copiedBytes := cluster.SumCounter(restoredBytes, cluster.GetNodes(devcluster.AllNodes))
 	require.Positive(t, copiedBytes)
 	require.Less(t, copiedBytes, newBytes)
 	load.Verify()
@@ -196,7 +182,7 @@ func TestDamagedJournalFilesAreFoundByScrubAndRebuilt(t *testing.T) {
 	for _, suffix := range []string{".log", ".sst"} {
 		t.Run(suffix, func(t *testing.T) {
 			cluster := clustertest.Start(t, devcluster.Config{})
-			load := cluster.StartLoad(writeHeavy)
+			load := cluster.StartLoad(clustertest.WriteHeavy)
 			// A clean stop flushes the state into tables. Three voters fail, one in each way.
 			cluster.Apply(cluster.Terminate, "b")
 			cluster.Apply(cluster.Restart, "b")
@@ -237,7 +223,7 @@ func listDisks(node devcluster.Node) []string {
 
 func TestNodeReturnsWithEmptyDisks(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
-	load := cluster.StartLoad(writeHeavy)
+	load := cluster.StartLoad(clustertest.WriteHeavy)
 	cluster.Apply(cluster.Kill, "b2")
 	for _, path := range listDisks(cluster.GetNodes("b2")[0]) {
 		require.NoError(t, os.RemoveAll(path))
@@ -268,7 +254,7 @@ func TestNodeReturnsWithOlderCopyOfItsDisks(t *testing.T) {
 	for _, isRunning := range []bool{false, true} {
 		t.Run(fmt.Sprint("copied while running: ", isRunning), func(t *testing.T) {
 			cluster := clustertest.Start(t, devcluster.Config{})
-			load := cluster.StartLoad(writeHeavy)
+			load := cluster.StartLoad(clustertest.WriteHeavy)
 			node := cluster.GetNodes(cluster.GetObjectLeaders()[0])[0]
 			if !isRunning {
 				cluster.Apply(cluster.Kill, node.Name)

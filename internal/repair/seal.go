@@ -40,6 +40,9 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 		return err
 	}
+	if err := c.extendWriteReplicas(ctx, plan, row, lengths, examined, length); err != nil {
+		return err
+	}
 	isFinal := isLengthFinal(plan.snapshot, row, lengths, length)
 	err = c.updateRow(ctx, row, func(row *extent.Row) {
 		row.ExaminedDisks = slices.Compact(slices.Sorted(slices.Values(append(row.ExaminedDisks, examined...))))
@@ -56,6 +59,34 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		c.sealedExtents.Inc()
 	}
 	return err
+}
+
+// extendWriteReplicas copies the end of the longest replica, examined[0], to the shorter ones before
+// length is recorded. Those bytes may never have been acknowledged, but an extent whose recorded end
+// is lost can be neither repaired nor compacted. It fails only if the other zone refuses them.
+func (c *coordinator) extendWriteReplicas(
+	ctx context.Context, plan *planner, row *extent.Row, lengths map[topology.DiskID]uint64, examined []topology.DiskID, length uint64,
+) error {
+	_, origin := plan.snapshot.FindDisk(examined[0])
+	var failure error
+	isInOtherZone := false
+	for _, disk := range examined[1:] {
+		if !slices.Contains(row.WriteDisks, disk) {
+			continue
+		}
+		var err error
+		if lengths[disk] < length {
+			request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: length, Sources: examined}
+			_, err = c.client.Restore(ctx, request, func(uint64, uint64) {})
+		}
+		if _, node := plan.snapshot.FindDisk(disk); node.GetZone() != origin.GetZone() {
+			failure, isInOtherZone = cmp.Or(failure, err), isInOtherZone || err == nil
+		}
+	}
+	if isInOtherZone {
+		return nil
+	}
+	return failure
 }
 
 // fenceReplicas returns the length of each replica that is now fenced.

@@ -125,3 +125,22 @@ func TestExtentThatALiveWriterHasForgottenIsStoppedAfterItLosesACopy(t *testing.
 		require.Zero(t, f.getSummary().UnsealedCount)
 	})
 }
+
+func TestUnacknowledgedEndThatOnlyOneZoneHasIsNotRecorded(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, content := f.writeTwoBatches()
+		for _, disk := range disks[2:4] {
+			f.TruncateReplica(disk, id, 8192)
+			f.GetDisk(disk).SetFull(true)
+		}
+		f.kill(f.gateway)
+		f.advance(10 * time.Second)
+		for index, disk := range disks[:2] {
+			f.GetDisk(disk).Fail()
+			f.SetDiskState(topology.DiskState_DISK_STATE_FAILED, disk)
+			f.GetDisk(disks[2+index]).ClearFaults()
+		}
+		f.restart(f.gateway)
+		f.waitUntilRepaired(time.Minute, id, content[:8192])
+	})
+}

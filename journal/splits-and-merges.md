@@ -14,6 +14,10 @@ directed tests had found neither.
    with five voters and the new shard could not, without any restart. The wrong guess was that a replica
    cannot tell a replayed split from a live one. It can: its recovery floor is at least as current as every
    entry committed before its start, so a split above the floor is new, and needs no poll.
+3. One simulation seed in 210 still ended that way: a survivor had missed the split and got the new shard by
+   snapshot. The shard's state now names the entry that created it, so the same comparison applies. One seed in
+   5,000 then had the parent merged away first, so a store remembers the floors of the replicas that it removes.
+   A store that never had the parent must still poll.
 
 A split flushes the memtable before the new shard starts. That costs a pause (a full memtable took 150 to
 180 ms to flush) and spares the replay a log that belongs to no replica.

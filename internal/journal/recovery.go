@@ -86,8 +86,15 @@ func (g *group) findInDirectory() *topology.Shard {
 // recovery, for the same reason as one that applied the split.
 func (g *group) isNewerThanStart() bool {
 	origin := g.state.GetOrigin()
-	parent := g.store.groups[origin.GetParentId()]
-	return g.recovery.isFirstReplica && parent != nil && parent.recovery.isCommittedAfterStart(position{origin.Term, origin.Index})
+	if origin == nil || !g.recovery.isFirstReplica {
+		return false
+	}
+	split := position{origin.Term, origin.Index}
+	if floor, wasRemoved := g.store.removedFloors[origin.ParentId]; wasRemoved && comparePositions(split, floor) > 0 {
+		return true
+	}
+	parent := g.store.groups[origin.ParentId]
+	return parent != nil && parent.recovery.isCommittedAfterStart(split)
 }
 
 func (g *group) advanceRecovery() {

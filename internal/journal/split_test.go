@@ -118,21 +118,27 @@ func TestLeaderMeasuresSizeLoadAndMedianKey(t *testing.T) {
 }
 
 func TestReplicaThatMissedASplitCompletesABareMajority(t *testing.T) {
-	runCluster(t, shortLog, func(t *testing.T, c *testCluster) {
-		c.put(1, "z", "value")
-		time.Sleep(time.Second)
-		followers := c.listOthers(c.WaitForLeader(1))
-		for _, sender := range c.Nodes {
-			c.Network.SetConditions(sender.Name, followers[0].Name, rpc.Conditions{Loss: 1})
-		}
-		require.NoError(t, c.getLeaderReplica(1).Split(t.Context(), []byte("m"), 2))
-		c.putMany(1, "a", 1000, 1000)
-		time.Sleep(5 * time.Second)
-		for _, node := range followers[1:5] {
-			c.Crash(node)
-		}
-		c.Network.Heal()
-		time.Sleep(5 * time.Second)
-		c.put(2, "z", "new")
-	})
+	for name, isParentMerged := range map[string]bool{"the parent exists": false, "the parent was merged": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, shortLog, func(t *testing.T, c *testCluster) {
+				c.split(1, "g", 2)
+				followers := c.listOthers(c.WaitForLeader(1), c.WaitForLeader(2))
+				for _, sender := range c.Nodes {
+					c.Network.SetConditions(sender.Name, followers[0].Name, rpc.Conditions{Loss: 1})
+				}
+				c.split(2, "m", 3)
+				if isParentMerged {
+					c.merge(1, 2)
+				}
+				c.putMany(1, "a", 1000, 1000)
+				time.Sleep(5 * time.Second)
+				for _, node := range followers[1:5] {
+					c.Crash(node)
+				}
+				c.Network.Heal()
+				time.Sleep(5 * time.Second)
+				c.put(3, "z", "new")
+			})
+		})
+	}
 }

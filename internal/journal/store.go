@@ -52,7 +52,9 @@ type Store struct {
 	// before the departure of any message that it causes.
 	now clock.Instant
 	// groups own disjoint ranges.
-	groups            map[topology.ShardID]*group
+	groups map[topology.ShardID]*group
+	// removedFloors keeps the recovery floor of each replica removed since the start, for its splits.
+	removedFloors     map[topology.ShardID]position
 	logQueue          logQueue
 	outbox            outbox
 	lastTick          clock.Instant
@@ -66,13 +68,14 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		config:   config,
-		logFiles: logFiles{config.Disk, path.Join(config.Directory, logDirectory), config.StoreID},
-		openedAt: config.Clock.Now(),
-		failed:   make(chan struct{}),
-		stopped:  make(chan struct{}),
-		groups:   make(map[topology.ShardID]*group),
-		logQueue: logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
+		config:        config,
+		logFiles:      logFiles{config.Disk, path.Join(config.Directory, logDirectory), config.StoreID},
+		openedAt:      config.Clock.Now(),
+		failed:        make(chan struct{}),
+		stopped:       make(chan struct{}),
+		groups:        make(map[topology.ShardID]*group),
+		removedFloors: make(map[topology.ShardID]position),
+		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
 	}
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.replicas.Store(&map[topology.ShardID]*Replica{})

@@ -309,6 +309,9 @@ func (w *worker) removeReplica(generation uint64) error {
 		*g.log = shardLog{}
 		g.enqueueRecord(nil, true)
 		delete(store.groups, g.id)
+		if g.recovery.isComplete {
+			store.removedFloors[g.id] = g.recovery.floor
+		}
 		g.signalChange()
 	})
 	return nil

@@ -115,7 +115,7 @@ func (s *Service) reclaimExtent(row *extent.Row, onEvacuationEnd func()) error {
 	if err != nil {
 		return err
 	}
-	if !clock.Sleep(s.ctx, s.config.Interval) {
+	if !clock.Sleep(s.ctx, max(s.config.Interval, row.GetDeletionDelay())) {
 		return s.ctx.Err()
 	}
 	return s.deleteExtent(row)

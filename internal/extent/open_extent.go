@@ -25,6 +25,16 @@ const (
 	maxTableAttempts = 20
 )
 
+// GetDeletionDelay returns how long an evacuated extent must keep its row, and with it the fences on
+// its disks (I12). The writer of a sealed, empty extent may return and append at offset 0, which a disk
+// without a fence accepts, and no shard has fenced the extent. The margin covers clock drift.
+func (r *Row) GetDeletionDelay() time.Duration {
+	if r.State == State_STATE_SEALED && r.Length == 0 {
+		return extentLease + extentLease/10
+	}
+	return 0
+}
+
 var errForeignRow = errors.New("the row belongs to another writer")
 
 // openExtent is the writer's state of one extent, from its allocation until it is closed. It belongs

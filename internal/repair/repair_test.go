@@ -236,6 +236,8 @@ func TestTwoReachableCopiesGetNoGracePeriod(t *testing.T) {
 func TestDrainingNodeIsEmptied(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, expected := f.describe(f.writeClosed(5000))
+		// Compaction keeps this row for minutes, and it has nothing to move.
+		require.NoError(t, f.Table.CreateExtent(t.Context(), &extent.Row{Id: 1, State: extent.State_STATE_SEALED, Disks: disks}))
 		f.UpdateMap(func(snapshot *topology.Snapshot) {
 			_, node := snapshot.FindDisk(disks[0])
 			node.Draining = true

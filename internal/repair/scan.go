@@ -100,8 +100,9 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if !s.plan.isFullyReplicated(intact) {
 		summary.UnderReplicatedBytes += row.Length
 	}
+	isEmpty := row.Length == 0 && row.HasFinalLength()
 	for _, disk := range row.Disks {
-		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
+		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() && !isEmpty {
 			summary.DrainingReplicaCounts[node.Id]++
 		}
 	}

@@ -49,3 +49,42 @@ status is healthy, destroy a zone and a disk again and cut all power. It turns l
 
 My first fix for the last one slept only after reads that fail. A compaction that fails on a checksum has no such
 read, so it spun, and 5 of the next 280 seeds hung.
+
+Three more were replicas and extents that stayed stuck. Two are in `splits-and-merges.md`. In the third, a dead
+writer's last batch was unreadable although it lay inside the sealed length. The log fits this sequence, which a test
+reproduces: the batch reached one zone only, because the other's disks were full; repair sealed at the longest
+replica; that disk failed. Nothing acknowledged was lost, but the extent could be neither repaired nor compacted.
+Sealing at the second-shortest replica would avoid this, and would lose data to two truncated files, so the seal
+now copies the longest replica's end first.
+
+## 5,000 seeds
+
+Seeds 10001 to 15000, on 40 machines of 8 cores, took about three minutes. 4,998 passed. The other two were the last
+two bugs above; neither gave a wrong answer or lost a write. The whole set has not been run again since their fixes.
+
+| in all seeds | count |
+|---|---|
+| Reads served under a key lease; invalidations | 3.5 million; 413,000 |
+| Extents sealed; deleted by compaction | 862,000; 830,000 |
+| Replicas completed by repair; found damaged | 376,000; 6,750 |
+| Slowest request around the loss of a leader or a zone | 1.31 s (next: 1.01 s) |
+
+## What it can detect
+
+The simulation with one rule removed, on seeds from 1 to 140. Batches that had not ended after about 80 s were not
+counted.
+
+| rule removed | seeds with a history that is not linearizable |
+|---|---|
+| I2, deduplication | 14 of 35 |
+| I3, the recovery floor | 0 of 105 |
+| I4, the wait for earlier leases | 3 of 105 |
+| I4, applying an entry of the new term | 4 of 105 |
+| I5, sharing only unsent validations | 15 of 140 |
+| I6, a session lease 1 s too long | 38 of 70 |
+| I7, waiting for holders | 42 of 70 |
+| I8, ignoring a renewal after a gap | 0 of 105 |
+| `fdatasync` of logs and extents | 50 of 140; the other 90 failed another check |
+
+The two zeros need a coincidence that random faults rarely make, such as a rollback of the one voter that completes
+both majorities. For those rules the evidence is the directed tests, which `test/mutation` checks.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,8 @@ const (
 	// lingerTimeout bounds how long input is discarded after the last response. Closing a socket with
 	// unread input resets it, and the client can then lose that response.
 	lingerTimeout = 2 * time.Second
+	// recheckDelay is the least time after a response at which an idle connection reads once more.
+	recheckDelay = time.Second
 )
 
 var inputPool = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, inputBufferSize) }}
@@ -73,7 +76,7 @@ func (c *connection) serve() {
 
 // waitForFirstByte waits for a request without holding a buffer, and reports whether one has begun.
 func (c *connection) waitForFirstByte() bool {
-	if !c.enterIdle(time.Now()) || !c.socket.prefetchByte() || !c.leaveIdle() {
+	if !c.enterIdle(time.Now(), c.server.config.IdleTimeout) || !c.socket.prefetchByte() || !c.leaveIdle() {
 		return false
 	}
 	c.acquireInput()
@@ -85,12 +88,17 @@ func (c *connection) waitForFirstByte() bool {
 //
 // All of this happens within one RawConn.Read, whose readiness notification is edge-triggered and is
 // only reset on entry. After a read that drained the socket it can therefore wait at once, where
-// Conn.Read would first make a system call that fails with EAGAIN. The cost is that a half-close that
-// arrives together with a request is noticed only at the idle timeout.
+// Conn.Read would first make a system call that fails with EAGAIN. A half-close that arrives together
+// with a request has no notification of its own, so a wait after a response ends at recheckDelay, and
+// is followed by a new RawConn.Read.
 func (c *connection) serveBufferedRequests(raw syscall.RawConn) (hasRequest bool) {
-	if !c.enterIdle(time.Now()) {
-		return false
+	for needsRecheck := true; needsRecheck && c.enterIdle(time.Now(), c.server.config.IdleTimeout); {
+		hasRequest, needsRecheck = c.serveUntilDeadline(raw)
 	}
+	return hasRequest
+}
+
+func (c *connection) serveUntilDeadline(raw syscall.RawConn) (hasRequest, needsRecheck bool) {
 	err := raw.Read(func(descriptor uintptr) (isDone bool) {
 		c.socket.descriptor, c.socket.hasDescriptor = descriptor, true
 		defer func() { c.socket.hasDescriptor = false }()
@@ -108,9 +116,10 @@ func (c *connection) serveBufferedRequests(raw syscall.RawConn) (hasRequest bool
 			return true
 		}
 		c.serveRequest()
-		return c.isFinished || !c.enterIdle(c.socket.recentTime)
+		needsRecheck = true
+		return c.isFinished || !c.enterIdle(c.socket.recentTime, recheckDelay)
 	})
-	return err == nil && hasRequest
+	return err == nil && hasRequest, needsRecheck && errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // parseBufferedRequest parses the head if it is buffered, and reports whether the buffer holds exactly
@@ -143,9 +152,9 @@ func (c *connection) serveRequest() {
 }
 
 // enterIdle reports whether the connection may wait for another request.
-func (c *connection) enterIdle(now time.Time) bool {
+func (c *connection) enterIdle(now time.Time, timeout time.Duration) bool {
 	c.isIdle.Store(true)
-	return c.socket.setIdleDeadline(now) == nil && !c.server.isStopping.Load()
+	return c.socket.setIdleDeadline(now, timeout) == nil && !c.server.isStopping.Load()
 }
 
 func (c *connection) leaveIdle() bool { return c.isIdle.Swap(false) }

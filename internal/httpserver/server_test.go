@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
@@ -263,4 +264,30 @@ func TestShutdownFinishesRequestsUntilItsContextEnds(t *testing.T) {
 		require.ErrorIs(t, <-result, context.Canceled)
 		stalled.expectClosed()
 	})
+}
+
+// The end of the input shares one readiness notification with the request before it.
+func TestHalfCloseThatArrivesWithARequestEndsTheConnection(t *testing.T) {
+	entered, resume := make(chan struct{}), make(chan struct{})
+	server := startServer(t, Config{Handler: func(e *Exchange) {
+		if e.Path == "/first" {
+			close(entered)
+			<-resume
+		}
+		echoBody(e)
+	}})
+	open, client := server.connect(t), server.connect(t)
+	open.send(formatHead("GET /before"))
+	open.expectResponse(http.StatusOK, "/before")
+	client.send(formatHead("GET /first"))
+	<-entered
+	client.send(formatHead("GET /last"))
+	require.NoError(t, client.conn.(*net.TCPConn).CloseWrite())
+	close(resume)
+	client.expectResponse(http.StatusOK, "/first")
+	client.expectResponse(http.StatusOK, "/last")
+	client.expectClosed()
+
+	open.send(formatHead("GET /after"))
+	open.expectResponse(http.StatusOK, "/after")
 }

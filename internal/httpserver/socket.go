@@ -42,13 +42,13 @@ type socket struct {
 }
 
 // setIdleDeadline leaves a deadline that is nearly right alone, so that a request modifies no timer.
-func (s *socket) setIdleDeadline(now time.Time) error {
+func (s *socket) setIdleDeadline(now time.Time, timeout time.Duration) error {
 	s.waited, s.received = 0, 0
-	timeout := s.config.IdleTimeout
-	if s.idleDeadline.After(now.Add(timeout)) {
+	latest := timeout + max(timeout/8, min(timeout, recheckDelay))
+	if remaining := s.idleDeadline.Sub(now); remaining > timeout && remaining <= latest {
 		return nil
 	}
-	s.idleDeadline = now.Add(timeout + timeout/8)
+	s.idleDeadline = now.Add(latest)
 	return s.conn.SetReadDeadline(s.idleDeadline)
 }
 

@@ -60,6 +60,6 @@ That version has been measured only on a machine that other work was saturating,
 
 - A cache hit never waits, so a load of nothing but hits queues in Go's scheduler, ahead of the slots. It
   is slowed down, not refused.
-- While writes to a shard without a majority exceed about 340 a second on a node with 512 slots, writes to
-  healthy shards are shed with them.
+- Writes to a shard without a majority would fill 512 slots at about 340 a second, so the metadata client
+  refuses most of them at once; see [the review](review-data-path.md).
 - Most of the offered excess stayed in the generator, as unsent requests.

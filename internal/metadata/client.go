@@ -78,8 +78,13 @@ func (c *Client) callLeader(ctx context.Context, key []byte, call func(context.C
 	return nil
 }
 
+var errShardOutage = fmt.Errorf("%w: the shard does not answer, and too many requests wait for it", ErrUnavailable)
+
 // read returns a response with STATUS_OK, or the error of its status.
 func (c *Client) read(ctx context.Context, request *ReadRequest) (response *ReadResponse, err error) {
+	if c.router.Find(request.Key).Route.IsRefusingCalls() {
+		return nil, errShardOutage
+	}
 	err = c.callLeader(ctx, request.Key, func(ctx context.Context, leader *routing.Leader) (err error) {
 		if response, err = readMethod.Call(ctx, c.transport, leader.GetAddress(), request); err != nil {
 			return err

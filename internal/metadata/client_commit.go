@@ -69,6 +69,9 @@ func (c *Client) commit(ctx context.Context, command *Command) error {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	leader := c.router.Find(command.Key)
+	if leader.Route.IsRefusingCalls() {
+		return errShardOutage
+	}
 	w := &write{commands: []*Command{command}, statuses: []Status{Status_STATUS_NOT_LEADER}}
 	c.beginWrite(w, leader.Route, nil)
 	defer w.finish()
@@ -87,6 +90,12 @@ func (c *Client) commitAll(ctx context.Context, commands []*Command) []error {
 	errs := make([]error, len(commands))
 	var group sync.WaitGroup
 	for route, routeIndexes := range indexesByRoute {
+		if route.IsRefusingCalls() {
+			for _, index := range routeIndexes {
+				errs[index] = errShardOutage
+			}
+			continue
+		}
 		group.Go(func() {
 			for indexes := range slices.Chunk(routeIndexes, maxBatchCommands) {
 				w := &write{statuses: slices.Repeat([]Status{Status_STATUS_NOT_LEADER}, len(indexes))}

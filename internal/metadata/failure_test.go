@@ -210,3 +210,40 @@ func TestFullQueueShedsWritesAtOnce(t *testing.T) {
 		writers.Wait()
 	})
 }
+
+func TestShardWithoutAMajorityHoldsFewRequests(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		f.putObject("key", makeObject("before"))
+		setPaused := func(isPaused bool) {
+			for _, node := range f.Nodes[:5] {
+				f.Network.SetPaused(node.Name, isPaused)
+			}
+		}
+		setPaused(true)
+		var waitingCount, endedCount atomic.Int64
+		var requests sync.WaitGroup
+		for index := range 2400 {
+			requests.Go(func() {
+				ctx, cancel := context.WithTimeout(f.ctx, 4500*time.Millisecond)
+				defer cancel()
+				waitingCount.Add(1)
+				if index%2 == 0 {
+					assert.Error(t, f.client.PutObject(ctx, f.bucket, "key", makeObject("during"), nil))
+				} else {
+					_, _ = f.client.ReadObject(ctx, bucketName, "key") // The leader's lease may still hold.
+				}
+				waitingCount.Add(-1)
+				endedCount.Add(int64(1 - index%2))
+			})
+			if index == 600 {
+				require.Zero(t, endedCount.Load(), "no write is refused within the time of a failover")
+			}
+			time.Sleep(3 * time.Millisecond)
+		}
+		actual := waitingCount.Load()
+		requests.Wait()
+		require.LessOrEqual(t, actual, int64(64))
+		setPaused(false)
+		f.putObject("key", makeObject("after"))
+	})
+}

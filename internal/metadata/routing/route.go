@@ -20,6 +20,12 @@ const (
 	// probesPerInterval is small because every gateway probes every shard of a failed node at once.
 	probesPerInterval = 2
 	probeTimeout      = time.Second
+
+	// A route that has served no waiting call for outageDelay, which is longer than a failover, holds
+	// only maxCallsInOutage. More would fill the gateway's admission slots and memory, which requests
+	// to other shards need.
+	outageDelay      = 2 * time.Second
+	maxCallsInOutage = 64
 )
 
 // Route is a span of keys that the router believes one shard owns. A split or merge replaces it.
@@ -38,6 +44,8 @@ type Route struct {
 	hasSucceeded atomic.Bool
 	isTimerArmed atomic.Bool
 	probeCursor  atomic.Uint32
+	// stalledIntervals counts the consecutive probe intervals in which calls waited and none succeeded.
+	stalledIntervals atomic.Int64
 }
 
 // Leader is the node that a route presumes to lead its shard.
@@ -113,6 +121,11 @@ func (r *Route) setLeaderLocked(node topology.NodeID) {
 	}
 }
 
+// IsRefusingCalls reports whether a new request should fail at once, instead of waiting for the leader.
+func (r *Route) IsRefusingCalls() bool {
+	return r.stalledIntervals.Load() >= int64(outageDelay/probeInterval) && r.waitingCalls.Load() >= maxCallsInOutage
+}
+
 // BeginCall registers a call that waits for the leader. EndCall must follow.
 func (r *Route) BeginCall() {
 	r.waitingCalls.Add(1)
@@ -138,6 +151,11 @@ func (r *Route) armTimer() {
 
 func (r *Route) checkProgress() {
 	hasSucceeded := r.hasSucceeded.Load()
+	if hasSucceeded || r.waitingCalls.Load() == 0 {
+		r.stalledIntervals.Store(0)
+	} else {
+		r.stalledIntervals.Add(1)
+	}
 	r.isTimerArmed.Store(false)
 	if r.waitingCalls.Load() == 0 || r.router.ctx.Err() != nil {
 		return

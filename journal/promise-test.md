@@ -30,6 +30,7 @@ proxy or a firewall, and also delivers old messages late.
 | With a zone down, a journal disk was replaced. The six survivors were killed 0.4 s after the voter change, and four of six shards never elected a leader again (2 of 2 runs). | The commit of the membership change was not durable, so recovery polled the old voter set, of which only four others existed. | Fixed: the journal stores that commit index. `TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk` is the regression test. |
 | All nodes crash, a zone stays down and a journal disk is empty: 503 until the zone returns. | A restarted voter needs five others (I3). Counting itself would let one rolled-back disk and a partition lose an acknowledged write. | A documented limit. The first version of the cluster test expected unattended recovery here. The promise test now runs `tyto recover --confirm`, never with `--accept-data-loss`, and reads everything back. |
 | The same after the loss of a *data* disk, in the eighth round of a long run. | That node's journal disk had failed in an earlier round, and its journal had moved to a data disk. It does not move back. | The same limit. The test looks at what the disk holds. |
+| After seven rounds with power losses, 12 KiB stayed under-replicated for good, and compaction could not reclaim them (once). | The logs fit a seal at the length of an unacknowledged batch that only one disk had, which was then emptied. The simulation found that defect at the same time. | The seal now copies that batch first; see `internal/repair/seal.go`. |
 | An admin POST failed with EOF after a node was resumed (once). | Probably a pooled connection of a cancelled request, which the server had timed out. | The admin client shares no connections. |
 
 ## Wrong guesses in the test
@@ -40,3 +41,18 @@ proxy or a firewall, and also delivers old messages late.
   passed three minutes of them: a PUT needs replies from the extent stores before it commits, so a
   partition catches only the commits of a few milliseconds. With journal disks slowed by 40 ms before a zone
   stops receiving, the same build returned a false 412 within four seconds.
+
+## Runs during development
+
+All were on one shared 32-core machine, with load averages of 50 to 130, and on different commits.
+
+| run | faults | answered requests | result |
+|---|---|---|---|
+| 10 min, seed 3 | 340 | 427,852 | No violation. |
+| 7 min, seed 2, `-power-loss` | 148 | 322,333 | No violation. |
+| 7 min, 12 nodes, 4 splits and 2 merges | 223 | 295,994 | No violation. |
+| 9 min, seed 2, `-power-loss` | not counted | not counted | The journal on a data disk, above. No wrong answer. |
+| 13 min, `-power-loss` | not counted | not counted | The under-replicated 12 KiB, above. No wrong answer. |
+
+Two more runs ended in a timeout of Porcupine; see `checking-answers.md`. Each of the eleven mutants was
+detected once, nine of them before the lost-replies episode was added.

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,6 +11,8 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/clock"
 )
+
+const maxReconnections = 5
 
 func newDecommissionCommand() *cobra.Command {
 	var connection adminConnection
@@ -24,13 +28,12 @@ func newDecommissionCommand() *cobra.Command {
 			if isCancellation {
 				return client.CancelDecommission(ctx, name)
 			}
-			for previous := (admin.DrainProgress{}); ; {
+			for previous, hasStarted := (admin.DrainProgress{}), false; ; hasStarted = true {
 				start := time.Now()
 				progress, err := client.Decommission(ctx, name)
-				// The node that answered so far may be exiting, because it has been removed too.
-				if err != nil && ctx.Err() == nil {
+				for attempt := 0; err != nil && hasStarted && attempt < maxReconnections && clock.Sleep(ctx, time.Second); attempt++ {
 					if client, err = connection.connect(ctx); err == nil {
-						progress, err = client.Decommission(ctx, name)
+						progress, err = resumeDecommission(ctx, client, name)
 					}
 				}
 				if err != nil {
@@ -52,4 +55,17 @@ func newDecommissionCommand() *cobra.Command {
 	connection.addFlags(command)
 	command.Flags().BoolVar(&isCancellation, "cancel", false, "stop moving data away from the node")
 	return command
+}
+
+// resumeDecommission follows a failed poll. The node that answered it may have exited because it was
+// removed, by another command or by that very poll.
+func resumeDecommission(ctx context.Context, client admin.Client, name string) (admin.DrainProgress, error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return admin.DrainProgress{}, err
+	}
+	if !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == name }) {
+		return admin.DrainProgress{Removed: true}, nil
+	}
+	return client.Decommission(ctx, name)
 }

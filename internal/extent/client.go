@@ -129,21 +129,26 @@ func (c *Client) DeleteReplicas(ctx context.Context, row *Row) error {
 
 // Restore has the node of request.Disk verify its replica from request.Offset to request.Length, and
 // replace every missing or damaged unit from request.Sources. It calls onProgress after each step,
-// with the bytes verified and the bytes replaced. It returns the end of the prefix that is intact
-// and durable, which is below request.Length only with an error.
+// with the bytes verified and the bytes replaced. It returns the end of the prefix that is restored
+// and durable, which is below request.Length only with an error. That prefix is intact unless the
+// error matches ErrUnitSkipped.
 func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgress func(verifiedBytes, restoredBytes uint64)) (uint64, error) {
 	request = request.CloneVT()
+	var skipped, skipCause error
 	for request.Offset < request.Length {
 		response, err := callDisk(ctx, c, restoreMethod, request.Disk, request, restoreTimeout)
 		if response.GetLength() > request.Offset {
 			onProgress(response.Length-request.Offset, response.RestoredBytes)
 			request.Offset = response.Length
 		}
+		if cause := checkStatus(request.Disk, response.GetSkipStatus(), nil); cause != nil {
+			skipped, skipCause = ErrUnitSkipped, cause
+		}
 		if err != nil {
-			return request.Offset, err
+			return request.Offset, errors.Join(err, skipped)
 		}
 	}
-	return request.Offset, nil
+	return request.Offset, errors.Join(skipCause, skipped)
 }
 
 // ScanFrames calls visit with every data frame of an extent whose length is final, in order. It

@@ -44,6 +44,8 @@ var (
 	ErrUnavailable = errors.New("too few disks are reachable")
 	// ErrCorrupt means that stored bytes do not match their checksum.
 	ErrCorrupt = errors.New("checksum mismatch")
+	// ErrUnitSkipped means that a restored replica has bytes that no source verified.
+	ErrUnitSkipped = errors.New("a unit without a verified copy was skipped")
 	// ErrClusterFull means that too few disks have free space for a write.
 	ErrClusterFull = errors.New("too few disks have free space")
 	// ErrOverloaded means that the node's memory budget or a disk queue is exhausted.

@@ -333,12 +333,14 @@ type RestoreRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Disk     uint32                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
 	ExtentId uint64                 `protobuf:"fixed64,2,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
-	// The start of a batch. The replica must be intact below it.
+	// The start of a batch. The replica must be restored below it.
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The end of the extent. One request may stop earlier, at the start of a batch.
 	Length uint64 `protobuf:"varint,4,opt,name=length,proto3" json:"length,omitempty"`
 	// The other replicas, in order of preference.
-	Sources       []uint32 `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	Sources []uint32 `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	// A unit below this offset that no source verifies is copied as it is, so that the rest is restored.
+	SkipBelow     uint64 `protobuf:"varint,6,opt,name=skip_below,json=skipBelow,proto3" json:"skip_below,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,15 +410,24 @@ func (x *RestoreRequest) GetSources() []uint32 {
 	return nil
 }
 
+func (x *RestoreRequest) GetSkipBelow() uint64 {
+	if x != nil {
+		return x.SkipBelow
+	}
+	return 0
+}
+
 type ReplicaResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=tyto.extent.Status" json:"status,omitempty"`
-	// Fence: the length of the file. Restore: the end of the intact prefix, also on failure.
+	// Fence: the length of the file. Restore: the end of the restored prefix, also on failure.
 	Length uint64 `protobuf:"varint,2,opt,name=length,proto3" json:"length,omitempty"`
 	// Read: the bytes.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// Restore: the bytes that were taken from another replica.
 	RestoredBytes uint64 `protobuf:"varint,4,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
+	// Restore: why a unit was skipped, which leaves the replica damaged. STATUS_OK if none was.
+	SkipStatus    Status `protobuf:"varint,5,opt,name=skip_status,json=skipStatus,proto3,enum=tyto.extent.Status" json:"skip_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +488,13 @@ func (x *ReplicaResponse) GetRestoredBytes() uint64 {
 		return x.RestoredBytes
 	}
 	return 0
+}
+
+func (x *ReplicaResponse) GetSkipStatus() Status {
+	if x != nil {
+		return x.SkipStatus
+	}
+	return Status_STATUS_OK
 }
 
 type LengthsRequest struct {
@@ -611,18 +629,22 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"blockIndex\"A\n" +
 	"\x0eReplicaRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
-	"\textent_id\x18\x02 \x01(\x06R\bextentId\"\x8b\x01\n" +
+	"\textent_id\x18\x02 \x01(\x06R\bextentId\"\xaa\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x18\n" +
-	"\asources\x18\x05 \x03(\rR\asources\"\x91\x01\n" +
+	"\asources\x18\x05 \x03(\rR\asources\x12\x1d\n" +
+	"\n" +
+	"skip_below\x18\x06 \x01(\x04R\tskipBelow\"\xc7\x01\n" +
 	"\x0fReplicaResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12%\n" +
-	"\x0erestored_bytes\x18\x04 \x01(\x04R\rrestoredBytes\"C\n" +
+	"\x0erestored_bytes\x18\x04 \x01(\x04R\rrestoredBytes\x124\n" +
+	"\vskip_status\x18\x05 \x01(\x0e2\x13.tyto.extent.StatusR\n" +
+	"skipStatus\"C\n" +
 	"\x0eLengthsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1d\n" +
 	"\n" +
@@ -667,12 +689,13 @@ var file_internal_extent_protocol_proto_goTypes = []any{
 }
 var file_internal_extent_protocol_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.ReplicaResponse.status:type_name -> tyto.extent.Status
-	0, // 1: tyto.extent.LengthsResponse.status:type_name -> tyto.extent.Status
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0, // 1: tyto.extent.ReplicaResponse.skip_status:type_name -> tyto.extent.Status
+	0, // 2: tyto.extent.LengthsResponse.status:type_name -> tyto.extent.Status
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_protocol_proto_init() }

@@ -100,6 +100,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.ExtentId = m.ExtentId
 	r.Offset = m.Offset
 	r.Length = m.Length
+	r.SkipBelow = m.SkipBelow
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -124,6 +125,7 @@ func (m *ReplicaResponse) CloneVT() *ReplicaResponse {
 	r.Status = m.Status
 	r.Length = m.Length
 	r.RestoredBytes = m.RestoredBytes
+	r.SkipStatus = m.SkipStatus
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -304,6 +306,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 			return false
 		}
 	}
+	if this.SkipBelow != that.SkipBelow {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -330,6 +335,9 @@ func (this *ReplicaResponse) EqualVT(that *ReplicaResponse) bool {
 		return false
 	}
 	if this.RestoredBytes != that.RestoredBytes {
+		return false
+	}
+	if this.SkipStatus != that.SkipStatus {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -624,6 +632,11 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipBelow))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Sources) > 0 {
 		var pksize2 int
 		for _, num := range m.Sources {
@@ -697,6 +710,11 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SkipStatus != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipStatus))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.RestoredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredBytes))
@@ -930,6 +948,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.SkipBelow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipBelow))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -952,6 +973,9 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 	}
 	if m.RestoredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredBytes))
+	}
+	if m.SkipStatus != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipStatus))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1609,6 +1633,25 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sources", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipBelow", wireType)
+			}
+			m.SkipBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1747,6 +1790,25 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipStatus", wireType)
+			}
+			m.SkipStatus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipStatus |= Status(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2651,6 +2713,25 @@ func (m *RestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sources", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipBelow", wireType)
+			}
+			m.SkipBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2786,6 +2867,25 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipStatus", wireType)
+			}
+			m.SkipStatus = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SkipStatus |= Status(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

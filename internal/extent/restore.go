@@ -50,7 +50,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
 	sources := append([]*scanSource{local}, s.client.openSources(id, remoteDisks)...)
 	r := &restorer{target: target, id: id, offset: request.Offset}
-	frames := &scanner{id: id, sources: sources, offset: request.Offset, limit: request.Length, onUnit: func(unit []byte, sourceIndex int) error {
+	frames := &scanner{id: id, sources: sources, offset: request.Offset, limit: request.Length, skipBelow: request.SkipBelow, onUnit: func(unit []byte, sourceIndex int) error {
 		return r.addUnit(ctx, unit, sourceIndex > 0)
 	}}
 	defer frames.close()
@@ -73,7 +73,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 		}
 	}
 	s.restoredBytes.Add(float64(r.restoredBytes))
-	response.Length, response.RestoredBytes = intactLength, r.restoredBytes
+	response.Length, response.RestoredBytes, response.SkipStatus = intactLength, r.restoredBytes, getStatus(frames.skipError)
 	return scanError
 }
 

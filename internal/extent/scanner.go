@@ -106,6 +106,10 @@ type scanner struct {
 	limit   uint64
 	// onUnit, if set, receives every unit in order, with the index of its source.
 	onUnit func(unit []byte, sourceIndex int) error
+	// A unit below skipBelow that no source verifies goes to onUnit unverified, and sets skipError. A
+	// scanner that skips does not return trustworthy frames.
+	skipBelow uint64
+	skipError error
 }
 
 // close waits for the reads ahead. The caller first cancels their context.
@@ -122,10 +126,13 @@ func (s *scanner) scanFrame(ctx context.Context, keepPayload bool) (*Frame, erro
 	frameOffset := s.offset
 	var header frameHeader
 	var headerError error
-	_, err := s.scanUnit(ctx, headerSize, func(unit []byte) bool {
+	_, err := s.scanVerifiedUnit(ctx, headerSize, func(unit []byte) bool {
 		header, headerError = parseHeader(unit, s.id, frameOffset)
 		return !errors.Is(headerError, ErrCorrupt)
 	})
+	if s.beginSkip(frameOffset, err) {
+		return nil, s.skipToHeader(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -166,8 +173,50 @@ func (s *scanner) scanChecksummedUnit(ctx context.Context, size int, seed uint32
 	return unit[:size], nil
 }
 
-// scanUnit returns ErrCorrupt only if every source answered and none has the unit.
 func (s *scanner) scanUnit(ctx context.Context, size int, verify func(unit []byte) bool) ([]byte, error) {
+	offset := s.offset
+	unit, err := s.scanVerifiedUnit(ctx, size, verify)
+	if s.beginSkip(offset, err) {
+		return s.skipBytes(ctx, size)
+	}
+	return unit, err
+}
+
+// beginSkip reports whether the unit at offset, whose scan ended with err, is to be skipped.
+func (s *scanner) beginSkip(offset uint64, err error) bool {
+	// An offset that has advanced means that err comes from onUnit.
+	if err == nil || offset >= s.skipBelow || offset != s.offset {
+		return false
+	}
+	s.skipError = err
+	return true
+}
+
+// skipBytes takes unverified bytes from the first source that has them. It fails if the first source,
+// which onUnit may overwrite, cannot be read: that could hold the only intact copy.
+func (s *scanner) skipBytes(ctx context.Context, size int) ([]byte, error) {
+	return s.scanVerifiedUnit(ctx, size, func([]byte) bool { return s.sources[0].err == nil })
+}
+
+// skipToHeader skips the bytes before the next header that any source verifies. Readers need no
+// header, so those bytes can still serve an object.
+func (s *scanner) skipToHeader(ctx context.Context) error {
+	hasHeader := func(source *scanSource) bool {
+		_, err := parseHeader(source.get(ctx, s.offset, headerSize, s.limit), s.id, s.offset)
+		return !errors.Is(err, ErrCorrupt)
+	}
+	for {
+		if _, err := s.skipBytes(ctx, 1); err != nil {
+			return err
+		}
+		if s.offset == s.limit || s.offset+headerSize <= s.limit && slices.ContainsFunc(s.sources, hasHeader) {
+			return nil
+		}
+	}
+}
+
+// scanVerifiedUnit returns ErrCorrupt only if every source answered and none has the unit.
+func (s *scanner) scanVerifiedUnit(ctx context.Context, size int, verify func(unit []byte) bool) ([]byte, error) {
 	if size == 0 {
 		return nil, nil
 	}

@@ -150,6 +150,20 @@ func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.D
 	return step{}
 }
 
+// planStepAfterFailures is planStep for a task that could not complete the replicas on failed. It plans
+// the copies that would follow their completion, and never a drop, which would rely on them (I12).
+func (p *planner) planStepAfterFailures(row *extent.Row, writer writerStatus, cost topology.DiskCost, failed []topology.DiskID) step {
+	if len(failed) == 0 {
+		return p.planStep(row, writer, cost)
+	}
+	row = row.CloneVT()
+	row.IncompleteDisks = filterDisks(row.IncompleteDisks, func(disk topology.DiskID) bool { return !slices.Contains(failed, disk) })
+	if next := p.planStep(row, writer, cost); next.kind != stepDrop {
+		return next
+	}
+	return step{}
+}
+
 func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 	if row.Length == 0 || !slices.ContainsFunc(row.Disks, p.isReachable) {
 		return step{}

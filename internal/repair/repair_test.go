@@ -310,6 +310,32 @@ func TestBlockLostEverywhereIsReported(t *testing.T) {
 	})
 }
 
+func TestRepairContinuesBeyondAUnitLostEverywhere(t *testing.T) {
+	for name, offset := range map[string]int64{"header": 8192 + 5, "block": 8192 + 1000} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.gateway.Write(5000)
+				f.gateway.Write(200 << 10)
+				last := f.writeClosed(5000)
+				id, disks, expected := f.describe(last)
+				expected[offset] ^= 1
+				for _, disk := range disks {
+					require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), offset))
+				}
+				require.NoError(t, f.GetDisk(disks[4]).FlipBits(f.GetPath(disks[4], id), int64(last.Segments[0].Offset)+1000))
+				f.services[f.leader].ReportDamage(id, disks[4])
+				f.failDisks(disks[0], disks[2])
+				f.WaitUntil(10*time.Second, func() bool { return f.countCopies(id, expected) == 5 })
+				f.WaitUntil(10*time.Second, func() bool { return f.getSummary().UnrecoverableCount == 1 })
+
+				f.failDisks(disks[1], disks[3], disks[4])
+				f.leader.RequireReadable(last)
+				require.Subset(t, f.GetRow(id).Disks, disks, "a copy with a lost unit does not justify a drop (I12)")
+			})
+		})
+	}
+}
+
 func TestTwoLeadersConverge(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.stops[f.Nodes[1]]()

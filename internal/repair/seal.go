@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,7 +36,9 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		return fmt.Errorf("no further replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
 	}
 	longest := examined[0]
-	request := &extent.RestoreRequest{Disk: longest, ExtentId: row.Id, Length: extent.AlignDown(lengths[longest]), Sources: examined}
+	request := &extent.RestoreRequest{
+		Disk: longest, ExtentId: row.Id, Length: extent.AlignDown(lengths[longest]), Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths),
+	}
 	length, err := c.client.Restore(ctx, request, func(uint64, uint64) {})
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 		return err
@@ -43,13 +46,14 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	if err := c.extendWriteReplicas(ctx, plan, row, lengths, examined, length); err != nil {
 		return err
 	}
+	isIntact := !errors.Is(err, extent.ErrUnitSkipped)
 	isFinal := isLengthFinal(plan.snapshot, row, lengths, length)
 	err = c.updateRow(ctx, row, func(row *extent.Row) {
 		row.ExaminedDisks = slices.Compact(slices.Sorted(slices.Values(append(row.ExaminedDisks, examined...))))
 		if isFinal || length > row.Length {
 			// A replica of the right length can still end with a torn write, so each is verified.
 			row.Length = length
-			row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return length > 0 && disk != longest })
+			row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return length > 0 && (disk != longest || !isIntact) })
 		}
 		if isFinal {
 			finish(row)
@@ -107,17 +111,29 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 	return lengths
 }
 
+// getAcknowledgedLength returns a length below which no byte can be a torn write. A write replica has at
+// most one batch that is not acknowledged, and the other replicas receive none.
+func getAcknowledgedLength(row *extent.Row, lengths map[topology.DiskID]uint64) (acknowledged uint64) {
+	for disk, length := range lengths {
+		if slices.Contains(row.WriteDisks, disk) {
+			length -= min(length, extent.MaxBatchSize)
+		}
+		acknowledged = max(acknowledged, extent.AlignDown(length))
+	}
+	return acknowledged
+}
+
 // isLengthFinal reports whether no acknowledged byte lies, or can come to lie, beyond verifiedLength.
 // lengths has the fenced replicas.
 func isLengthFinal(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) bool {
 	witnesses := make(map[*topology.Node]bool)
-	isTornWrite := true
+	isTornWrite := verifiedLength >= getAcknowledgedLength(row, lengths)
 	for _, disk := range row.WriteDisks {
 		length, isFenced := lengths[disk]
 		if _, node := snapshot.FindDisk(disk); isFenced && length <= verifiedLength {
 			witnesses[node] = true
 		}
-		isTornWrite = isTornWrite && isFenced && length <= verifiedLength+extent.MaxBatchSize
+		isTornWrite = isTornWrite && isFenced
 	}
 	// Bytes that do not verify may be acknowledged and corrupt, with an intact copy out of reach. They
 	// count as a torn write only if they could be the last batch and all four write replicas lack them.

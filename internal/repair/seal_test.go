@@ -92,6 +92,23 @@ func TestCorruptionOfTheReachableReplicasDoesNotShortenAnExtent(t *testing.T) {
 	})
 }
 
+func TestAcknowledgedBlockLostEverywhereIsNotTakenForATornWrite(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.writeTwoBatches()
+		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+		for _, disk := range disks {
+			require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 1000))
+		}
+		f.kill(f.gateway)
+		f.restart(f.gateway)
+		f.WaitUntil(5*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+		row := f.GetRow(id)
+		require.Equal(t, uint64(len(content)), row.Length)
+		require.ElementsMatch(t, disks, row.IncompleteDisks)
+		f.leader.RequireReadable(last)
+	})
+}
+
 func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		first, id, _, expected := f.writeTwoBatches()

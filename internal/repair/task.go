@@ -14,14 +14,22 @@ import (
 // maxSteps bounds one task. The next scan queues an extent that needs more.
 const maxSteps = 24
 
-// repairExtent takes steps, each planned from a fresh row, until the extent needs none.
+// restoreFailures has the replicas that one task could not complete, and the first of their errors.
+type restoreFailures struct {
+	disks []topology.DiskID
+	err   error
+}
+
+// repairExtent takes steps, each planned from a fresh row, until the extent needs none. A replica that
+// cannot be completed, as when a block is lost everywhere, does not hold up the other copies.
 func (c *coordinator) repairExtent(ctx context.Context, id extent.ID) error {
+	var failures restoreFailures
 	for range maxSteps {
 		row, err := c.getRow(ctx, id)
 		if err == nil {
 			var isDone bool
-			if isDone, err = c.takeStep(ctx, row); isDone {
-				return nil
+			if isDone, err = c.takeStep(ctx, row, &failures); isDone {
+				break
 			}
 		}
 		if errors.Is(err, extent.ErrNotFound) {
@@ -31,14 +39,14 @@ func (c *coordinator) repairExtent(ctx context.Context, id extent.ID) error {
 			return err
 		}
 	}
-	return nil
+	return failures.err
 }
 
-func (c *coordinator) takeStep(ctx context.Context, row *extent.Row) (isDone bool, err error) {
+func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *restoreFailures) (isDone bool, err error) {
 	plan, writer := c.planner.Load(), c.newWriterChecker().getStatus(ctx, row)
 	// The destination counts as busy from the moment it is chosen, so concurrent tasks spread out.
 	c.mutex.Lock()
-	next := plan.planStep(row, writer, c.getCostLocked)
+	next := plan.planStepAfterFailures(row, writer, c.getCostLocked, failures.disks)
 	_, destination := plan.snapshot.FindDisk(next.disk)
 	c.transfers[destination.GetId()]++
 	c.mutex.Unlock()
@@ -52,7 +60,12 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row) (isDone boo
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
 	case stepRestore:
-		return false, c.restoreReplica(ctx, plan, row, next.disk)
+		if err := c.restoreReplica(ctx, plan, row, next.disk); err != nil {
+			failures.disks, failures.err = append(failures.disks, next.disk), cmp.Or(failures.err, err)
+			return false, nil
+		}
+		c.completedReplicas.Inc()
+		return false, c.updateRow(ctx, row, func(row *extent.Row) { row.IncompleteDisks = removeDisk(row.IncompleteDisks, next.disk) })
 	case stepDrop:
 		return false, c.dropReplica(ctx, row, next.disk)
 	default:
@@ -77,7 +90,8 @@ func (c *coordinator) addTransfers(node topology.NodeID, count int) {
 // its node is busier than another.
 func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination topology.DiskID) []topology.DiskID {
 	_, origin := plan.snapshot.FindDisk(destination)
-	sources := removeDisk(row.Disks, destination)
+	// A failed disk never answers, so asking it would make a lost block look only unavailable.
+	sources := filterDisks(row.Disks, func(disk topology.DiskID) bool { return disk != destination && !isDiskFailed(plan.snapshot, disk) })
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	intact := plan.listIntactDisks(row)
 	c.mutex.Lock()
@@ -98,7 +112,7 @@ func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination to
 }
 
 func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) error {
-	request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: row.Length, Sources: c.rankSources(plan, row, disk)}
+	request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: row.Length, SkipBelow: row.Length, Sources: c.rankSources(plan, row, disk)}
 	if len(request.Sources) > 0 {
 		_, source := plan.snapshot.FindDisk(request.Sources[0])
 		c.addTransfers(source.GetId(), 1)
@@ -111,11 +125,7 @@ func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *ex
 		c.setProgress(extent.ID(row.Id), restoredBytes)
 		c.progress.add(verifiedBytes)
 	})
-	if err != nil {
-		return err
-	}
-	c.completedReplicas.Inc()
-	return c.updateRow(ctx, row, func(row *extent.Row) { row.IncompleteDisks = removeDisk(row.IncompleteDisks, disk) })
+	return err
 }
 
 func (c *coordinator) setProgress(id extent.ID, restoredBytes uint64) {

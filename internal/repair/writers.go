@@ -44,10 +44,12 @@ func (w *writerChecker) getStatus(ctx context.Context, row *extent.Row) writerSt
 
 // hasLostCopy reports whether a live writer's extent has a copy that needs repair once it is closed.
 func hasLostCopy(snapshot *topology.Snapshot, row *extent.Row) bool {
-	return len(row.IncompleteDisks) > 0 || slices.ContainsFunc(row.Disks, func(id topology.DiskID) bool {
-		disk, _ := snapshot.FindDisk(id)
-		return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
-	})
+	return len(row.IncompleteDisks) > 0 || slices.ContainsFunc(row.Disks, func(id topology.DiskID) bool { return isDiskFailed(snapshot, id) })
+}
+
+func isDiskFailed(snapshot *topology.Snapshot, id topology.DiskID) bool {
+	disk, _ := snapshot.FindDisk(id)
+	return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
 }
 
 // awaitedCloses remembers when each open extent was first seen with a lost copy.

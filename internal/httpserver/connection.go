@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -69,9 +70,13 @@ func (c *connection) serve() {
 		}
 		waitForRequest = func() bool { return c.serveBufferedRequests(raw) }
 	}
+	// A request needs a stack of 8 KiB, and the collector halves a stack of which under a quarter is in use.
+	// Without the padding, each collection copies every idle connection's stack twice (journal/hot-key.md).
+	var stackPadding [1 << 10]byte
 	for !c.isFinished && (c.input != nil || waitForRequest()) {
 		c.serveRequest()
 	}
+	runtime.KeepAlive(&stackPadding)
 }
 
 // waitForFirstByte waits for a request without holding a buffer, and reports whether one has begun.

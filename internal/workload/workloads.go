@@ -64,6 +64,10 @@ var definitions = map[string]*definition{
 		sizes: "64MiB", mix: "9:1:0", connections: 18, objects: 16, tableCount: tableCount, keysPerDirectory: 1,
 		get: (*worker).getLargeObject, put: (*worker).overwriteRandomObject,
 	},
+	"uniform": {
+		sizes: "64B", mix: "9:0:1", connections: 512, objects: 500_000, tableCount: tableCount, keysPerDirectory: 100,
+		get: (*worker).getRandomObject, put: (*worker).overwriteRandomObject, list: (*worker).listRandomDirectory,
+	},
 	"list": {
 		sizes: "256B", mix: "0:1:9", connections: 64, objects: 40_000, tableCount: 1, keysPerDirectory: 10,
 		hasDeletedRuns: true, put: (*worker).changeListedObject, list: (*worker).listRandomPage,
@@ -260,6 +264,13 @@ func (w *worker) getLargeObject() {
 }
 
 func (w *worker) overwriteRandomObject() { w.putFile(w.run.data.drawUniformFile(), condition{}) }
+
+func (w *worker) getRandomObject() { w.readObject(w.run.data.drawUniformFile(), readOptions{}) }
+
+func (w *worker) listRandomDirectory() {
+	k := w.run.data.drawUniformFile()
+	w.listDirectory(k.space, k.getDirectory())
+}
 
 // changeListedObject gives the listings something to be stale about, and keeps the deleted runs empty.
 func (w *worker) changeListedObject() {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -37,6 +38,8 @@ const (
 
 // Binary is the path of the tyto executable. Main sets it.
 var Binary string
+
+var nodeCountFlag = flag.Int("nodes", 9, "number of nodes with disks, in each test that does not set one")
 
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,40}`)
 
@@ -73,15 +76,15 @@ type Cluster struct {
 	t testing.TB
 }
 
-// Start returns a healthy cluster on free ports. Zero fields of config select nine nodes of Binary in a
-// temporary directory. When the test ends, the nodes are killed, a panic in a log fails the test, and
+// Start returns a healthy cluster on free ports. Zero fields of config select -nodes nodes of Binary in
+// a temporary directory. When the test ends, the nodes are killed, a panic in a log fails the test, and
 // the logs of a failed test are kept.
 func Start(t testing.TB, config devcluster.Config) *Cluster {
 	t.Helper()
 	directory, err := os.MkdirTemp("", "tyto-cluster-")
 	require.NoError(t, err)
 	config.Directory, config.Binary = cmp.Or(config.Directory, directory), cmp.Or(config.Binary, Binary)
-	config.BasePort = cmp.Or(config.BasePort, devcluster.AnyBasePort)
+	config.BasePort, config.Nodes = cmp.Or(config.BasePort, devcluster.AnyBasePort), cmp.Or(config.Nodes, *nodeCountFlag)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the logs are in %s", config.Directory)

@@ -27,7 +27,6 @@ var (
 	seedFlag      = flag.Uint64("seed", 1, "seed of the fault schedule; 0 draws one")
 	durationFlag  = flag.Duration("duration", 0, "start new rounds until this time has passed; the default is one round")
 	rateFlag      = flag.Float64("rate", clustertest.GetDefaultRate(), "requests per second of the main load")
-	nodesFlag     = flag.Int("nodes", 9, "number of nodes with disks; one gateway is added")
 	serverFlags   = flag.String("server-flags", "", "further flags of every server, separated by spaces")
 	powerLossFlag = flag.Bool("power-loss", false, "put each disk on a loop device, so that a crash drops unsynced writes; needs root")
 )
@@ -117,7 +116,7 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
 	s := &scenario{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, states: map[string]*nodeState{},
-		cluster: clustertest.Start(t, devcluster.Config{Nodes: *nodesFlag, ServerArguments: arguments}),
+		cluster: clustertest.Start(t, devcluster.Config{ServerArguments: arguments}),
 	}
 	_, err := s.cluster.AddNode(t.Context(), zones[0], 0)
 	require.NoError(t, err)

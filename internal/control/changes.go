@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/topology"
@@ -15,13 +16,15 @@ const (
 type mapChanges struct {
 	registrations []*Registration
 	shards        []*topology.Shard
+	// availableBytes holds the disks whose entry in the map has become inaccurate.
+	availableBytes map[topology.DiskID]uint64
 	// epoch and oldestActiveEpoch are 0 if they do not change.
 	epoch             uint32
 	oldestActiveEpoch uint32
 }
 
 func (c mapChanges) isEmpty() bool {
-	return len(c.registrations) == 0 && len(c.shards) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0
+	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.availableBytes) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
@@ -33,6 +36,11 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 	}
 	for _, shard := range c.shards {
 		updateDirectory(clusterMap, shard)
+	}
+	for _, node := range clusterMap.Nodes {
+		for _, disk := range node.Disks {
+			disk.AvailableBytes = cmp.Or(c.availableBytes[disk.Id], disk.AvailableBytes)
+		}
 	}
 	clusterMap.Epoch = max(clusterMap.Epoch, c.epoch)
 	clusterMap.OldestActiveEpoch = max(clusterMap.OldestActiveEpoch, c.oldestActiveEpoch)

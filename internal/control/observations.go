@@ -11,6 +11,13 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+const (
+	// Every spaceInterval, the map takes the available bytes of the disks that have changed by more
+	// than one part in spaceResolution. Both limit how often every node receives a new map.
+	spaceInterval   = 30 * time.Second
+	spaceResolution = 16
+)
+
 type observedNode struct {
 	// heartbeat is nil until the node has reported to this controller.
 	heartbeat *HeartbeatRequest
@@ -33,15 +40,16 @@ type observations struct {
 	// livenessVersion is random, so that it differs between controllers.
 	livenessVersion uint64
 
-	lastPlan  clock.Instant
-	lastEpoch clock.Instant
+	lastPlan       clock.Instant
+	lastEpoch      clock.Instant
+	lastSpaceCheck clock.Instant
 }
 
 // newObservations takes over the downtimes that view has from the previous controller, so that a
 // failover does not restart grace periods.
 func newObservations(term uint64, view *topology.View, now clock.Instant) *observations {
 	observed := &observations{
-		term: term, start: now, lastPlan: now, lastEpoch: now,
+		term: term, start: now, lastPlan: now, lastEpoch: now, lastSpaceCheck: now,
 		nodes: map[topology.NodeID]observedNode{}, registrations: map[string]*Registration{},
 	}
 	for _, node := range view.Snapshot().Nodes {
@@ -151,6 +159,9 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 			changes.shards = append(changes.shards, reported)
 		}
 	}
+	if now.Sub(o.lastSpaceCheck) > spaceInterval {
+		changes.availableBytes, o.lastSpaceCheck = findSpaceChanges(snapshot, heartbeats), now
+	}
 	if now.Sub(o.lastEpoch) > epochInterval {
 		changes.epoch, o.lastEpoch = snapshot.Epoch+1, now
 	}
@@ -164,6 +175,19 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	}
 	if oldest > snapshot.OldestActiveEpoch {
 		changes.oldestActiveEpoch = oldest
+	}
+	return changes
+}
+
+func findSpaceChanges(snapshot *topology.Snapshot, heartbeats map[topology.NodeID]*HeartbeatRequest) map[topology.DiskID]uint64 {
+	changes := map[topology.DiskID]uint64{}
+	for _, node := range snapshot.Nodes {
+		for _, report := range heartbeats[node.Id].GetRegistration().GetDisks() {
+			disk, actual := findDiskByLabel(node, report.Label), report.AvailableBytes
+			if disk != nil && max(actual, disk.AvailableBytes)-min(actual, disk.AvailableBytes) > actual/spaceResolution {
+				changes[disk.Id] = actual
+			}
+		}
 	}
 	return changes
 }

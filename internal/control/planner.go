@@ -7,6 +7,9 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+// nodesPerMove bounds the share of the nodes that balancing disturbs at once.
+const nodesPerMove = 6
+
 // nodeCondition is what the planner knows of a node beyond the map.
 type nodeCondition struct {
 	// downtime is 0 for a node that is up.
@@ -34,42 +37,57 @@ type planner struct {
 }
 
 // planActions returns the next action of each shard that needs one, by the node that leads it.
-// Lost voters are replaced in all shards at once. Balancing moves one voter or leader at a time,
-// and only while nothing else is in progress, so it never acts on counts that are about to change.
+// Lost voters are replaced in all shards at once. Balancing adds moves only while fewer shards are
+// changing than one for every nodesPerMove nodes. The counts include the moves that are planned.
 func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 	p.voterCounts, p.leaderCounts = map[topology.NodeID]int{}, map[topology.NodeID]int{}
 	for _, shard := range p.shards {
 		p.leaderCounts[shard.Leader]++
-		for _, voter := range shard.Report.Shard.Voters {
+		for _, voter := range slices.Concat(shard.Report.Shard.Voters, shard.Report.Shard.Learners) {
 			p.voterCounts[topology.GetStoreNode(voter)]++
 		}
 	}
 	actions := map[topology.NodeID][]*ShardAction{}
+	changingShards := map[topology.ShardID]bool{}
 	addAction := func(shard LedShard, action *ShardAction) {
+		if action == nil {
+			return
+		}
 		action.ShardId, action.Generation = shard.Report.Shard.Id, shard.Report.Shard.Generation
 		actions[shard.Leader] = append(actions[shard.Leader], action)
+		changingShards[action.ShardId] = true
+		p.countAction(shard, action)
 	}
-	isIdle := true
 	for _, shard := range p.shards {
 		if shard.Report.IsBusy {
-			isIdle = false
-		} else if action := p.planReplacement(shard); action != nil {
-			addAction(shard, action)
-			isIdle = false
+			changingShards[shard.Report.Shard.Id] = true
+		} else {
+			addAction(shard, p.planReplacement(shard))
 		}
 	}
-	if !isIdle {
-		return actions
-	}
+	maxChangingShards := max(1, countStoreNodes(p.snapshot)/nodesPerMove)
 	for _, planMove := range []func(LedShard) *ShardAction{p.planLeaderMove, p.planVoterMove} {
 		for _, shard := range p.shards {
-			if action := planMove(shard); action != nil {
-				addAction(shard, action)
-				return actions
+			if len(changingShards) < maxChangingShards && !changingShards[shard.Report.Shard.Id] {
+				addAction(shard, planMove(shard))
 			}
 		}
 	}
 	return actions
+}
+
+// countAction changes the counts to what they will be after action.
+func (p *planner) countAction(shard LedShard, action *ShardAction) {
+	target := topology.GetStoreNode(action.TargetStore)
+	if action.ReplacedStore == 0 && !action.IsAddition {
+		p.leaderCounts[shard.Leader]--
+		p.leaderCounts[target]++
+		return
+	}
+	p.voterCounts[topology.GetStoreNode(action.ReplacedStore)]--
+	if !slices.Contains(shard.Report.Shard.Learners, action.TargetStore) {
+		p.voterCounts[target]++
+	}
 }
 
 // planReplacement replaces a voter whose store is gone or whose node is leaving.
@@ -98,7 +116,6 @@ func (p *planner) planAddition(shard LedShard) *ShardAction {
 			continue
 		}
 		if target := p.chooseTargetInZone(shard, 0, zone); target != nil {
-			p.voterCounts[target.Id]++
 			return &ShardAction{TargetStore: target.StoreId, IsAddition: true}
 		}
 	}
@@ -108,7 +125,6 @@ func (p *planner) planAddition(shard LedShard) *ShardAction {
 // buildReplacement moves leadership first if the voter to replace is the leader.
 func (p *planner) buildReplacement(shard LedShard, voter topology.StoreID, target *topology.Node) *ShardAction {
 	if topology.GetStoreNode(voter) != shard.Leader {
-		p.voterCounts[target.Id]++
 		return &ShardAction{ReplacedStore: voter, TargetStore: target.StoreId}
 	}
 	if successor := p.chooseLeader(shard); successor != nil {
@@ -167,17 +183,24 @@ func (p *planner) planLeaderMove(shard LedShard) *ShardAction {
 	return &ShardAction{TargetStore: target.StoreId}
 }
 
-func (p *planner) planVoterMove(shard LedShard) *ShardAction {
+// planVoterMove returns the move that evens the counts most, or nil.
+func (p *planner) planVoterMove(shard LedShard) (action *ShardAction) {
 	if len(shard.Report.LiveVoters) < len(shard.Report.Shard.Voters) {
 		return nil
 	}
+	bestDifference := 1
 	for _, voter := range shard.Report.Shard.Voters {
 		source := topology.GetStoreNode(voter)
+		if source == shard.Leader || p.voterCounts[source] <= bestDifference {
+			continue
+		}
 		target := p.chooseTarget(shard, voter)
-		if source != shard.Leader && target != nil && p.conditions[target.Id].isStable &&
-			p.voterCounts[source]-p.voterCounts[target.Id] >= 2 {
-			return p.buildReplacement(shard, voter, target)
+		if target == nil || !p.conditions[target.Id].isStable {
+			continue
+		}
+		if difference := p.voterCounts[source] - p.voterCounts[target.Id]; difference > bestDifference {
+			action, bestDifference = p.buildReplacement(shard, voter, target), difference
 		}
 	}
-	return nil
+	return action
 }

@@ -36,6 +36,7 @@ type plannedCluster struct {
 	clusterMap *topology.Map
 	leaders    map[topology.ShardID]topology.NodeID
 	downtimes  map[topology.NodeID]time.Duration
+	roundCount int
 }
 
 func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *plannedCluster {
@@ -45,7 +46,7 @@ func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *planne
 	}
 	clusterMap, err := buildInitialMap(newRegistrations(nodesPerZone, "a", "b", "c"), splitKeys)
 	require.NoError(t, err)
-	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}}
+	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0}
 	for _, shard := range clusterMap.Shards {
 		cluster.leaders[shard.Id] = topology.GetStoreNode(shard.Voters[0])
 	}
@@ -71,6 +72,7 @@ func (c *plannedCluster) converge() int {
 		if len(planned) == 0 {
 			return actionCount
 		}
+		c.roundCount++
 		for _, actions := range planned {
 			for _, action := range actions {
 				actionCount++
@@ -179,4 +181,18 @@ func TestPlannerKeepsZoneLayoutUnderAnyChange(t *testing.T) {
 			cluster.converge()
 		}
 	})
+}
+
+func TestPlannerBalancesLargeClusterInFewRounds(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 40)
+	for _, registration := range newRegistrations(40, "a", "b", "c") {
+		if cluster.clusterMap.FindNodeByName(registration.Name) == nil {
+			applyRegistration(cluster.clusterMap, registration)
+		}
+	}
+	require.Less(t, cluster.converge(), 420, "333 voters and 39 leaders must move")
+	require.Less(t, cluster.roundCount, 30)
+	for _, node := range cluster.clusterMap.Nodes {
+		require.InDelta(t, 3, cluster.countVoters(node.Name), 1, node.Name)
+	}
 }

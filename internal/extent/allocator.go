@@ -216,13 +216,17 @@ func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) bo
 			zones := [2]string{first, second}
 			for range standbysPerPair {
 				peers := slices.DeleteFunc(slices.Concat(a.standbys, a.creating), func(extent *openExtent) bool { return extent.zones != zones })
+				// Planning ranks every disk, and cannot improve on standbys whose disks are all healthy.
+				if len(a.selectByPenalty(peers, penaltyOwnZone, rules)) >= standbysPerPair {
+					isPossible = true
+					break
+				}
 				row := a.planRow(snapshot, zones, peers, rules)
 				if row == nil {
 					break
 				}
 				isPossible = true
-				penalty := a.getPenalty(row, rules.mayUseReserve)
-				peers = slices.DeleteFunc(peers, func(peer *openExtent) bool { return a.getPenalty(peer.row, rules.mayUseReserve) > penalty })
+				peers = a.selectByPenalty(peers, a.getPenalty(row, rules.mayUseReserve), rules)
 				if len(peers) >= standbysPerPair || len(a.creating) >= maxStandbys || rules.mayUseReserve && !a.needsReserve {
 					break
 				}
@@ -234,6 +238,10 @@ func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) bo
 		}
 	}
 	return isPossible
+}
+
+func (a *allocator) selectByPenalty(extents []*openExtent, maxPenalty int, rules planRules) []*openExtent {
+	return slices.DeleteFunc(slices.Clone(extents), func(extent *openExtent) bool { return a.getPenalty(extent.row, rules.mayUseReserve) > maxPenalty })
 }
 
 // planRow places a new extent on the healthiest disks of zones, and among those on the nodes and
@@ -266,11 +274,11 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 		row.WriteDisks = append(row.WriteDisks, disks...)
 	}
 	row.Disks = slices.Clone(row.WriteDisks)
-	// The fifth copy goes to the writer's own node if it can, which costs no network transfer. It is
-	// assigned even while its zone is down, so that the zone catches up when it returns.
+	// The fifth copy goes to the writer's own node if that has space, which costs no network transfer.
+	// It is assigned even while its zone is down, so that the zone catches up when it returns.
 	fifth := snapshot.ChooseRepairDisk(row.WriteDisks, func(node *topology.Node, disk *topology.Disk) int {
 		cost := 2 * int(a.getCondition(disk, now))
-		if node.Id != self.GetId() {
+		if node.Id != self.GetId() || snapshot.IsLowOnSpace(disk) {
 			cost++
 		}
 		return cost

@@ -18,11 +18,14 @@ const (
 type DiskCost func(node *Node, disk *Disk) int
 
 // RankDisks returns the disks of zone that have not failed, are not on a draining node and are not
-// excluded by cost, cheapest first. Ties are in random order.
+// excluded by cost, cheapest first. Ties are in random order, in which a disk comes first in
+// proportion to its available bytes, so that all disks approach their capacity together.
 func (s *Snapshot) RankDisks(zone string, cost DiskCost) []DiskID {
 	type candidate struct {
 		disk DiskID
 		cost int
+		// draw is exponential, with the available bytes as its rate.
+		draw float64
 	}
 	var candidates []candidate
 	for _, node := range s.Nodes {
@@ -34,17 +37,26 @@ func (s *Snapshot) RankDisks(zone string, cost DiskCost) []DiskID {
 				continue
 			}
 			if value := cost(node, disk); value >= 0 {
-				candidates = append(candidates, candidate{disk.Id, value})
+				candidates = append(candidates, candidate{disk.Id, value, rand.ExpFloat64() / s.getAvailableBytes(disk)})
 			}
 		}
 	}
-	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.draw, b.draw)) })
 	disks := make([]DiskID, len(candidates))
 	for index, candidate := range candidates {
 		disks[index] = candidate.disk
 	}
 	return disks
+}
+
+// getAvailableBytes assumes the mean for a disk whose space is unknown. The result is positive.
+func (s *Snapshot) getAvailableBytes(disk *Disk) float64 {
+	return float64(cmp.Or(disk.AvailableBytes, s.meanAvailableBytes, 1))
+}
+
+// IsLowOnSpace reports whether disk has less than half of the mean available bytes of all disks.
+func (s *Snapshot) IsLowOnSpace(disk *Disk) bool {
+	return 2*s.getAvailableBytes(disk) < float64(s.meanAvailableBytes)
 }
 
 // ChooseWriteDisks returns the two cheapest disks of zone on distinct nodes, or nil. If only one

@@ -399,11 +399,13 @@ type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The random identifier in the disk's label file.
-	Label         string    `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
-	Path          string    `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	State         DiskState `protobuf:"varint,4,opt,name=state,proto3,enum=tyto.topology.DiskState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Label string    `protobuf:"bytes,2,opt,name=label,proto3" json:"label,omitempty"`
+	Path  string    `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	State DiskState `protobuf:"varint,4,opt,name=state,proto3,enum=tyto.topology.DiskState" json:"state,omitempty"`
+	// Approximate: the controller updates it only after a large change. 0 if unknown.
+	AvailableBytes uint64 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -462,6 +464,13 @@ func (x *Disk) GetState() DiskState {
 		return x.State
 	}
 	return DiskState_DISK_STATE_ACTIVE
+}
+
+func (x *Disk) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
 }
 
 // Shard describes one Raft group and the keys that it owns.
@@ -793,12 +802,13 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\bstore_id\x18\x05 \x01(\x04R\astoreId\x12)\n" +
 	"\x05disks\x18\x06 \x03(\v2\x13.tyto.topology.DiskR\x05disks\x12 \n" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"p\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\"\x99\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12.\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x18.tyto.topology.DiskStateR\x05state\"\xa1\x01\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x18.tyto.topology.DiskStateR\x05state\x12'\n" +
+	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\"\xa1\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +

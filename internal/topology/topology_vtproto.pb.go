@@ -144,6 +144,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.Label = m.Label
 	r.Path = m.Path
 	r.State = m.State
+	r.AvailableBytes = m.AvailableBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -497,6 +498,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.State != that.State {
+		return false
+	}
+	if this.AvailableBytes != that.AvailableBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1009,6 +1013,11 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AvailableBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.State != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.State))
 		i--
@@ -1484,6 +1493,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.State != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.State))
+	}
+	if m.AvailableBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2635,6 +2647,25 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= DiskState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)
+			}
+			m.AvailableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvailableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4628,6 +4659,25 @@ func (m *Disk) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.State |= DiskState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvailableBytes", wireType)
+			}
+			m.AvailableBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AvailableBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -34,6 +34,8 @@ type Snapshot struct {
 	disks      map[DiskID]diskLocation
 	accessKeys map[string]*AccessKey
 	replaced   chan struct{}
+	// meanAvailableBytes is over the active disks whose space is known, or 0.
+	meanAvailableBytes uint64
 }
 
 type diskLocation struct {
@@ -50,15 +52,20 @@ func NewSnapshot(clusterMap *Map) *Snapshot {
 		accessKeys: make(map[string]*AccessKey, len(clusterMap.AccessKeys)),
 		replaced:   make(chan struct{}),
 	}
+	var availableBytes, diskCount uint64
 	for _, node := range clusterMap.Nodes {
 		snapshot.nodes[node.Id] = node
 		for _, disk := range node.Disks {
 			snapshot.disks[disk.Id] = diskLocation{disk, node}
+			if disk.State == DiskState_DISK_STATE_ACTIVE && disk.AvailableBytes > 0 {
+				availableBytes, diskCount = availableBytes+disk.AvailableBytes, diskCount+1
+			}
 		}
 		if len(node.Disks) > 0 && !slices.Contains(snapshot.Zones, node.Zone) {
 			snapshot.Zones = append(snapshot.Zones, node.Zone)
 		}
 	}
+	snapshot.meanAvailableBytes = availableBytes / max(1, diskCount)
 	slices.Sort(snapshot.Zones)
 	for _, key := range clusterMap.AccessKeys {
 		snapshot.accessKeys[key.Id] = key

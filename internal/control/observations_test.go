@@ -1,0 +1,27 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func TestMapFollowsOnlyLargeChangesOfAvailableBytes(t *testing.T) {
+	registration, clusterMap := newRegistration("a", 1), &topology.Map{}
+	registration.Disks[0].AvailableBytes = 1000
+	applyRegistration(clusterMap, registration)
+	observed := &observations{nodes: map[topology.NodeID]observedNode{}}
+	var now clock.Instant
+	for _, step := range []struct{ reported, expected uint64 }{{990, 1000}, {900, 900}, {920, 900}, {2000, 2000}} {
+		now = now.Add(2 * spaceInterval)
+		registration.Disks[0].AvailableBytes = step.reported
+		observed.recordHeartbeat(1, &HeartbeatRequest{Registration: registration}, now)
+		changes := observed.collectChanges(topology.NewSnapshot(clusterMap), now, DefaultEpochInterval)
+		require.Equal(t, step.reported != step.expected, changes.isEmpty())
+		require.NoError(t, changes.apply(clusterMap))
+		require.Equal(t, step.expected, clusterMap.Nodes[0].Disks[0].AvailableBytes)
+	}
+}

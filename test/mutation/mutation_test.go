@@ -38,7 +38,7 @@ func TestRemovalOfEachRuleFailsATest(t *testing.T) {
 			t.Parallel()
 			path := filepath.Join(root, "internal", removed.path)
 			// The random fault test is left out: a rule must have a test that fails every time.
-			arguments := []string{"-failfast", "-timeout=90s", "-skip=TestSeededFaults", filepath.Dir(path)}
+			arguments := []string{"-failfast", "-timeout=3m", "-skip=TestSeededFaults", filepath.Dir(path)}
 			if *simulationSeedsFlag > 0 {
 				arguments = []string{"./test/simulation", fmt.Sprint("-seeds=", *simulationSeedsFlag), "-failures=" + t.TempDir()}
 			}

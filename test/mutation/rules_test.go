@@ -24,7 +24,7 @@ var rules = []rule{
 		{"return g.recovery.isCurrentEnough(position{message.LogTerm, message.Index})", "return true"},
 	}},
 	{"I3 a replica below its floor does not campaign", "journal/election.go", []edit{
-		{"g.recovery.isCurrentEnough(g.log.getLast()) && !isYielding", "!isYielding"},
+		{"g.recovery.isCurrentEnough(g.log.getLast()) && ", ""},
 	}},
 	{"I3 a heartbeat commits no unverified entry", "journal/group.go", []edit{
 		{"min(message.Commit, g.recovery.getVerifiedIndex(message.Term))", "min(message.Commit, g.log.getLast().index)"},

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -140,4 +141,16 @@ func TestGrantsCoverCopySourcesListingsAndBatches(t *testing.T) {
 	require.Contains(t, actual.body, "<Name>lake</Name>")
 	require.Contains(t, actual.body, "<Name>public</Name>")
 	require.NotContains(t, actual.body, "private")
+}
+
+// A signature is the same for a header with a comma as for two headers that are split at it.
+func TestSplittingASignedHeaderDoesNotChangeTheCopySource(t *testing.T) {
+	store := &recordingStore{}
+	server := startServer(t, Config{Objects: store})
+	signed := testRequest{line: "PUT /lake/key", headers: []string{"x-amz-copy-source: lake/secret,public"}, isPresigned: true}.encode(t)
+	conn := server.connect()
+	_, err := io.WriteString(conn, strings.Replace(signed, "secret,public", "secret\r\nx-amz-copy-source: public", 1))
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, server.receive(conn, http.MethodPut).status)
+	require.Equal(t, "secret,public", store.takeCalls()[0][0].(object.CopyInput).Source.Key)
 }

@@ -82,7 +82,7 @@ func (c *call) parseDirective(header string) (isReplace bool, err error) {
 // parseCopySource returns the source of a copy, if the access key may read it.
 func (c *call) parseCopySource() (source object.CopySource, err error) {
 	// The version is split off before decoding, since an encoded key can contain "?versionId=".
-	encoded, versionID, _ := strings.Cut(c.getHeader(copySourceHeader), "?versionId=")
+	encoded, versionID, _ := strings.Cut(c.joinHeader(copySourceHeader), "?versionId=")
 	path, err := url.QueryUnescape(encoded)
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.Bucket == "" || source.Key == "" {

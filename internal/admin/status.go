@@ -139,7 +139,7 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 				isReplaced = true
 			}
 		}
-		if !isReplaced {
+		if !isReplaced || disk.State != topology.DiskState_DISK_STATE_FAILED {
 			nodeStatus.Disks = append(nodeStatus.Disks, diskStatus)
 		}
 	}

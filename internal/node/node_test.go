@@ -148,3 +148,16 @@ func TestClusterRefusesDuplicateNameAndUnknownZone(t *testing.T) {
 		require.Len(t, cluster.waitUntilHealthy().Nodes, 9)
 	})
 }
+
+func TestAddedDiskJoinsAtRestart(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.stopNode("a1")
+		config.Disks = append(config.Disks, disk.NewMemory())
+		cluster.startNode(config)
+		disks := cluster.waitUntilHealthy().Nodes[0].Disks
+		require.Len(t, disks, 3)
+		for _, added := range disks {
+			require.Equal(t, "active", added.State)
+		}
+	})
+}

@@ -88,3 +88,26 @@ func TestRollingRestartFailsNoRequestOnOtherNodes(t *testing.T) {
 	}
 	load.Verify()
 }
+
+func TestLostZoneIsReplacedByNewNodes(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	lost, survivors := cluster.GetNodes("c"), cluster.GetOtherNodes("c")
+	load := cluster.StartLoad(workload.Config{})
+	cluster.Apply(cluster.Kill, "c")
+	load.WaitForProgress(survivors)
+
+	for range lost {
+		_, err := cluster.AddNode(t.Context(), "c", 1)
+		require.NoError(t, err)
+	}
+	for _, node := range lost {
+		output, err := runCommand(t, cluster, "decommission", node.Name)
+		require.NoError(t, err, output)
+	}
+	require.Len(t, cluster.WaitUntilHealthy().Nodes, 9)
+
+	// The new nodes now count: without their voters and copies, losing zone a would stop the cluster.
+	cluster.Apply(cluster.Kill, "a")
+	load.WaitForProgress(cluster.GetNodes("b"))
+	load.Verify()
+}

@@ -55,6 +55,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
 					onFailure(classifyError(err))
+					guard.isDiscarding.Store(true) // Ends the retries of a flush whose directory is gone.
 				}
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -1,5 +1,24 @@
 package journal
 
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// SetUnreplicated writes a key of table 0 to this store alone.
+func (s *Store) SetUnreplicated(key, value []byte) error {
+	return s.db.Set(appendTableKey(nil, 0, key), value, pebble.NoSync)
+}
+
+// SendSnapshot sends the applied state of any replica.
+func (s *Store) SendSnapshot(ctx context.Context, shard topology.ShardID, to topology.StoreID) error {
+	_, err := s.sendSnapshot(ctx, shard, to)
+	return err
+}
+
 // NewUnprovenReader reads the applied state of any replica.
 func (r *Replica) NewUnprovenReader() Reader {
 	return &stateReader{source: r.group.store.db.DB, shard: r.Shard()}

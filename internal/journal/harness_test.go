@@ -39,6 +39,7 @@ var (
 // commands in its shard-local state.
 type keyValueMachine struct {
 	application *keyValueApplication
+	replica     *journal.Replica
 	count       uint64
 }
 
@@ -47,11 +48,13 @@ type keyValueApplication struct {
 	isBlind bool
 	// revokeLeases, if set, implements RevokeLeases.
 	revokeLeases atomic.Pointer[func(context.Context) error]
+	// beforeApply, if set, runs before each command.
+	beforeApply atomic.Pointer[func(*journal.Replica)]
 }
 
-func (a *keyValueApplication) OpenShard(_ *journal.Replica, reader journal.Reader) (journal.StateMachine, error) {
+func (a *keyValueApplication) OpenShard(replica *journal.Replica, reader journal.Reader) (journal.StateMachine, error) {
 	count, err := readCount(reader)
-	return &keyValueMachine{application: a, count: count}, err
+	return &keyValueMachine{application: a, replica: replica, count: count}, err
 }
 
 func readCount(reader journal.Reader) (uint64, error) {
@@ -61,6 +64,9 @@ func readCount(reader journal.Reader) (uint64, error) {
 }
 
 func (m *keyValueMachine) Apply(batch journal.Batch, command []byte) (any, error) {
+	if hook := m.application.beforeApply.Load(); hook != nil {
+		(*hook)(m.replica)
+	}
 	key, value, _ := bytes.Cut(command, []byte("="))
 	if !batch.Shard().Contains(key) {
 		return errOutsideShard, nil

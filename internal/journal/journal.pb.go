@@ -1251,8 +1251,10 @@ type RebuildRequest struct {
 	ToStore uint64                 `protobuf:"varint,1,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
 	ShardId uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Voters  []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// The state of a shard that a split has taken from this one, if the replica has missed that.
-	MissedSplit   *ShardState `protobuf:"bytes,4,opt,name=missed_split,json=missedSplit,proto3" json:"missed_split,omitempty"`
+	// The replica may have missed splits and merges. These are the newest known states of the next shard
+	// in key order, if there is one, and of the shard itself.
+	Next          *ShardState `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	Newest        *ShardState `protobuf:"bytes,5,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,9 +1310,16 @@ func (x *RebuildRequest) GetVoters() []uint64 {
 	return nil
 }
 
-func (x *RebuildRequest) GetMissedSplit() *ShardState {
+func (x *RebuildRequest) GetNext() *ShardState {
 	if x != nil {
-		return x.MissedSplit
+		return x.Next
+	}
+	return nil
+}
+
+func (x *RebuildRequest) GetNewest() *ShardState {
+	if x != nil {
+		return x.Newest
 	}
 	return nil
 }
@@ -1412,12 +1421,13 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x125\n" +
-	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\"\x9b\x01\n" +
+	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\"\xbe\x01\n" +
 	"\x0eRebuildRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12;\n" +
-	"\fmissed_split\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\vmissedSplit*]\n" +
+	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12,\n" +
+	"\x04next\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\x04next\x120\n" +
+	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newest*]\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -1476,12 +1486,13 @@ var file_internal_journal_journal_proto_depIdxs = []int32{
 	18, // 12: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
 	16, // 13: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
 	1,  // 14: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	1,  // 15: tyto.journal.RebuildRequest.missed_split:type_name -> tyto.journal.ShardState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 15: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
+	1,  // 16: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }

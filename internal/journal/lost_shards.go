@@ -37,7 +37,7 @@ type LostShard struct {
 	// NewVoters are the survivors, and further reachable stores up to three in each zone.
 	NewVoters []topology.StoreID
 
-	missedSplit *ShardState
+	newest, next *ShardState
 }
 
 // surveyedReplica is one store's answer about one shard.
@@ -64,16 +64,17 @@ func FindLostShards(ctx context.Context, transport *rpc.Transport, clusterMap *t
 		return bytes.Compare(first.Shard.StartKey, second.Shard.StartKey)
 	})
 	states = slices.DeleteFunc(slices.Clone(states), func(state *ShardState) bool {
-		return state.IsFrozen || slices.ContainsFunc(states, func(other *ShardState) bool { return isMergedInto(state.Shard, other.Shard) })
+		return slices.ContainsFunc(states, func(other *ShardState) bool { return isMergedInto(state.Shard, other.Shard) })
 	})
 	var lost []LostShard
 	for index, state := range states {
 		shard, isLost := assessShard(state, replicas[state.Shard.Id])
-		if !isLost {
+		// A frozen shard needs no majority to be absorbed, but still bounds its left neighbor.
+		if !isLost || state.IsFrozen {
 			continue
 		}
-		if index+1 < len(states) {
-			shard.missedSplit = states[index+1]
+		if shard.newest = state; index+1 < len(states) {
+			shard.next = states[index+1]
 		}
 		if len(shard.Survivors) > 0 {
 			shard.NewVoters = chooseVoters(clusterMap, slices.Concat(shard.Survivors, stores))
@@ -154,7 +155,7 @@ func (l LostShard) Rebuild(ctx context.Context, transport *rpc.Transport, cluste
 	if len(l.Survivors) == 0 {
 		return errors.New("journal: no replica of the shard is reachable")
 	}
-	request := &RebuildRequest{ToStore: l.Survivors[0], ShardId: l.Shard.Id, Voters: l.NewVoters, MissedSplit: l.missedSplit}
+	request := &RebuildRequest{ToStore: l.Survivors[0], ShardId: l.Shard.Id, Voters: l.NewVoters, Newest: l.newest, Next: l.next}
 	address := clusterMap.FindNode(topology.GetStoreNode(request.ToStore)).GetAddress()
 	if _, err := rebuildMethod.Call(ctx, transport, address, request); err != nil {
 		return fmt.Errorf("rebuild shard %d: %w", l.Shard.Id, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
@@ -333,5 +334,32 @@ func TestReadFailsIfTheLeaderIsDeposedMeanwhile(t *testing.T) {
 			return nil
 		})
 		require.Equal(t, &journal.NotLeaderError{Leader: s.peers[0].ID}, actual)
+	})
+}
+
+// The other voters need the vote of the promoted learner, which it refuses because its log is longer.
+func TestLearnerWithoutALeaderLearnsOfItsPromotionFromAReport(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		makeChange := func(index uint64, changeType raftpb.ConfChangeType) *journal.Entry {
+			data, err := proto.Marshal(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{{Type: &changeType, NodeId: &s.subject.StoreID}}})
+			require.NoError(t, err)
+			return &journal.Entry{Term: 2, Index: index, Type: int32(raftpb.EntryConfChangeV2), Data: data}
+		}
+		s.report(1, 1, 1, 1, 1, 1)
+		s.send(0, makeMessage(raftpb.MsgApp, &message{Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*journal.Entry{
+			makeChange(2, raftpb.ConfChangeAddLearnerNode), makeChange(3, raftpb.ConfChangeAddNode), makeEntry(2, 4, "key=uncommitted"),
+		}}))
+		report := func(appliedTerm uint64) {
+			promoted := &journal.ShardState{Shard: s.Map.Shards[0].CloneVT(), AppliedTerm: appliedTerm, AppliedIndex: 3}
+			promoted.Shard.Generation += 2
+			s.take(1, isPoll)
+			s.send(1, &message{Kind: journal.Kind_KIND_REPORT, Round: s.waitFor(1, isPoll).Round, Term: 3, LogTerm: appliedTerm, Index: 3, State: promoted})
+			time.Sleep(time.Second)
+		}
+		report(3)
+		require.Equal(t, uint64(2), s.getStatus().AppliedIndex, "it applied an entry that differs from the committed one")
+		report(2)
+		require.Equal(t, uint64(3), s.getStatus().AppliedIndex)
+		s.waitFor(1, matchType(raftpb.MsgPreVote))
 	})
 }

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // A rebuild advances the generation, the term and the index far beyond what a lost voter can hold, so
@@ -110,13 +112,19 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	}
 	w.closeMachine()
 	previous, state := g.state, g.state.CloneVT()
-	if task.isRebuilt = !g.needsSnapshot; task.isRebuilt {
-		state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
-		state.Shard.Generation += rebuildGenerationStep
-		state.AppliedTerm, state.AppliedIndex = term+rebuildTermStep, state.AppliedIndex+rebuildIndexStep
+	state.correctRange(task.request.Newest, task.request.Next)
+	state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
+	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) + rebuildGenerationStep
+	state.AppliedTerm, state.AppliedIndex = term+rebuildTermStep, state.AppliedIndex+rebuildIndexStep
+	isExtended := endsBefore(previous.Shard, state.Shard)
+	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state.Shard)); !task.isRebuilt {
+		state = previous
+	} else {
 		err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {
-			if missed := task.request.MissedSplit; missed != nil && state.Shard.Contains(missed.Shard.StartKey) {
-				state.Shard.EndKey, state.EndBoundary = slices.Clone(missed.Shard.StartKey), missed.StartBoundary
+			if isExtended {
+				g.logger.Warn("the replica missed a merge, and the merged keys are lost", "start_key", previous.Shard.EndKey, "end_key", state.Shard.EndKey)
+				err = deleteKeysFrom(batch, state.Shard, previous.Shard.EndKey)
+			} else if endsBefore(state.Shard, previous.Shard) {
 				err = deleteKeysFrom(batch, previous.Shard, state.Shard.EndKey)
 			}
 			return errors.Join(err, setShardState(batch, state))
@@ -128,4 +136,25 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	}
 	store.update(func() { g.state, g.rebuild = state, nil })
 	return w.openMachine()
+}
+
+// correctRange moves the end of the range to where the splits and merges that s has missed left it, so
+// that every key has exactly one shard. newest and next may be nil.
+func (s *ShardState) correctRange(newest, next *ShardState) {
+	previousEnd := s.Shard.EndKey
+	if newest.GetShard().GetGeneration() > s.Shard.Generation && endsBefore(s.Shard, newest.Shard) {
+		s.Shard.EndKey, s.EndBoundary = slices.Clone(newest.Shard.EndKey), newest.EndBoundary
+	}
+	if next == nil {
+		return
+	}
+	if start := next.Shard.StartKey; s.Shard.Contains(start) || bytes.Equal(start, s.Shard.EndKey) && !bytes.Equal(start, previousEnd) {
+		// A state from the directory has no boundaries, but a split names its boundary after the new shard.
+		s.Shard.EndKey, s.EndBoundary = slices.Clone(start), next.Shard.Id
+	}
+}
+
+// endsBefore compares two ranges with the same start.
+func endsBefore(shard, other *topology.Shard) bool {
+	return len(shard.EndKey) > 0 && other.Contains(shard.EndKey)
 }

@@ -93,3 +93,58 @@ func TestRebuildFromBeforeASplitLeavesTheOtherHalfAlone(t *testing.T) {
 		c.requireValue(2, "z", "value")
 	})
 }
+
+// rebuildAll rebuilds every lost shard that has a survivor.
+func (c *testCluster) rebuildAll(from *node) {
+	c.test.Helper()
+	for _, shard := range c.findLostShards(from) {
+		require.NoError(c.test, shard.Rebuild(c.test.Context(), from.Transport, from.View.Snapshot()))
+	}
+}
+
+func TestRebuildFromBeforeAMergeOwnsTheMergedRange(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		c.put(1, "a", "value")
+		c.split(1, "m", 2)
+		c.split(2, "t", 3)
+		stale := c.listOthers(c.WaitForLeader(1), c.WaitForLeader(2), c.WaitForLeader(3))[0]
+		c.Crash(stale)
+		c.merge(1, 2)
+		c.publishDirectory()
+		for _, node := range c.Nodes[:9] {
+			c.Crash(node)
+		}
+		c.Restart(stale)
+		c.rebuildAll(stale)
+		c.requireValue(1, "a", "value")
+		c.put(1, "n", "new")
+		c.WaitForLeader(3)
+		c.publishDirectory()
+		c.merge(1, 3)
+		c.requireValue(1, "n", "new")
+		c.requireConvergence(1)
+	})
+}
+
+func TestRebuildFromBeforeASplitAbsorbsTheFrozenHalf(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		stale := c.getFollower()
+		c.Crash(stale)
+		c.split(1, "m", 2)
+		c.put(2, "z", "value")
+		spare := c.Nodes[9+(stale.ID-1)%3]
+		c.replaceVoter(2, stale.StoreID, spare.StoreID)
+		time.Sleep(time.Second)
+		require.NotEqual(t, c.WaitForLeader(1).Name, c.WaitForLeader(2).Name)
+		c.Crash(c.WaitForLeader(1))
+		require.NoError(t, c.getLeaderReplica(2).Merge(t.Context(), 1000))
+		time.Sleep(200 * time.Millisecond)
+		for _, node := range c.listOthers(stale, spare) {
+			c.Crash(node)
+		}
+		c.Restart(stale)
+		c.rebuildAll(stale)
+		c.waitForOwner(1, "z")
+		c.requireValue(1, "z", "value")
+	})
+}

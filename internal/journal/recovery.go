@@ -161,6 +161,7 @@ func (g *group) handleReport(from topology.StoreID, report *Message) {
 	if report.State.Shard.Generation > g.getNewestState().Shard.Generation {
 		recovery.newest = report.State.CloneVT()
 	}
+	g.adoptCommit(from, report.State)
 	state := g.getNewestState()
 	if !state.isVoter(from) {
 		return
@@ -182,6 +183,22 @@ func (g *group) handleReport(from topology.StoreID, report *Message) {
 	} else if !recovery.isCurrentEnough(floor) {
 		recovery.floor = floor
 	}
+}
+
+// adoptCommit commits the log up to the applied position of a newer membership, if the log has that
+// entry. Without a leader, nothing else tells a learner that it is a voter. It would never campaign,
+// and if its log is the longest it would refuse a vote that the others need.
+func (g *group) adoptCommit(from topology.StoreID, reported *ShardState) {
+	slot := g.log.getSlot(reported.AppliedIndex)
+	if !g.recovery.isComplete || g.leader != 0 || reported.Shard.Generation <= g.state.Shard.Generation ||
+		reported.AppliedIndex <= g.log.commit || slot == nil || slot.term != reported.AppliedTerm {
+		return
+	}
+	// The library takes a commit index only from a leader. The response names no round, so it supports no lease.
+	heartbeat := &Message{RaftType: int32(raftpb.MsgHeartbeat), Term: g.log.term, Commit: reported.AppliedIndex}
+	_ = g.node.Step(heartbeat.convertToRaft(from, g.store.ID()))
+	_ = g.node.ForgetLeader()
+	g.processReady(heartbeat)
 }
 
 // computeFloor returns the fifth-lowest report of nine voters. Any five of the others include one

@@ -30,7 +30,7 @@ func (s *Store) Scrub(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBytesPerSecond)
-	pace := func(byteCount int64) bool { return limiter.WaitN(ctx, int(min(byteCount, scrubBytesPerSecond))) == nil }
+	pace := func(byteCount int64) bool { return waitForBytes(ctx, limiter, int(byteCount)) == nil }
 	isComplete, err := s.scrubLog(pace)
 	if isComplete && err == nil {
 		isComplete, err = s.scrubDatabase(pace)

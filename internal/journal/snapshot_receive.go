@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/rpc"
 )
@@ -32,6 +33,7 @@ type incomingSnapshot struct {
 type snapshotReceiver struct {
 	store     *Store
 	directory string
+	limiter   *rate.Limiter
 	// lock guards snapshots and the directory. It is held across I/O.
 	lock      *semaphore.Weighted
 	snapshots map[uint64]*incomingSnapshot
@@ -43,7 +45,8 @@ func newSnapshotReceiver(s *Store) (*snapshotReceiver, error) {
 		return nil, err
 	}
 	receiver := &snapshotReceiver{
-		store: s, directory: directory, lock: semaphore.NewWeighted(1), snapshots: make(map[uint64]*incomingSnapshot),
+		store: s, directory: directory, limiter: newSnapshotLimiter(),
+		lock: semaphore.NewWeighted(1), snapshots: make(map[uint64]*incomingSnapshot),
 	}
 	return receiver, s.config.Disk.MakeDirectory(directory)
 }
@@ -114,6 +117,9 @@ func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSn
 
 // storeFile writes the request's file. For a commit it passes the snapshot's files to the caller.
 func (r *snapshotReceiver) storeFile(ctx context.Context, request *SnapshotRequest) (*incomingSnapshot, error) {
+	if err := waitForBytes(ctx, r.limiter, len(request.File)); err != nil {
+		return nil, err
+	}
 	if err := r.lock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
@@ -163,11 +169,17 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 	g, store := w.group, w.group.store
 	defer close(snapshot.installed)
 	previous := g.state
-	if snapshot.state.AppliedIndex <= previous.AppliedIndex {
-		store.update(func() { g.incoming = nil })
-		return nil
-	}
-	if !store.update(g.closeNode) {
+	isInstallable := false
+	store.update(func() {
+		// The entries applied since checkSnapshot may have split off a shard that the snapshot has merged
+		// back. Removing that replica later would delete keys of this one.
+		if isInstallable = snapshot.state.AppliedIndex > previous.AppliedIndex && store.findOverlap(snapshot.state.Shard, g) == nil; isInstallable {
+			g.closeNode()
+		} else {
+			g.incoming = nil
+		}
+	})
+	if !isInstallable {
 		return nil
 	}
 	w.closeMachine()

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -22,10 +23,22 @@ const (
 	snapshotFileBytes    = 4 << 20
 	snapshotCallTimeout  = 30 * time.Second
 	snapshotCallAttempts = 3
+	// snapshotBytesPerSecond limits all the snapshots that a store sends, and separately all that it
+	// receives, because they share the log's disk and the connections of large objects.
+	snapshotBytesPerSecond = 128 << 20
 )
 
 // errSnapshotInstalled ends a snapshot that the receiver does not need.
 var errSnapshotInstalled = errors.New("snapshot is installed")
+
+func newSnapshotLimiter() *rate.Limiter {
+	return rate.NewLimiter(snapshotBytesPerSecond, 2*snapshotFileBytes)
+}
+
+// waitForBytes waits until limiter admits byteCount bytes, or one burst if that is less.
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
+	return limiter.WaitN(ctx, min(byteCount, limiter.Burst()))
+}
 
 // handleMissing gives a replica to a member that has none. That is the leader's job, but a split can
 // leave too few replicas to elect one, because a store that catches up by snapshot skips the split.
@@ -142,6 +155,9 @@ func (s *snapshotSender) deleteRange(bounds span) error {
 
 func (s *snapshotSender) sendFile() error {
 	err := s.writer.Close()
+	if err == nil {
+		err = waitForBytes(s.ctx, s.store.snapshotLimiter, len(s.file.Data()))
+	}
 	if err == nil {
 		err = s.call(s.file.Data())
 	}

@@ -266,3 +266,12 @@ func TestOpenRefusesAnotherStoresDirectory(t *testing.T) {
 		require.ErrorContains(t, c.TryRestart(c.Nodes[0]), "store ID")
 	})
 }
+
+func TestStoreClosesAfterItsDirectoryIsDeleted(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.put(1, "key", "value")
+		leader := c.WaitForLeader(1)
+		require.NoError(t, leader.Disk.FS().RemoveAll(leader.Disk.Join("journal")))
+		require.NoError(t, leader.Store.Close())
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -33,7 +34,9 @@ type Store struct {
 	db        *database
 	logFiles  logFiles
 	snapshots *snapshotReceiver
-	openedAt  clock.Instant
+	// snapshotLimiter paces the outgoing snapshots.
+	snapshotLimiter *rate.Limiter
+	openedAt        clock.Instant
 	// replicas maps to each shard's current handle. The map is replaced, never modified.
 	replicas atomic.Pointer[map[topology.ShardID]*Replica]
 
@@ -77,6 +80,7 @@ func Open(config Config) (*Store, error) {
 		removedFloors: make(map[topology.ShardID]position),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
 	}
+	s.snapshotLimiter = newSnapshotLimiter()
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.replicas.Store(&map[topology.ShardID]*Replica{})
 	err := config.Disk.MakeDirectory(config.Directory)

@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	serverGarbageBytes = 96 << 20
+	// A collection costs time in proportion to the caches, so a server's garbage may grow with them.
+	minServerGarbageBytes = 96 << 20
+	garbageCacheDivisor   = 4
 	// A collection in the load generator delays requests, and would be reported as server latency.
 	generatorGarbageBytes = 512 << 20
 	// Each collection scans, and often shrinks, the stack of every connection's goroutine. So many

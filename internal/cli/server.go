@@ -29,6 +29,8 @@ import (
 const (
 	shutdownTimeout = 10 * time.Second
 	minCacheBytes   = 8 << 20
+	// serverTimerSlack is below the resolution of the runtime's timers in an idle process, which is 1 ms.
+	serverTimerSlack = 500 * time.Microsecond
 )
 
 // serverOptions are the flags of `tyto server`. Those that need no conversion go straight into config.
@@ -188,7 +190,9 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 	if o.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, logOptions)); o.logAsJSON {
 		o.config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, logOptions))
 	}
-	go paceGarbageCollector(ctx, serverGarbageBytes)
+	adviseHugePages(o.config.CacheBytes + o.config.CacheBytes/2)
+	setTimerSlack(serverTimerSlack)
+	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 
 	server, err := node.Start(o.config)
 	if err != nil {

@@ -25,6 +25,7 @@ type lookupServer struct {
 	server        *Server
 	grantsLeases  bool
 	bodies        bodyTable
+	records       recordTable
 	blockingSlots *semaphore.Weighted
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -40,7 +41,7 @@ type lookup struct {
 	state     *shardState
 	term      *leaderTerm
 	questions []coherence.Question
-	// stamp was taken before the request's first read from storage.
+	// stamp was taken before the request's first read from records or from storage.
 	stamp       coherence.Stamp
 	results     []LookupResult
 	leaseExpiry clock.Instant
@@ -99,7 +100,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *LookupRequest, reply func(*
 	}()
 }
 
-// validate reports whether every cached record is current.
+// validate reports whether the request needs no read from storage.
 func (l *lookup) validate() bool {
 	l.questions = make([]coherence.Question, len(l.request.Items))
 	l.results = make([]LookupResult, len(l.request.Items))
@@ -110,11 +111,32 @@ func (l *lookup) validate() bool {
 			IsLeaseRequested: item.NeedsLease,
 		}
 	}
-	return l.term.Validate(l.questions)
+	if l.term.Validate(l.questions) {
+		return true
+	}
+	l.stamp = l.term.GetStamp()
+	areAllCurrent := true
+	for index := range l.questions {
+		if !l.questions[index].IsCurrent && !l.readRecordTable(index) {
+			areAllCurrent = false
+		}
+	}
+	return areAllCurrent
+}
+
+// readRecordTable reports whether it could answer the item at index. The record is confirmed after
+// l.stamp was taken, so that stamp is valid for it too.
+func (l *lookup) readRecordTable(index int) bool {
+	question := &l.questions[index]
+	found := l.records.find(question.Hash, l.request.Items[index])
+	if found == nil || !l.term.Validate([]coherence.Question{{Hash: question.Hash, Stamp: found.stamp}}) {
+		return false
+	}
+	question.IsCurrent, question.Stamp, l.results[index].Record = true, l.stamp, found.record
+	return true
 }
 
 func (l *lookup) readBlocking() error {
-	l.stamp = l.term.GetStamp()
 	if l.server.readMode == journal.ReadLease {
 		// The usual case needs no timer.
 		if err := l.state.replica.TryRead(l.read); !errors.Is(err, journal.ErrWouldBlock) {
@@ -183,6 +205,10 @@ func (l *lookup) finish(err error) (*LookupResponse, error) {
 		response.Results[index] = result
 		if result.IsLeased = l.questions[index].IsLeased; result.IsLeased {
 			l.grantCount.Inc()
+		}
+		// Only here is a read from storage known to be proven.
+		if question := &l.questions[index]; !question.IsCurrent && len(result.Record) > 0 {
+			l.records.add(question.Hash, item, result.Record, l.stamp)
 		}
 		if item.NeedsBody && len(result.Record) > 0 {
 			result.Body = l.bodies.find(result.Record)

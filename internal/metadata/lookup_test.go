@@ -280,3 +280,15 @@ func TestLookupDeliversOnlyAHotBodyThatMatchesItsRecord(t *testing.T) {
 		require.Nil(f.t, actual)
 	})
 }
+
+func TestLookupsOfSeveralGatewaysShareOneStorageReadPerVersion(t *testing.T) {
+	runWithManifest(t, coherence.ModeLease, func(f *lookupFixture) {
+		for versionCount := 1; versionCount <= 3; versionCount++ {
+			for _, gateway := range []*metadatatest.Gateway{f.reader, f.writer, f.AddGateway()} {
+				require.NoError(f.t, f.read(gateway))
+			}
+			require.Equal(f.t, versionCount, f.getCount("storage_reads"))
+			f.overwrite()
+		}
+	})
+}

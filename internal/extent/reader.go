@@ -38,6 +38,8 @@ type ReaderConfig struct {
 	View      *topology.View
 	Table     Table
 	Cache     *Cache
+	// Store is the node's own store, whose latest appends are read without an RPC.
+	Store *Store
 	// OnCorruption reports a replica with a damaged or missing block. It must not block.
 	OnCorruption func(ID, topology.DiskID)
 	Throttle     *Throttle
@@ -87,6 +89,11 @@ func (b blockRange) getSequenceIndex(index int) int64 {
 }
 
 func (b blockRange) getEndIndex() int64 { return b.getSequenceIndex(b.count) }
+
+// getStoredOffset returns the offset of the first block in its extent.
+func (b blockRange) getStoredOffset() uint64 {
+	return b.segment.Offset + uint64(getBlockOffset(b.first))
+}
 
 // getStoredSize returns the bytes that the blocks and their checksums occupy.
 func (b blockRange) getStoredSize() int {
@@ -165,6 +172,9 @@ func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) (fetchResul
 func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResult, error) {
 	r.fetches.Inc()
 	r.fetchedBytes.Add(float64(blocks.getStoredSize()))
+	if block := r.readRecentBlock(blocks); block != nil {
+		return fetchResult{blocks: [][]byte{block}}, nil
+	}
 	id := ID(blocks.segment.ExtentId)
 	r.mutex.Lock()
 	disks, found := r.locations[id]
@@ -199,6 +209,18 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 		err = ErrUnavailable
 	}
 	return fetchResult{}, fmt.Errorf("read extent %v at offset %d: %w", id, blocks.segment.Offset, err)
+}
+
+// readRecentBlock returns a single verified block (I11) from the memory of the node's own store, or nil.
+func (r *Reader) readRecentBlock(blocks blockRange) []byte {
+	if r.config.Store == nil || blocks.count != 1 {
+		return nil
+	}
+	unit := r.config.Store.recent.find(ID(blocks.segment.ExtentId), blocks.getStoredOffset(), blocks.getStoredSize())
+	if unit == nil || !verifyUnit(unit, getBlockSeed(blocks.writeID, blocks.getSequenceIndex(0))) {
+		return nil
+	}
+	return bytes.Clone(unit[:len(unit)-checksumSize]) // A cached block must not pin the whole batch.
 }
 
 func (r *Reader) rememberLocation(id ID, disks []topology.DiskID) {
@@ -242,7 +264,7 @@ type readResult struct {
 // once maxMissingCount replicas lack the range.
 func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []topology.DiskID, verified *fetchResult, maxMissingCount int) error {
 	request := &ReadRequest{
-		ExtentId: blocks.segment.ExtentId, Offset: blocks.segment.Offset + uint64(getBlockOffset(blocks.first)), Length: uint32(blocks.getStoredSize()),
+		ExtentId: blocks.segment.ExtentId, Offset: blocks.getStoredOffset(), Length: uint32(blocks.getStoredSize()),
 	}
 	if blocks.count == 1 {
 		request.WriteId, request.BlockIndex = blocks.writeID[:], uint64(blocks.getSequenceIndex(0))

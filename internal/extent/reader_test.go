@@ -173,3 +173,23 @@ func TestStoreAnswersFromMemory(t *testing.T) {
 		require.ErrorIs(t, err, extent.ErrUnavailable)
 	})
 }
+
+func TestReadOfARecentLocalAppendIsVerifiedAndNeedsNoRPC(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		for _, node := range cluster.Nodes {
+			node.Store = extent.NewStore(extent.StoreConfig{Transport: node.Transport, View: node.View, Table: cluster.Table})
+			for id, device := range node.Disks {
+				require.NoError(t, node.Store.AddDisk(id, device))
+			}
+		}
+		object := gateway.Write(5000)
+		node := cluster.GetOwner(object.Segments[0].Disks[0])
+		node.Reader = extent.NewReader(extent.ReaderConfig{Transport: node.Transport, View: node.View, Table: cluster.Table, Store: node.Store})
+		node.Transport.Close()
+		node.RequireReadable(object)
+
+		object.Owner.WriteID = extent.NewWriteID()
+		_, err := node.Read(object)
+		require.Error(t, err)
+	})
+}

@@ -73,7 +73,7 @@ func (n *Node) startServices(view *topology.View) *services {
 	n.startLoop(s.repair.Run)
 	s.extentReader = extent.NewReader(extent.ReaderConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
-		OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
+		Store: s.extentStore, OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	s.objects = object.NewService(object.Config{
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock,

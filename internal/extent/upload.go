@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	maxSegmentsInFlight = 3
 	// segmentFillTimeout bounds the time for which a slow body holds budget that it has not filled.
 	segmentFillTimeout = time.Second
+	// slowSegmentDelay bounds the part of that time in which it holds the budget that others wait for.
+	slowSegmentDelay = 25 * time.Millisecond
 )
 
 var blockPool = sync.Pool{New: func() any { return new([BlockSize]byte) }}
@@ -39,7 +43,7 @@ func (w *Writer) WriteObserved(ctx context.Context, owner Owner, size int64, bod
 	if err := u.readBody(body); err != nil {
 		u.cancel(err)
 	}
-	u.flush(nil)
+	u.flush()
 	u.segments.Wait()
 	written, err := collect(u.ctx, u.requests)
 	if cause := context.Cause(u.ctx); cause != nil {
@@ -75,6 +79,7 @@ type upload struct {
 type pendingSegment struct {
 	blocks        [][]byte
 	reservedBytes int
+	budget        *semaphore.Weighted // The source of reservedBytes.
 	timer         *time.Timer
 }
 
@@ -133,8 +138,8 @@ func (u *upload) beginSegment(hasOneBlock bool) error {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	segment := &pendingSegment{reservedBytes: reservedBytes}
-	segment.timer = time.AfterFunc(segmentFillTimeout, func() { u.flush(segment) })
+	segment := &pendingSegment{reservedBytes: reservedBytes, budget: u.writer.bulkBudget}
+	segment.timer = time.AfterFunc(slowSegmentDelay, func() { u.handleFillTimeout(segment) })
 	u.filling = segment
 	return nil
 }
@@ -153,11 +158,29 @@ func (u *upload) addBlock(block []byte) bool {
 	return true
 }
 
-// flush sends the segment that is filling, if it is expected or expected is nil.
-func (u *upload) flush(expected *pendingSegment) {
+// handleFillTimeout moves the reservation of a segment that is still filling to the slow budget, which
+// nobody waits for. It sends the segment if that budget is exhausted, or at the second timeout.
+func (u *upload) handleFillTimeout(segment *pendingSegment) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.filling != nil && (expected == nil || u.filling == expected) {
+	if u.filling != segment {
+		return
+	}
+	slowBudget := u.writer.slowBudget
+	if segment.budget == slowBudget || !slowBudget.TryAcquire(int64(segment.reservedBytes)) {
+		u.flushLocked()
+		return
+	}
+	segment.budget.Release(int64(segment.reservedBytes))
+	segment.budget = slowBudget
+	segment.timer.Reset(segmentFillTimeout - slowSegmentDelay)
+}
+
+// flush sends the segment that is filling, if there is one.
+func (u *upload) flush() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.filling != nil {
 		u.flushLocked()
 	}
 }
@@ -167,7 +190,7 @@ func (u *upload) flushLocked() {
 	u.filling = nil
 	segment.timer.Stop()
 	freeMemory := func() {
-		u.writer.bulkBudget.Release(int64(segment.reservedBytes))
+		segment.budget.Release(int64(segment.reservedBytes))
 		<-u.slots
 	}
 	if len(segment.blocks) == 0 || u.ctx.Err() != nil {

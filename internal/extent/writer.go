@@ -34,6 +34,7 @@ const (
 	// their own, so they never queue behind large ones.
 	smallBudgetBytes   = 32 << 20
 	bulkBudgetBytes    = 48 << 20
+	slowBudgetBytes    = 256 << 20 // For segments that have been filling for slowSegmentDelay.
 	smallBudgetTimeout = time.Second
 	bulkBudgetTimeout  = 30 * time.Second
 
@@ -68,7 +69,7 @@ type Writer struct {
 	metrics   writerMetrics
 
 	smallQueue, bulkQueue, backgroundQueue *appendQueue
-	smallBudget, bulkBudget                *semaphore.Weighted
+	smallBudget, bulkBudget, slowBudget    *semaphore.Weighted
 
 	// rotationCount is the number of calls of RotateExtents.
 	rotationCount atomic.Uint64
@@ -105,6 +106,7 @@ func NewWriter(config WriterConfig) *Writer {
 		bulkQueue:       newAppendQueue(),
 		backgroundQueue: newAppendQueue(),
 		smallBudget:     semaphore.NewWeighted(smallBudgetBytes),
+		slowBudget:      semaphore.NewWeighted(slowBudgetBytes),
 		bulkBudget:      semaphore.NewWeighted(bulkBudgetBytes),
 		metrics: writerMetrics{
 			batches:              newCounter(config.Registerer, "written_batches", "Appends that four disks acknowledged."),

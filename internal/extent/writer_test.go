@@ -301,7 +301,7 @@ func TestStalledBodiesDoNotBlockOtherUploads(t *testing.T) {
 		writer := gateway.StartWriter(extent.WriterConfig{})
 		stalled, client := io.Pipe()
 		var group sync.WaitGroup
-		for range 50 {
+		for range 1024 {
 			group.Go(func() {
 				object := extenttest.NewObject(extent.BlockSize)
 				_, err := writer.Write(t.Context(), object.Owner, 1<<30, io.MultiReader(bytes.NewReader(object.Data), stalled))
@@ -310,10 +310,13 @@ func TestStalledBodiesDoNotBlockOtherUploads(t *testing.T) {
 		}
 		synctest.Wait()
 		startedAt := time.Now()
-		gateway.Write(2 << 20)
-		require.Less(t, time.Since(startedAt), 2*time.Second)
+		object := extenttest.NewObject(2 << 20)
+		_, err := writer.Write(t.Context(), object.Owner, 2<<20, bytes.NewReader(object.Data))
+		actual := time.Since(startedAt)
 		require.NoError(t, client.CloseWithError(io.ErrUnexpectedEOF))
 		group.Wait()
+		require.NoError(t, err)
+		require.Less(t, actual, time.Second)
 	})
 }
 

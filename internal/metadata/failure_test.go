@@ -211,6 +211,35 @@ func TestFullQueueShedsWritesAtOnce(t *testing.T) {
 	})
 }
 
+func TestShardWithoutAMajorityHoldsFewLookups(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		f.putObject("key", makeObject("before"))
+		for _, node := range f.Nodes[:5] {
+			f.Network.SetPaused(node.Name, true)
+		}
+		var waitingCount atomic.Int64
+		var requests sync.WaitGroup
+		for range 2400 {
+			requests.Go(func() {
+				ctx, cancel := context.WithTimeout(f.ctx, 4500*time.Millisecond)
+				defer cancel()
+				waitingCount.Add(1)
+				_, _ = f.client.GetObject(ctx, bucketName, "key") // The leader's lease may still hold.
+				waitingCount.Add(-1)
+			})
+			time.Sleep(3 * time.Millisecond)
+		}
+		actual := waitingCount.Load()
+		requests.Wait()
+		for _, node := range f.Nodes[:5] {
+			f.Network.SetPaused(node.Name, false)
+		}
+		require.LessOrEqual(t, actual, int64(64))
+		_, err := f.client.GetObject(f.ctx, bucketName, "key")
+		require.NoError(t, err)
+	})
+}
+
 func TestShardWithoutAMajorityHoldsFewRequests(t *testing.T) {
 	runInCluster(t, nil, func(f *fixture) {
 		f.putObject("key", makeObject("before"))

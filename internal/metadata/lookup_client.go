@@ -91,9 +91,12 @@ func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Objec
 			return entry.Record, nil
 		}
 	}
+	lane := c.findLane(key)
+	if lane.leader.Route.IsRefusingCalls() {
+		return nil, errShardOutage
+	}
 	c.validationCount.Inc()
-	for {
-		lane := c.findLane(key)
+	for ; ; lane = c.findLane(key) {
 		object, err := lane.validate(ctx, recordValidation{Key: key, Hash: hash, Cached: entry}, now)
 		switch {
 		case !errors.Is(err, errLookupFailed):

@@ -32,6 +32,9 @@ type lookupLane struct {
 }
 
 func (l *lookupLane) validate(ctx context.Context, validation recordValidation, now clock.Instant) (*Object, error) {
+	// Each read counts against the route's limit in an outage. Only its batch reports success.
+	l.leader.Route.BeginCall()
+	defer l.leader.Route.EndCall(false)
 	batch, index, action := l.queue.Add(validation, now)
 	l.perform(action)
 	select {

@@ -59,16 +59,38 @@ modifies its timer once a second. Test: `TestHalfCloseThatArrivesWithARequestEnd
 SigV4 joins repeated headers with commas, but the handler used the first. The holder of a presigned copy of
 `secret,public` could copy `secret`. Test: `TestSplittingASignedHeaderDoesNotChangeTheCopySource`.
 
+### GETs of a shard without a majority were not refused early
+
+The route counted a batch of validations as one waiting call. It now counts each read too, and the rule above
+applies. The waiting GETs fell from 1,500 to at most 64. Test: `TestShardWithoutAMajorityHoldsFewLookups`.
+
+### Slow bodies held memory that other requests needed
+
+1,024 stalled PUTs of 256 KiB, or 64 stalled XML bodies, reserved the whole buffer budget. Growing each buffer
+as bytes arrive would not help against a PUT that stalls near its end, so a PUT that finds no room is streamed.
+XML cannot be verified in a stream before it is decoded, so it has growing buffers and a budget of its own.
+Test: `TestStalledBodiesDoNotBlockOtherRequests`.
+
+A large upload that stalled after one block held 1 MiB of the extent writer's 48 MiB for a second. Behind 1,024
+of them, a healthy upload waited 21 s in virtual time; now it waits under 1 s. A segment that is still filling
+after 25 ms moves its reservation to a budget that nobody waits for. Sending it at that point would be simpler,
+but would cut every moderately slow upload into tiny segments. Test: `TestStalledBodiesDoNotBlockOtherUploads`.
+By reading, slow downloads block nobody: a stream that finds no read budget fetches two blocks at a time.
+
+### An XML body decoded to many times its size
+
+One pass over the bytes now bounds elements, namespace declarations and the length of a tag before decoding.
+Counting tokens would miss attributes, which `encoding/xml` allocates before it returns the token.
+Test: `TestOversizedDocumentStructureIsRefusedBeforeDecoding`.
+
 ## Faults not fixed
 
 These come from reading; none has a test.
 
-- GETs of a shard without a majority are not refused early. Above about 3,600 a second on one node they fill
-  its limit of 16,384 reads.
-- A body buffer is reserved before its bytes arrive. 1,024 slow uploads of 256 KiB, or 64 slow XML bodies
-  of unknown length, cause SlowDown for that node's other PUTs between 16 and 256 KiB. This needs a valid key.
-- A 4 MiB XML body of empty elements decodes to an estimated 50 MB, and 64 can be in progress. This needs a
-  writable grant.
+- Requests to a shard without a majority are refused only after 2 s. Above about 8,000 a second on one
+  node, those first seconds fill its limit of 16,384 reads or writes until they time out.
+- 16,384 slow uploads fill a node's limit of writes. 64 XML bodies that each stall after more than 2 MiB
+  cause SlowDown for its other XML bodies over 16 KiB. Both need a writable grant.
 - An extent with a unit lost everywhere is never compacted, and is read again 30 s after each attempt.
 - If a writer dies before the fifth copy has its last batches, and all four write replicas lose the same
   block of them, that is still taken for a torn write.

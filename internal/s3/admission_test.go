@@ -98,9 +98,9 @@ func TestStalledRequestsDoNotKeepOthersOut(t *testing.T) {
 func TestFullGateAnswersSlowDown(t *testing.T) {
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
-	for _, exhausted := range []*limit{&server.writeGate.demand, &server.bufferedBytes} {
+	for _, exhausted := range []*limit{&server.writeGate.demand, &server.documentBytes} {
 		exhausted.used.Add(maxBufferedBytes)
-		actual := server.send(createPut(strings.Repeat("x", maxUncountedSize+1)))
+		actual := server.send(testRequest{line: "POST /lake?delete", body: strings.Repeat(" ", maxUncountedSize+1)})
 		require.Equal(t, http.StatusServiceUnavailable, actual.status)
 		require.Equal(t, "SlowDown", actual.code)
 		require.Empty(t, store.takeCalls())

@@ -96,8 +96,8 @@ func (b *body) hasDeclaredTrailers() bool {
 const (
 	minBufferSizeBits = 12
 	maxBufferSizeBits = 22
-	// maxBufferedBytes bounds the buffers in use that are larger than maxUncountedSize. The others are
-	// bounded by maxActiveRequests, so stalled large bodies cannot keep small ones out.
+	// maxBufferedBytes bounds the buffers of payloads, and separately those of XML documents, that are
+	// larger than maxUncountedSize. The others are bounded by maxActiveRequests.
 	maxBufferedBytes = 256 << 20
 	maxUncountedSize = 16 << 10
 )
@@ -108,8 +108,30 @@ func getSizeClass(size int) int {
 	return max(bits.Len(uint(max(size, 1)-1)), minBufferSizeBits) - minBufferSizeBits
 }
 
-// readWholeBody returns all of source, or tooLarge if that is more than maxSize bytes. The result is
-// valid until the call finishes.
+// growBodyBuffer replaces the call's buffer by one of at least size bytes with the same content. It
+// returns false, and changes nothing, if budget does not allow that.
+func (c *call) growBodyBuffer(budget *limit, size int) bool {
+	class := getSizeClass(size)
+	capacity := int64(1) << (class + minBufferSizeBits)
+	if capacity > maxUncountedSize {
+		if _, isAcquired := budget.tryAcquire(capacity, maxBufferedBytes); !isAcquired {
+			return false
+		}
+	}
+	buffer, _ := bufferPools[class].Get().(*[]byte)
+	if buffer == nil {
+		buffer = new(make([]byte, capacity))
+	}
+	if c.bodyBuffer != nil {
+		copy(*buffer, *c.bodyBuffer)
+		c.releaseBodyBuffer()
+	}
+	c.bodyBuffer, c.bodyBudget = buffer, budget
+	return true
+}
+
+// readWholeBody returns all of source, or tooLarge if that is more than maxSize bytes. It reads into
+// c.bodyBuffer, which it doubles when it is full. The result is valid until the call finishes.
 func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte, error) {
 	if source.size > int64(maxSize) {
 		return nil, tooLarge
@@ -117,20 +139,13 @@ func (c *call) readWholeBody(source *body, maxSize int, tooLarge error) ([]byte,
 	if source.size != object.UnknownSize {
 		maxSize = int(source.size)
 	}
-	class := getSizeClass(maxSize)
-	capacity := int64(1) << (class + minBufferSizeBits)
-	if capacity > maxUncountedSize {
-		if _, isAcquired := c.server.bufferedBytes.tryAcquire(capacity, maxBufferedBytes); !isAcquired {
-			return nil, errSlowDown
-		}
-	}
-	if c.bodyBuffer, _ = bufferPools[class].Get().(*[]byte); c.bodyBuffer == nil {
-		c.bodyBuffer = new(make([]byte, capacity))
-	}
 	c.scratch = append(c.scratch[:0], 0)
 	for length := 0; ; {
+		if length < maxSize && length == len(*c.bodyBuffer) && !c.growBodyBuffer(c.bodyBudget, 2*length) {
+			return nil, errSlowDown
+		}
 		// The read after the last byte yields the result of verification.
-		destination := (*c.bodyBuffer)[length:maxSize]
+		destination := (*c.bodyBuffer)[length:min(maxSize, len(*c.bodyBuffer))]
 		if length == maxSize {
 			destination = c.scratch
 		}
@@ -152,7 +167,7 @@ func (c *call) releaseBodyBuffer() {
 	}
 	capacity := len(*c.bodyBuffer)
 	if capacity > maxUncountedSize {
-		c.server.bufferedBytes.release(int64(capacity))
+		c.bodyBudget.release(int64(capacity))
 	}
 	bufferPools[getSizeClass(capacity)].Put(c.bodyBuffer)
 	c.bodyBuffer = nil

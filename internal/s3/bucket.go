@@ -37,7 +37,7 @@ func (c *call) checkBucketConfiguration() error {
 		LocationConstraint string
 		Others             []otherElement `xml:",any"`
 	}
-	if err := unmarshalDocument(data, &request); err != nil {
+	if err := unmarshalDocument(data, maxSmallDocumentEntries, &request); err != nil {
 		return err
 	}
 	region := c.server.config.Region

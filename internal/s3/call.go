@@ -41,6 +41,8 @@ type call struct {
 	ticket ticket
 	// bodyBuffer holds a small request body until finish.
 	bodyBuffer *[]byte
+	// bodyBudget is the limit that bodyBuffer counts against.
+	bodyBudget *limit
 	// scratch is for formatting one header value or the response body.
 	scratch []byte
 	// hasSentDeclaration is set once a long copy has begun its response.

@@ -40,7 +40,7 @@ func (c *call) checkDeletion(entry *deleteRequestEntry) error {
 
 func (c *call) deleteObjects() error {
 	var request deleteRequest
-	if err := c.decodeDocument(maxLargeDocumentSize, &request); err != nil {
+	if err := c.decodeDocument(maxLargeDocumentSize, object.MaxPageSize, &request); err != nil {
 		return err
 	}
 	if count := len(request.Objects); count == 0 || count > object.MaxPageSize {

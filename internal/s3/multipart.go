@@ -93,7 +93,7 @@ func (c *call) readCompletedParts() ([]object.CompletedPart, error) {
 			Checksums  []otherElement `xml:",any"`
 		} `xml:"Part"`
 	}
-	if err := c.decodeDocument(maxLargeDocumentSize, &request); err != nil {
+	if err := c.decodeDocument(maxLargeDocumentSize, object.MaxPartCount, &request); err != nil {
 		return nil, err
 	}
 	if count := len(request.Parts); count == 0 || count > object.MaxPartCount {

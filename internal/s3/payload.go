@@ -17,6 +17,12 @@ const (
 	// maxLargeDocumentSize holds 10,000 parts with checksums, or 1,000 keys of the maximum length.
 	maxLargeDocumentSize = 1 << maxBufferSizeBits
 	maxSmallDocumentSize = 64 << 10
+	// maxSmallDocumentEntries exceeds the limit of 10 tags, so that a few more get InvalidTag.
+	maxSmallDocumentEntries = 100
+	// maxElementsPerEntry allows a part with every field of a ListParts entry.
+	maxElementsPerEntry = 10
+	// maxTagDistance bounds the bytes between two "<", and with them the attributes of one element.
+	maxTagDistance = 64 << 10
 )
 
 var errDocumentTooLarge = newError("MaxMessageLengthExceeded", "The XML body is too large.")
@@ -71,6 +77,11 @@ func (c *call) openPayload() (object.Payload, error) {
 		c.ticket.releaseSlot()
 		return payload, nil
 	}
+	if !c.growBodyBuffer(&c.server.payloadBytes, int(source.size)) {
+		// Slow clients may hold the whole budget, and a streamed payload needs none of it.
+		payload.Reader = source
+		return payload, nil
+	}
 	if payload.Data, err = c.readWholeBody(source, maxBufferedPayloadSize, object.ErrEntityTooLarge); err != nil {
 		return payload, err
 	}
@@ -96,6 +107,8 @@ func (c *call) readDocument(maxSize int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The first buffer is uncounted, so a document holds at most twice the bytes that have arrived.
+	c.growBodyBuffer(&c.server.documentBytes, 0)
 	data, err := c.readWholeBody(source, maxSize, errDocumentTooLarge)
 	if err != nil {
 		return nil, err
@@ -120,15 +133,38 @@ func (c *call) readDocument(maxSize int) ([]byte, error) {
 }
 
 // decodeDocument reads the request body into target, a struct for encoding/xml.
-func (c *call) decodeDocument(maxSize int, target any) error {
+func (c *call) decodeDocument(maxSize, maxEntryCount int, target any) error {
 	data, err := c.readDocument(maxSize)
 	if err != nil {
 		return err
 	}
-	return unmarshalDocument(data, target)
+	return unmarshalDocument(data, maxEntryCount, target)
 }
 
-func unmarshalDocument(data []byte, target any) error {
+// checkDocumentStructure bounds the memory of decoding: encoding/xml allocates about 50 bytes for
+// each element, attribute and namespace declaration, which can be 3 bytes of data.
+func checkDocumentStructure(data []byte, maxEntryCount int) error {
+	// One more entry allows for the XML declaration and the root element.
+	elementCount, maxElementCount := 0, (maxEntryCount+1)*maxElementsPerEntry
+	for markup := range bytes.SplitSeq(data, []byte("<")) {
+		if len(markup) > maxTagDistance {
+			return newError("MalformedXML", "A tag and its text have %d bytes; expected at most %d.", len(markup), maxTagDistance)
+		}
+		if !bytes.HasPrefix(markup, []byte("/")) {
+			elementCount += 1 + bytes.Count(markup, []byte("xmlns"))
+		}
+		if elementCount > maxElementCount {
+			return newError("MalformedXML", "The body has more than %d elements and namespace declarations.", maxElementCount)
+		}
+	}
+	return nil
+}
+
+// unmarshalDocument decodes a document that lists up to maxEntryCount objects, parts or tags.
+func unmarshalDocument(data []byte, maxEntryCount int, target any) error {
+	if err := checkDocumentStructure(data, maxEntryCount); err != nil {
+		return err
+	}
 	if err := xml.Unmarshal(data, target); err != nil {
 		return newError("MalformedXML", "The body is not the XML document of this operation: %v.", err)
 	}

@@ -92,7 +92,7 @@ func TestInterruptedOrMismatchingPayloadIsNotCommitted(t *testing.T) {
 			}
 		}
 	}
-	require.Eventually(t, func() bool { return server.bufferedBytes.used.Load() == 0 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return server.payloadBytes.used.Load()+server.documentBytes.used.Load() == 0 }, testTimeout, time.Millisecond)
 }
 
 func TestStalledUploadTimesOut(t *testing.T) {

@@ -57,7 +57,8 @@ type Server struct {
 	http                *httpserver.Server
 	verifier            sigv4.Verifier
 	readGate, writeGate *gate
-	bufferedBytes       limit
+	payloadBytes        limit
+	documentBytes       limit
 	metrics             *metrics
 	calls               sync.Pool
 	// lastRequestID starts at a random value, so that IDs differ between nodes and restarts.

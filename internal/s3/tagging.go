@@ -38,7 +38,7 @@ func (c *call) putObjectTagging() error {
 		XMLName xml.Name                      `xml:"Tagging"`
 		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
 	}
-	if err := c.decodeDocument(maxSmallDocumentSize, &request); err != nil {
+	if err := c.decodeDocument(maxSmallDocumentSize, maxSmallDocumentEntries, &request); err != nil {
 		return err
 	}
 	var tags object.Pairs

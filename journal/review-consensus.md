@@ -2,8 +2,8 @@
 
 A model that wrote none of this code read `journal`, `coherence`, `metadata`, `control`, `node` and `rpc`
 against I1 to I8, I12 and I13. It compared the use of raft v3.7.0 with the source of `Step`, `hup`,
-`stepFollower`, `maybeSendAppend`, `appliedTo` and `switchToConfig`. Pebble's source was not read again:
-its behavior was checked only through the tests. Each fault below was observed before its fix.
+`stepFollower`, `maybeSendAppend`, `appliedTo` and `switchToConfig`, and that of Pebble v2.1.7 with
+`ingest`, `AsyncFlush`, `NextPrefix` and durable-only iterators. Each fault below was observed before its fix.
 
 ## Faults found and fixed
 
@@ -57,4 +57,6 @@ These come from reading, and have no test.
   48,000 of them keep a shard from merging.
 - If `tyto recover --accept-data-loss` rebuilds the root shard from an old survivor, the cluster map can
   move back, with its ID counters and its epoch. Nodes that hold a newer map are not consulted.
+- Pebble holds its commit pipeline during an ingestion, and a snapshot's first file spans the state rows of
+  other shards. So each installation delays every shard of the receiving store by about one flush.
 - A shard with no surviving replica cannot be rebuilt, so its range stays unavailable.

@@ -46,3 +46,22 @@ In virtual time, a killed, partitioned or deaf leader, a failed disk and a kille
 
 Each of 22 rules was removed once (I1, the steps of I3, the parts of I4, the fsync before an acknowledgment,
 and the split and merge rules), and a test failed each time. The tombstone rule had no test until then.
+
+## A replaced durability test
+
+The first process-level test of a zone and a journal disk killed every node, removed both, restarted the rest
+and expected service. It failed, and must: each of the five remaining voters has only four others to poll (I3).
+Its replacement loses the zone and the disk under load, and restarts the survivors after the voter is replaced.
+
+An independent review found the replacement **not as strict** by itself. It is stricter in that the disk is a
+leader's and writes are in flight. But its restart comes after a sixth voter has received a snapshot, so it never
+reads from five crashed journals alone. The promise test reaches that state only in some seeds.
+
+`TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk` restores the original faults. It expects 503 for
+every request, runs `tyto recover --confirm` without accepting data loss, and reads every key back. It passed in
+its first run. The two tests together check the durability that the original did. Recovery without an operator
+from this one state is not provided, and `docs/guarantees.md` lists it as a limit.
+
+Writing the test exposed two defects. `tyto recover --dir` looked for a node in contact with the controller, so it
+could not run once the root shard was lost; the other tests call the admin API directly. And `tyto status`
+did not mention `tyto recover`.

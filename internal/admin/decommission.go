@@ -31,7 +31,7 @@ func (c Client) CancelDecommission(ctx context.Context, name string) error {
 }
 
 func (s *server) findRequestedNode(request *http.Request) (*topology.Node, error) {
-	reports, err := s.getReports(request)
+	reports, err := getReports(request.Context(), s.Backend)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	if err := s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: node.Id}}); err != nil {
 		return progress, err
 	}
-	reports, err := s.getReports(request)
+	reports, err := getReports(request.Context(), s.Backend)
 	if err != nil {
 		return progress, err
 	}

@@ -86,7 +86,7 @@ func (s *server) createKey(request *http.Request, options KeyOptions) (Key, erro
 }
 
 func (s *server) listKeys(request *http.Request, _ struct{}) ([]Key, error) {
-	reports, err := s.getReports(request)
+	reports, err := getReports(request.Context(), s.Backend)
 	if err != nil {
 		return nil, err
 	}

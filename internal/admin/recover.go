@@ -9,6 +9,9 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+// recoverHint follows each report of a shard without a leader.
+const recoverHint = "if this persists and the missing voters will not return, run 'tyto recover'"
+
 // Recoverer reaches the journal stores without the controller, whose shard may be lost too.
 type Recoverer struct {
 	Transport *rpc.Transport

@@ -28,11 +28,7 @@ type Redundancy struct {
 
 // GetStatus returns the status of the cluster that backend belongs to.
 func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
-	client, err := backend.GetControlClient()
-	if err != nil {
-		return nil, err
-	}
-	reports, err := client.GetReports(ctx)
+	reports, err := getReports(ctx, backend)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +117,7 @@ type NodeScrub struct {
 }
 
 func (s *server) scrub(request *http.Request, input ScrubRequest) ([]NodeScrub, error) {
-	reports, err := s.getReports(request)
+	reports, err := getReports(request.Context(), s.Backend)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -130,12 +131,16 @@ func (s *server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	fmt.Fprintln(writer, "ok")
 }
 
-func (s *server) getReports(request *http.Request) (*control.ReportsResponse, error) {
-	client, err := s.Backend.GetControlClient()
+func getReports(ctx context.Context, backend Backend) (*control.ReportsResponse, error) {
+	client, err := backend.GetControlClient()
 	if err != nil {
 		return nil, err
 	}
-	return client.GetReports(request.Context())
+	reports, err := client.GetReports(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%w (%s)", err, recoverHint)
+	}
+	return reports, nil
 }
 
 func (s *server) changeMap(request *http.Request, change *control.ChangeRequest) error {

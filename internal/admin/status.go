@@ -109,7 +109,7 @@ func (s *Status) addShardProblems() {
 		s.addProblem("down: %s", strings.Join(downNodes, ", "))
 	}
 	if len(leaderless) > 0 {
-		s.addProblem("shards without a leader: %v", leaderless)
+		s.addProblem("shards without a leader: %v (%s)", leaderless, recoverHint)
 	}
 	for liveVoters, shardCount := range shardCounts {
 		if shardCount > 0 {

@@ -19,6 +19,8 @@ type adminConnection struct {
 	directory string
 	endpoint  string
 	tokenFile string
+	// isControllerOptional lets connect select any running node of a dev cluster if none reaches the controller.
+	isControllerOptional bool
 }
 
 func (c *adminConnection) addFlags(command *cobra.Command) {
@@ -38,7 +40,11 @@ func (c *adminConnection) connect(ctx context.Context) (admin.Client, error) {
 		if err != nil {
 			return admin.Client{}, fmt.Errorf("%w; set --dir, or --token-file for a deployed cluster", err)
 		}
-		return cluster.FindAdminClient(ctx)
+		client, err := cluster.FindAdminClient(ctx)
+		if err != nil && c.isControllerOptional {
+			return cluster.FindLiveAdminClient(ctx)
+		}
+		return client, err
 	}
 	token, err := readToken(c.tokenFile)
 	endpoint := c.endpoint

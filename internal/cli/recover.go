@@ -13,7 +13,7 @@ import (
 )
 
 func newRecoverCommand() *cobra.Command {
-	var connection adminConnection
+	connection := adminConnection{isControllerOptional: true}
 	var options admin.RecoverOptions
 	var asJSON bool
 	command := &cobra.Command{

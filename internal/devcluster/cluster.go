@@ -261,6 +261,19 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, target string) error {
 // FindAdminClient returns a client of a node that is in contact with the controller. All nodes
 // are asked at once, because a paused node never answers.
 func (c *Cluster) FindAdminClient(ctx context.Context) (admin.Client, error) {
+	return c.probeNodes(ctx, "reaches the controller", func(client admin.Client, ctx context.Context) error {
+		_, err := client.ListKeys(ctx)
+		return err
+	})
+}
+
+// FindLiveAdminClient returns a client of any running node, for commands that need no controller.
+func (c *Cluster) FindLiveAdminClient(ctx context.Context) (admin.Client, error) {
+	return c.probeNodes(ctx, "is running", admin.Client.CheckLive)
+}
+
+// probeNodes returns a client of the first node that passes probe. condition describes probe in the error.
+func (c *Cluster) probeNodes(ctx context.Context, condition string, probe func(admin.Client, context.Context) error) (admin.Client, error) {
 	nodes, err := c.findNodes(AllNodes)
 	if err != nil {
 		return admin.Client{}, err
@@ -275,8 +288,7 @@ func (c *Cluster) FindAdminClient(ctx context.Context) (admin.Client, error) {
 	for _, node := range nodes {
 		go func() {
 			client := c.GetAdminClient(*node)
-			_, err := client.ListKeys(ctx)
-			results <- result{client, err}
+			results <- result{client, probe(client, ctx)}
 		}()
 	}
 	var lastErr error
@@ -289,7 +301,7 @@ func (c *Cluster) FindAdminClient(ctx context.Context) (admin.Client, error) {
 			lastErr = answer.err
 		}
 	}
-	return admin.Client{}, fmt.Errorf("no node of the cluster in %s reaches the controller: %w", c.Directory, lastErr)
+	return admin.Client{}, fmt.Errorf("no node of the cluster in %s %s: %w", c.Directory, condition, lastErr)
 }
 
 // GetStatus returns the status of the cluster, from any node that can give it.

@@ -2,7 +2,9 @@ package cluster_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +73,49 @@ func TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk(t *testing.T) {
 	})
 	cluster.Apply(cluster.Kill, devcluster.AllNodes)
 	restartNodes(cluster, cluster.GetOtherNodes(zone))
+	load.Verify()
+}
+
+func TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	load := cluster.StartLoad(clustertest.WriteHeavy)
+	leader := cluster.GetNodes(cluster.GetObjectLeaders()...)[0]
+	zone := cluster.GetOtherNodes(leader.Zone)[0].Zone
+	survivors := cluster.GetOtherNodes(zone)
+	cluster.Apply(cluster.Kill, devcluster.AllNodes)
+	load.Stop()
+	require.NoError(t, os.RemoveAll(leader.JournalDisk))
+	restartNodes(cluster, survivors)
+
+	t.Log("five restarted voters cannot elect a leader (I3): every request gets 503")
+	restartTime := time.Now()
+	load.Resume()
+	clustertest.WaitUntil(t, func() error {
+		// Without --confirm, the command fails exactly when it lists a lost shard.
+		if output, _ := runCommand(t, cluster, "recover"); !strings.Contains(output, "The survivors hold every acknowledged write") {
+			return fmt.Errorf("tyto recover lists no lost shard: %s", output)
+		}
+		return nil
+	})
+	output, err := runCommand(t, cluster, "status")
+	require.Error(t, err)
+	require.Contains(t, output, "tyto recover")
+	load.Stop()
+	refusedKinds := map[history.Kind]bool{}
+	for _, result := range load.GetResults(restartTime) {
+		if result.Status != 0 {
+			require.Equal(t, http.StatusServiceUnavailable, result.Status, result)
+			refusedKinds[result.Kind] = true
+		}
+	}
+	require.True(t, refusedKinds[history.Get] && refusedKinds[history.Put], "expected 503 for GET and PUT, actual %v", refusedKinds)
+
+	t.Log("the operator rebuilds the shards, without accepting data loss")
+	output, err = runCommand(t, cluster, "recover", "--confirm")
+	require.NoError(t, err, output)
+	load.Verify()
+	load.Resume()
+	load.WaitForProgress(survivors)
 	load.Verify()
 }
 

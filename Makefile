@@ -28,7 +28,7 @@ release:
 test:
 	go test ./...
 
-# See scripts/bench.sh. Example: make bench PEERS="../peers/ceph.sh" BENCH_FLAGS="--sizes full"
+# See scripts/bench.sh. Example: make bench PEERS="path/to/ceph.sh" BENCH_FLAGS="--sizes full"
 bench: build
 	scripts/bench.sh bin/tyto $(PEERS) -- $(BENCH_FLAGS)
 

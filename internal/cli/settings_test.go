@@ -35,7 +35,7 @@ func TestConfigFileErrorsNameTheCause(t *testing.T) {
 		"zone = a":                     "expected YAML lines",
 		"zone: [a, b]":                 `setting "zone"`,
 		"zone:":                        "has no value",
-		"voter-grace-period: 60":       "must be a duration",
+		"voter-grace-period: 60":       "missing unit in duration",
 		"zone: a\n---\nregion: europe": "one YAML document",
 	} {
 		_, err := loadSettings(t, content)

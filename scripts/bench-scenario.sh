@@ -35,20 +35,27 @@ inject_leader_fault() {
 
 [[ -z ${ZONE_DELAY:-} ]] || "$tyto" fault --dir "$cluster_directory" slow-zone-links all --delay "$ZONE_DELAY"
 client_flags=()
+background_ids=()
 if ((client_count > 1)); then
   first_port=$((${BASE_PORT:-9000} + 950))
   client_flags=(--clients "$(seq --separator , --format 127.0.0.1:%g "$first_port" $((first_port + client_count - 1)))")
   for ((index = 1; index < client_count; index++)); do
     "$tyto" "$@" "${client_flags[@]}" --client-index "$index" --quiet >/dev/null &
+    background_ids+=($!)
   done
 fi
 faulted_node_file=$cluster_directory/faulted-node
 : >"$faulted_node_file"
-[[ -z ${LEADER_FAULT:-} ]] || inject_leader_fault >"$faulted_node_file" &
+if [[ -n ${LEADER_FAULT:-} ]]; then
+  inject_leader_fault >"$faulted_node_file" &
+  background_ids+=($!)
+fi
 
 exit_code=0
 report=$("$tyto" "$@" "${client_flags[@]}") || exit_code=$?
-wait
+for id in "${background_ids[@]}"; do
+  wait "$id" || exit_code=$?
+done
 counters=$(print_counters | awk '$2 ~ /^tyto_(coherence|metadata)_|^tyto_extent_fetches/ { sums[$2] += $3 }
   END { for (name in sums) printf "{\"%s\": %.0f}\n", name, sums[name] }' | jq --slurp --sort-keys add)
 jq --argjson counters "$counters" --arg node "$(<"$faulted_node_file")" --slurpfile cluster "$cluster_file" \

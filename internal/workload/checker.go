@@ -28,6 +28,9 @@ const (
 	absentSize = -1
 	// unknownSize is the size in an observation that carries none.
 	unknownSize = -2
+
+	// maxScannedVersions is the number of retired versions above which they are indexed.
+	maxScannedVersions = 64
 )
 
 // interval bounds the moment at which a request took effect.
@@ -73,6 +76,10 @@ type keyChecker struct {
 	live []version
 	// retired holds superseded versions, oldest first, for reads that are still in flight.
 	retired []version
+	// retiredNumbers indexes retired once it is long, so that a late observation costs no more than a
+	// prompt one. An entry is a position in retired plus forgottenCount.
+	retiredNumbers map[etag]int
+	forgottenCount int
 	// unresolved holds failed writes that may still take effect. They are apart from live, which
 	// every response scans, because an outage leaves thousands of them on a hot key.
 	unresolved []version
@@ -106,6 +113,29 @@ func (k *keyChecker) findVersion(matches func(*version) bool) (found *version) {
 	return found
 }
 
+func (k *keyChecker) findObject(tag etag) *version {
+	if number, isRetired := k.retiredNumbers[tag]; isRetired {
+		return &k.retired[number-k.forgottenCount]
+	}
+	return k.findVersion(func(v *version) bool { return v.etag == tag && v.size != absentSize })
+}
+
+func (k *keyChecker) retire(superseded version) {
+	k.retired = append(k.retired, superseded)
+	firstIndex := len(k.retired) - 1
+	if k.retiredNumbers == nil {
+		if len(k.retired) <= maxScannedVersions {
+			return
+		}
+		k.retiredNumbers, firstIndex = make(map[etag]int), 0
+	}
+	for index := firstIndex; index < len(k.retired); index++ {
+		if k.retired[index].size != absentSize {
+			k.retiredNumbers[k.retired[index].etag] = index + k.forgottenCount
+		}
+	}
+}
+
 // confirm records that v was current at some moment of during. It invalidates pointers to versions.
 func (k *keyChecker) confirm(v *version, during interval) (err error) {
 	if v.supersededBy < during.Call {
@@ -131,7 +161,7 @@ func (k *keyChecker) confirm(v *version, during interval) (err error) {
 			err = fmt.Errorf("%w: %s and %s were each observed after the other", errStale, confirmed.String(), other)
 		}
 		other.supersededBy = confirmed.visibleBy
-		k.retired = append(k.retired, *other)
+		k.retire(*other)
 	}
 	k.live = k.live[:liveCount]
 	return err
@@ -151,7 +181,7 @@ func (k *keyChecker) checkRead(actual observation, during interval) (uint64, err
 	if actual.Size == absentSize {
 		return 0, k.confirmAbsence(during)
 	}
-	v := k.findVersion(func(v *version) bool { return v.etag == actual.ETag && v.size != absentSize })
+	v := k.findObject(actual.ETag)
 	switch {
 	case v == nil:
 		return 0, fmt.Errorf("%w: ETag %s is long superseded, was refused or was never written", errStale, actual.ETag)
@@ -224,7 +254,9 @@ func (k *keyChecker) beginWrite(w *write, call, horizon instant) {
 	k.lock()
 	defer k.mutex.Unlock()
 	for len(k.retired) > 0 && k.retired[0].supersededBy < horizon {
+		delete(k.retiredNumbers, k.retired[0].etag)
 		k.retired = k.retired[1:]
+		k.forgottenCount++
 	}
 	k.live = append(k.live, version{etag: w.etag, writeID: w.id, size: w.size, visibleBy: never, currentAfter: call, supersededBy: never})
 }

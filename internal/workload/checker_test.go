@@ -124,3 +124,23 @@ func TestDistributionsMatchTheirDefinitions(t *testing.T) {
 	require.InEpsilon(t, 10*count/7.729, draws[len(draws)-1], 0.05, "7.729 is the sum of rank^-0.99")
 	require.Positive(t, draws[0])
 }
+
+func TestCheckerJudgesLateObservationsOfAHotKey(t *testing.T) {
+	const writeCount, retainedCount = 10 * maxScannedVersions, 3 * maxScannedVersions
+	var checker keyChecker
+	makeETag := func(number instant) etag { return etag{byte(number), byte(number >> 8), 1} }
+	for number := range instant(writeCount) {
+		put := &write{id: uint64(number + 1), etag: makeETag(number), size: 1}
+		checker.beginWrite(put, 10*number, 10*(number-retainedCount))
+		require.NoError(t, checker.acknowledgeWrite(put, interval{10 * number, 10*number + 1}))
+	}
+	require.Len(t, checker.retiredNumbers, len(checker.retired))
+	for number := instant(writeCount - retainedCount); number < writeCount-1; number++ {
+		read := observation{ETag: makeETag(number), Size: 1}
+		actual, err := checker.checkRead(read, interval{10*number + 2, 10 * writeCount})
+		require.NoError(t, err)
+		require.Equal(t, uint64(number+1), actual)
+		_, err = checker.checkRead(read, interval{10*number + 12, 10 * writeCount})
+		require.ErrorContains(t, err, "before the request")
+	}
+}

@@ -80,7 +80,8 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(), "how a cached record is proven current: lease, validate or quorum")
 	flags.Uint64Var(&config.ShardResizing.SplitBytes, "shard-split-bytes", control.DefaultSplitBytes, "size of a shard's tables above which it splits")
-	flags.Float64Var(&config.ShardResizing.SplitLoad, "shard-split-load", control.DefaultSplitLoad, "key accesses a second on a shard's leader above which it splits")
+	flags.Float64Var(&config.ShardResizing.SplitLoad, "shard-split-load", 0,
+		"key accesses a second on a shard's leader above which it splits (default: 60000 on 9 nodes, falling to 10000 on 54)")
 	flags.DurationVar(&config.ShardResizing.MergeDelay, "shard-merge-delay", control.DefaultMergeDelay, "how long a nearly empty shard must be idle before it merges")
 	flags.DurationVar(&config.VoterGracePeriod, "voter-grace-period", control.DefaultVoterGracePeriod, "downtime after which a node's voters move to other nodes of its zone")
 	flags.DurationVar(&config.RepairGracePeriod, "repair-grace-period", repair.DefaultGracePeriod, "downtime after which a node's copies are rebuilt elsewhere; eight times as long if its whole zone is down")

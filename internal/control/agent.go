@@ -34,6 +34,7 @@ type Agent struct {
 
 	mutex      sync.Mutex
 	busyShards map[topology.ShardID]bool
+	hotShards  map[topology.ShardID]bool
 	actions    sync.WaitGroup
 }
 
@@ -121,6 +122,7 @@ func (a *Agent) ReportShards() []*ShardReport {
 				Shard: status.Shard, Term: status.Term, SizeBytes: status.SizeBytes,
 				LiveVoters: append(listCaughtUpVoters(status), status.Leader),
 				IsBusy:     a.busyShards[status.Shard.Id] || status.IsChangingVoters,
+				IsHot:      a.hotShards[status.Shard.Id],
 			})
 		}
 	}

@@ -211,7 +211,9 @@ type ShardReport struct {
 	LiveVoters []uint64 `protobuf:"varint,3,rep,packed,name=live_voters,json=liveVoters,proto3" json:"live_voters,omitempty"`
 	SizeBytes  uint64   `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The leader is executing a ShardAction.
-	IsBusy        bool `protobuf:"varint,5,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	IsBusy bool `protobuf:"varint,5,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	// The leader has measured a considerable load.
+	IsHot         bool `protobuf:"varint,6,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *ShardReport) GetSizeBytes() uint64 {
 func (x *ShardReport) GetIsBusy() bool {
 	if x != nil {
 		return x.IsBusy
+	}
+	return false
+}
+
+func (x *ShardReport) GetIsHot() bool {
+	if x != nil {
+		return x.IsHot
 	}
 	return false
 }
@@ -1172,7 +1181,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x18.tyto.topology.DiskStateR\x05state\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\"\xa6\x01\n" +
+	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\"\xbd\x01\n" +
 	"\vShardReport\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -1180,7 +1189,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"liveVoters\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x17\n" +
-	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\"\xb3\x01\n" +
+	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\x12\x15\n" +
+	"\x06is_hot\x18\x06 \x01(\bR\x05isHot\"\xb3\x01\n" +
 	"\vShardAction\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +

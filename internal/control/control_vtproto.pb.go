@@ -82,6 +82,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Term = m.Term
 	r.SizeBytes = m.SizeBytes
 	r.IsBusy = m.IsBusy
+	r.IsHot = m.IsHot
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -571,6 +572,9 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 		return false
 	}
 	if this.IsBusy != that.IsBusy {
+		return false
+	}
+	if this.IsHot != that.IsHot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1282,6 +1286,16 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsHot {
+		i--
+		if m.IsHot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsBusy {
 		i--
@@ -2334,6 +2348,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.IsBusy {
 		n += 2
 	}
+	if m.IsHot {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3355,6 +3372,26 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6026,6 +6063,26 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,6 +23,29 @@ type nodeCondition struct {
 type LedShard struct {
 	Report *ShardReport
 	Leader topology.NodeID
+	isHot  bool
+}
+
+// roleCounts counts the voters or the leaders of each node. Hot shards are counted and balanced apart
+// from the others, since equal totals could leave all of them on a few nodes.
+type roleCounts map[roleKey]int
+
+type roleKey struct {
+	node  topology.NodeID
+	isHot bool
+}
+
+func (c roleCounts) getCount(node topology.NodeID, shard LedShard) int {
+	return c[roleKey{node, shard.isHot}]
+}
+
+func (c roleCounts) addCount(node topology.NodeID, shard LedShard, delta int) {
+	c[roleKey{node, shard.isHot}] += delta
+}
+
+// hasFewer reports whether left has fewer shards like shard than right, or as many and fewer others.
+func (c roleCounts) hasFewer(left, right topology.NodeID, shard LedShard) bool {
+	return cmp.Or(c.getCount(left, shard)-c.getCount(right, shard), c[roleKey{left, !shard.isHot}]-c[roleKey{right, !shard.isHot}]) < 0
 }
 
 // planner decides which voters and leaders move. It does no I/O.
@@ -32,19 +56,19 @@ type planner struct {
 	// voterGracePeriod is how long a node may be down before its voters move to other nodes.
 	voterGracePeriod time.Duration
 
-	voterCounts  map[topology.NodeID]int
-	leaderCounts map[topology.NodeID]int
+	voterCounts  roleCounts
+	leaderCounts roleCounts
 }
 
 // planActions returns the next action of each shard that needs one, by the node that leads it.
 // Lost voters are replaced in all shards at once. Balancing adds moves only while fewer shards are
 // changing than one for every nodesPerMove nodes. The counts include the moves that are planned.
 func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
-	p.voterCounts, p.leaderCounts = map[topology.NodeID]int{}, map[topology.NodeID]int{}
+	p.voterCounts, p.leaderCounts = roleCounts{}, roleCounts{}
 	for _, shard := range p.shards {
-		p.leaderCounts[shard.Leader]++
+		p.leaderCounts.addCount(shard.Leader, shard, 1)
 		for _, voter := range slices.Concat(shard.Report.Shard.Voters, shard.Report.Shard.Learners) {
-			p.voterCounts[topology.GetStoreNode(voter)]++
+			p.voterCounts.addCount(topology.GetStoreNode(voter), shard, 1)
 		}
 	}
 	actions := map[topology.NodeID][]*ShardAction{}
@@ -80,13 +104,13 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 func (p *planner) countAction(shard LedShard, action *ShardAction) {
 	target := topology.GetStoreNode(action.TargetStore)
 	if action.ReplacedStore == 0 && !action.IsAddition {
-		p.leaderCounts[shard.Leader]--
-		p.leaderCounts[target]++
+		p.leaderCounts.addCount(shard.Leader, shard, -1)
+		p.leaderCounts.addCount(target, shard, 1)
 		return
 	}
-	p.voterCounts[topology.GetStoreNode(action.ReplacedStore)]--
+	p.voterCounts.addCount(topology.GetStoreNode(action.ReplacedStore), shard, -1)
 	if !slices.Contains(shard.Report.Shard.Learners, action.TargetStore) {
-		p.voterCounts[target]++
+		p.voterCounts.addCount(target, shard, 1)
 	}
 }
 
@@ -153,7 +177,7 @@ func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zon
 		if slices.Contains(descriptor.Learners, node.StoreId) {
 			return node
 		}
-		if best == nil || p.voterCounts[node.Id] < p.voterCounts[best.Id] {
+		if best == nil || p.voterCounts.hasFewer(node.Id, best.Id, shard) {
 			best = node
 		}
 	}
@@ -168,7 +192,7 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 		if node.GetStoreId() != voter || node.Id == shard.Leader || node.Draining || !p.conditions[node.Id].isStable {
 			continue
 		}
-		if best == nil || p.leaderCounts[node.Id] < p.leaderCounts[best.Id] {
+		if best == nil || p.leaderCounts.hasFewer(node.Id, best.Id, shard) {
 			best = node
 		}
 	}
@@ -177,7 +201,7 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 
 func (p *planner) planLeaderMove(shard LedShard) *ShardAction {
 	target := p.chooseLeader(shard)
-	if target == nil || p.leaderCounts[shard.Leader]-p.leaderCounts[target.Id] < 2 {
+	if target == nil || p.leaderCounts.getCount(shard.Leader, shard)-p.leaderCounts.getCount(target.Id, shard) < 2 {
 		return nil
 	}
 	return &ShardAction{TargetStore: target.StoreId}
@@ -191,14 +215,14 @@ func (p *planner) planVoterMove(shard LedShard) (action *ShardAction) {
 	bestDifference := 1
 	for _, voter := range shard.Report.Shard.Voters {
 		source := topology.GetStoreNode(voter)
-		if source == shard.Leader || p.voterCounts[source] <= bestDifference {
+		if source == shard.Leader || p.voterCounts.getCount(source, shard) <= bestDifference {
 			continue
 		}
 		target := p.chooseTarget(shard, voter)
 		if target == nil || !p.conditions[target.Id].isStable {
 			continue
 		}
-		if difference := p.voterCounts[source] - p.voterCounts[target.Id]; difference > bestDifference {
+		if difference := p.voterCounts.getCount(source, shard) - p.voterCounts.getCount(target.Id, shard); difference > bestDifference {
 			action, bestDifference = p.buildReplacement(shard, voter, target), difference
 		}
 	}

@@ -37,6 +37,7 @@ type plannedCluster struct {
 	leaders    map[topology.ShardID]topology.NodeID
 	downtimes  map[topology.NodeID]time.Duration
 	roundCount int
+	hotShards  []topology.ShardID
 }
 
 func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *plannedCluster {
@@ -46,7 +47,7 @@ func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *planne
 	}
 	clusterMap, err := buildInitialMap(newRegistrations(nodesPerZone, "a", "b", "c"), splitKeys)
 	require.NoError(t, err)
-	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0}
+	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, nil}
 	for _, shard := range clusterMap.Shards {
 		cluster.leaders[shard.Id] = topology.GetStoreNode(shard.Voters[0])
 	}
@@ -66,7 +67,9 @@ func (c *plannedCluster) converge() int {
 				node := plan.snapshot.FindNode(topology.GetStoreNode(voter))
 				return c.downtimes[node.Id] > 0 || node.StoreId != voter
 			})
-			plan.shards = append(plan.shards, LedShard{Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id]})
+			plan.shards = append(plan.shards, LedShard{
+				Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], isHot: slices.Contains(c.hotShards, shard.Id),
+			})
 		}
 		planned := plan.planActions()
 		if len(planned) == 0 {
@@ -195,4 +198,20 @@ func TestPlannerBalancesLargeClusterInFewRounds(t *testing.T) {
 	for _, node := range cluster.clusterMap.Nodes {
 		require.InDelta(t, 3, cluster.countVoters(node.Name), 1, node.Name)
 	}
+}
+
+func TestPlannerSeparatesHotShardsAmongManyColdOnes(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 45)
+	cluster.converge()
+	for shard, leader := range cluster.leaders {
+		if leader == cluster.leaders[1] {
+			cluster.hotShards = append(cluster.hotShards, shard)
+		}
+	}
+	cluster.converge()
+	leaders := map[topology.NodeID]bool{}
+	for _, shard := range cluster.hotShards {
+		leaders[cluster.leaders[shard]] = true
+	}
+	require.Len(t, leaders, 5)
 }

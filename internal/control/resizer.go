@@ -20,11 +20,15 @@ import (
 const (
 	// DefaultSplitBytes holds several million objects, and is sent as a snapshot in about ten seconds.
 	DefaultSplitBytes = 512 << 20
-	// DefaultSplitLoad is the default of ResizeConfig.SplitLoad.
-	DefaultSplitLoad = 60_000
 	// DefaultMergeDelay is the default of ResizeConfig.MergeDelay.
 	DefaultMergeDelay = 10 * time.Minute
 
+	// The default split load is maxSplitLoad on nine nodes, and falls with their number to minSplitLoad.
+	// More gateways send the same accesses in more messages, and messages are what a leader pays for.
+	// See journal/scale-out.md.
+	maxSplitLoad, minSplitLoad = 60_000, 10_000
+	// A shard is hot above SplitLoad divided by hotLoadDivisor.
+	hotLoadDivisor = 8
 	// scanLoad is the load of one listing, in accesses of single keys.
 	scanLoad = 15
 	// A shard is cold below SplitLoad divided by coldLoadDivisor.
@@ -43,7 +47,8 @@ type ResizeConfig struct {
 	Interval time.Duration
 	// SplitBytes is the size of the tables above which a shard splits.
 	SplitBytes uint64
-	// SplitLoad is the number of key accesses a second above which a shard splits.
+	// SplitLoad is the number of key accesses a second above which a shard splits. Its default
+	// depends on the number of nodes.
 	SplitLoad float64
 	// A shard merges when it has been cold for MergeDelay and holds at most MergeBytes.
 	MergeDelay time.Duration
@@ -51,11 +56,15 @@ type ResizeConfig struct {
 }
 
 func (c *ResizeConfig) applyDefaults() {
-	c.Interval = cmp.Or(c.Interval, 3*time.Second)
+	c.Interval = cmp.Or(c.Interval, time.Second)
 	c.SplitBytes = cmp.Or(c.SplitBytes, DefaultSplitBytes)
-	c.SplitLoad = cmp.Or(c.SplitLoad, DefaultSplitLoad)
 	c.MergeDelay = cmp.Or(c.MergeDelay, DefaultMergeDelay)
 	c.MergeBytes = cmp.Or(c.MergeBytes, int(min(journal.MaxMergeBytes/2, c.SplitBytes/8)))
+}
+
+func (c *ResizeConfig) getSplitLoad(nodeCount int) float64 {
+	const minNodeCount = topology.ZoneCount * topology.VotersPerZone
+	return cmp.Or(c.SplitLoad, float64(max(minSplitLoad, maxSplitLoad*minNodeCount/max(minNodeCount, nodeCount))))
 }
 
 // shardHistory is what a leader remembers of one range between intervals. It does no I/O.
@@ -63,6 +72,7 @@ type shardHistory struct {
 	// candidateKey is the median key of the previous interval if that was hot, and otherwise nil.
 	candidateKey []byte
 	coldFor      time.Duration
+	isHot        bool
 }
 
 // resize is at most one decision.
@@ -74,14 +84,15 @@ type resize struct {
 
 func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapshot, status journal.Status, load journal.Load) resize {
 	rate := float64(load.KeyCount+scanLoad*load.ScanCount) / config.Interval.Seconds()
-	candidate := h.candidateKey
-	if h.candidateKey = nil; rate > config.SplitLoad && len(load.Keys) > 0 {
+	shard, nodeCount := status.Shard, countStoreNodes(snapshot)
+	candidate, splitLoad := h.candidateKey, config.getSplitLoad(nodeCount)
+	if h.candidateKey = nil; rate > splitLoad && len(load.Keys) > 0 {
 		h.candidateKey = load.Keys[len(load.Keys)/2]
 	}
-	if h.coldFor += config.Interval; rate*coldLoadDivisor > config.SplitLoad {
+	if h.coldFor += config.Interval; rate*coldLoadDivisor > splitLoad {
 		h.coldFor = 0
 	}
-	shard, nodeCount := status.Shard, countStoreNodes(snapshot)
+	h.isHot = rate*hotLoadDivisor > splitLoad
 	switch {
 	case shard.Id == topology.RootShardID:
 	case status.SizeBytes > config.SplitBytes:
@@ -90,8 +101,7 @@ func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapsh
 		// The other changes can wait for a healthy shard.
 	case keys.GetExtentSpan().Contains(shard.StartKey):
 		return resize{splitKey: findExtentSplitKey(shard, nodeCount/nodesPerExtentShard)}
-	case h.candidateKey != nil && len(snapshot.Shards) < nodeCount && dividesLoad(candidate, load.Keys):
-		// More shards than nodes would spread no leader's work, and would only make batches smaller.
+	case h.candidateKey != nil && dividesLoad(candidate, load.Keys):
 		return resize{splitKey: candidate}
 	case h.coldFor >= config.MergeDelay:
 		h.coldFor = 0
@@ -140,9 +150,13 @@ func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
 	config.applyDefaults()
 	// A change of the range gives the shard a new handle, and so an empty history.
 	histories := map[*journal.Replica]*shardHistory{}
-	for clock.Sleep(ctx, config.Interval) {
+	for lastRound := time.Now(); clock.Sleep(ctx, config.Interval); {
+		// A resize lengthens the period that the next loads cover.
+		measured := config
+		measured.Interval, lastRound = time.Since(lastRound), time.Now()
 		previous := histories
 		histories = map[*journal.Replica]*shardHistory{}
+		hotShards := map[topology.ShardID]bool{}
 		for _, replica := range a.listReplicas() {
 			load := replica.TakeLoad()
 			if replica.LeaderTerm() == 0 {
@@ -152,12 +166,16 @@ func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
 				histories[replica] = &shardHistory{}
 				continue // The load covers only a part of the interval.
 			}
-			decision := histories[replica].planResize(config, a.config.View.Snapshot(), replica.Status(), load)
+			decision := histories[replica].planResize(measured, a.config.View.Snapshot(), replica.Status(), load)
+			hotShards[replica.ShardID()] = histories[replica].isHot
 			if (decision.splitKey != nil || decision.isSplitBySize || decision.isMergeAttempt) && a.reserveShard(replica.ShardID()) {
 				a.executeResize(ctx, replica, decision, config)
 				a.releaseShard(replica.ShardID())
 			}
 		}
+		a.mutex.Lock()
+		a.hotShards = hotShards
+		a.mutex.Unlock()
 	}
 }
 

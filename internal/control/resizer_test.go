@@ -59,11 +59,21 @@ func TestHotShardSplitsOnlyIfThatDividesTheLoad(t *testing.T) {
 	}
 }
 
-func TestHotShardDoesNotSplitBeyondOneShardPerNode(t *testing.T) {
+func TestSplitLoadFallsWithTheNumberOfNodes(t *testing.T) {
+	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 18: 30_000, 120: 10_000} {
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount))
+		require.Equal(t, 500.0, (&ResizeConfig{SplitLoad: 500}).getSplitLoad(nodeCount))
+	}
+}
+
+func TestHotShardSplitsAmongManyOtherShards(t *testing.T) {
 	f := newResizeFixture(t)
-	f.snapshot.Shards = make([]*topology.Shard, len(f.snapshot.Nodes))
+	f.snapshot.Shards = make([]*topology.Shard, 20*len(f.snapshot.Nodes))
 	f.plan(makeHotLoad(0, 1))
-	require.Equal(t, resize{}, f.plan(makeHotLoad(0, 1)))
+	require.Equal(t, resize{splitKey: []byte("0050")}, f.plan(makeHotLoad(0, 1)))
+	require.True(t, f.isHot)
+	f.plan(journal.Load{})
+	require.False(t, f.isHot)
 }
 
 func TestLargeShardSplitsUnlessItIsTheRoot(t *testing.T) {

@@ -93,16 +93,18 @@ func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapsh
 		h.coldFor = 0
 	}
 	h.isHot = rate*hotLoadDivisor > splitLoad
+	isExtentShard := keys.GetExtentSpan().Contains(shard.StartKey)
 	switch {
 	case shard.Id == topology.RootShardID:
 	case status.SizeBytes > config.SplitBytes:
 		return resize{isSplitBySize: true}
+	case h.candidateKey != nil && !isExtentShard && dividesLoad(candidate, load.Keys):
+		// An overloaded leader always has a follower that lags. The journal requires enough that do not.
+		return resize{splitKey: candidate}
 	case len(listCaughtUpVoters(status))+1 < topology.ZoneCount*topology.VotersPerZone:
 		// The other changes can wait for a healthy shard.
-	case keys.GetExtentSpan().Contains(shard.StartKey):
+	case isExtentShard:
 		return resize{splitKey: findExtentSplitKey(shard, nodeCount/nodesPerExtentShard)}
-	case h.candidateKey != nil && dividesLoad(candidate, load.Keys):
-		return resize{splitKey: candidate}
 	case h.coldFor >= config.MergeDelay:
 		h.coldFor = 0
 		return resize{isMergeAttempt: true}

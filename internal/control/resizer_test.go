@@ -117,3 +117,10 @@ func TestPlannerRestoresNineVotersAfterARebuild(t *testing.T) {
 	require.Equal(t, 5, cluster.converge())
 	cluster.requireThreeNodesPerZone(shard)
 }
+
+func TestHotShardSplitsWhileFollowersLag(t *testing.T) {
+	f := newResizeFixture(t)
+	f.status.Followers[0].IsCaughtUp, f.status.Followers[1].IsCaughtUp = false, false
+	f.plan(makeHotLoad(0, 1))
+	require.Equal(t, resize{splitKey: []byte("0050")}, f.plan(makeHotLoad(0, 1)))
+}

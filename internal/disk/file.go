@@ -59,6 +59,8 @@ func (d *Disk) OpenFile(path string, mode OpenMode) (File, error) {
 	switch {
 	case mode&Create != 0:
 		opened, err = d.FS().Create(path, vfs.WriteCategoryUnspecified)
+	case d.backend == vfs.Default:
+		opened, err = fileSystem{disk: d}.openFile(lookup, path, func() (vfs.File, error) { return openRealFile(path, mode&ReadWrite != 0) })
 	case mode&ReadWrite != 0:
 		opened, err = d.FS().OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	default:

@@ -1,10 +1,20 @@
 package disk
 
-import "golang.org/x/sys/unix"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
 // enableDirectIO leaves the file buffered if its file system refuses F_NOCACHE.
 func enableDirectIO(descriptor uintptr) {
 	_, _ = unix.FcntlInt(descriptor, unix.F_NOCACHE, 1)
+}
+
+func openRealFile(path string, isWritable bool) (vfs.File, error) {
+	if isWritable {
+		return vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	}
+	return vfs.Default.Open(path)
 }
 
 // dropCache does nothing, because macOS has no such advice for files.

@@ -191,7 +191,6 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 	if o.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, logOptions)); o.logAsJSON {
 		o.config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, logOptions))
 	}
-	adviseHugePages(o.config.CacheBytes + o.config.CacheBytes/2)
 	setTimerSlack(serverTimerSlack)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 

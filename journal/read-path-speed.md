@@ -1,0 +1,83 @@
+# The speed of the read path
+
+## Problem
+
+`mixed` small cost 125 to 165 µs of server CPU per request against a target of 110, and GET p99 was above
+10 ms at 70% of the peak. The merged profile of nine nodes was flat: system calls 33%, allocation 8%, the
+scheduler 5%, reads of extent files 5%, garbage collection 4%, Pebble reads for validations 3%, LIST pages 1%.
+
+All figures are from nine nodes on 21 cores and the generator on 7, with steps of 4 to 8 s and 2,048
+connections unless stated. Other work shared the machine: one binary gave between 130,000 and 155,000
+requests/s, and one round ranged from 65,000 to 157,000. So the rate resolves only the sum of the changes,
+and the evidence for each one is a counter or a share of the profile.
+
+## Result
+
+One binary with all five changes switched off and on, three alternating runs, closed loop:
+
+| | requests/s | server CPU per request, µs | GET p99, ms |
+|---|---|---|---|
+| Off | 130,194; 122,881; 129,484 | 141, 139, 140 | 54, 53, 52 |
+| On | 151,579; 155,662; 159,720 | 122, 118, 118 | 42, 40, 39 |
+
+That is 20% more requests for 16% less CPU each. It misses the target of 220,000/s at 110 µs.
+
+| change | its own effect | cost |
+|---|---|---|
+| Timer slack of 500 µs | The runtime's monitor thread: 7.7% of the CPU by default, 4.5% at 300 µs, 2.4% at 1 ms | A processor whose thread blocks in disk I/O is reassigned later; timers can be 0.5 ms later |
+| `tyto dev` gives a node 2.5 times its share of the cores, not 1.5 | See the table below | About 9% more CPU per request at half load |
+| Garbage may reach a quarter of `--cache-size`, if that exceeds 96 MiB | Marking fell from 4.2% to 2.9% of the profile | 160 MiB per node by default |
+| A leader keeps the records that it read, with their stamps | Validated keys that read Pebble: 78% to 52%; their share of the profile: 3.4% to 2.1% | About 40 MB per node at most |
+| Recent local appends are read without an RPC | 25% of the byte-cache misses need no RPC | None |
+
+## The monitor thread does not appear in Go's profile
+
+The profile accounted for 15.4 cores where the kernel counted 17.5. `perf` showed `nanosleep`, and `/proc`
+attributed 8% of the CPU and 45% of the voluntary context switches to one thread per node, `sysmon`. It
+sleeps 20 µs at a time for as long as it takes processors from threads in system calls, and a node always
+has some thread in `fdatasync`. The runtime has no setting for it, but the kernel's timer slack lengthens
+the sleep. `syscall.AllThreadsSyscall` reaches that thread only in a build without cgo, such as `make`'s.
+
+The effect on a separate machine with few cores, where blocked threads hold a larger share of the
+processors, is not measured.
+
+## The tail of GET was at the shard leader
+
+The first guess was cold disk reads. Logging every wait above 8 ms at 80,000 requests/s found 22,997
+validations, 1,672 fetches and 9 disk reads. The gateway on one node had 442 slow validations and every
+other about 2,800. That suggests that this node led the bucket's shard, and that it polled the network late,
+since its own calls bypass the network. One run each, 1,024 connections:
+
+| `GOMAXPROCS` | GET p99 at 80,000/s, ms | CPU there, µs | peak, requests/s | CPU there, µs |
+|---|---|---|---|---|
+| 4 (before) | 19.6 | 186 | 154,479 | 115 |
+| 6 (chosen; 7 on 24 cores) | 10.8 | 202 | 167,234 | 112 |
+| 8 | 9.6 | 212 | 172,458 | 112 |
+| 12 | 28.3 | 197 | 146,697 | 125 |
+
+## What failed
+
+- **Huge pages for the heap** (`d025f28`, removed again). They should save page faults while the caches
+  fill. With them the peak was 146,820 and 136,650/s at 126 and 134 µs; without, 160,308, 164,072 and
+  155,307/s at 113 to 117 µs. Copying and clearing memory rose from 6% to 13% of the profile. The likely
+  cause is that this virtual machine returns free 2 MiB blocks to its host, which must then fault them in.
+- **Yielding before the RPC writer writes**, to form larger batches: 144,807, 133,611 and 166,227/s against
+  146,820 and 136,650/s. That is within the noise, so it was not kept.
+
+## Not tried
+
+- **A lease at the first read.** Lease hits are 57% before and after. Just-written keys and manifests, a fifth
+  of the reads, cannot be leased, and a short run is full of each gateway's first reads. The second reads that
+  this would save are 15% of the validated keys, and cheap. Each write to a key that was read once would
+  wait for an invalidation.
+- **A lower `--shard-split-load`.** It would spread the leader's work. Note that a key answered from the
+  leader's record table no longer counts as load, so a shard that is only read splits later than before.
+- **The event loop** of [http-server.md](http-server.md) saves about 7 µs per hit near saturation.
+
+## What limits the rate
+
+CPU, in many small parts. In the last profile, which still had huge pages, system calls were 31%: 14 points
+for the HTTP read and write, and 8 for RPC sockets, at about one write for every two requests. The scheduler
+was 8% and allocation 7%. A quarter of the GETs miss the byte cache, because nine gateways each fill their
+own. With 512 connections the closed loop is also limited by the latency of PUT; see
+[write-path-speed.md](write-path-speed.md).

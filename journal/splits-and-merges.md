@@ -42,8 +42,8 @@ time, and for as long as the neighbor has no majority.
 
 Leaders decide alone and draw random shard IDs, so resizing needs no controller. A split by load tests the
 previous interval's median key on the current interval's sample. Time-ordered keys and a single hot key fail
-that test, and no split would help them. The threshold of 60,000 accesses a second is an estimate that has not
-been tuned by measurement.
+that test, and no split would help them. The threshold of 60,000 accesses a second is an estimate for nine
+nodes; [scale-out.md](scale-out.md) says why it is lower on more.
 
 ## Rebuild
 

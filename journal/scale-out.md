@@ -1,0 +1,97 @@
+# Scale-out to 120 machines
+
+[Capacity](../docs/capacity.md) has the machines, the commands and the final figures. Every figure here is
+from one run. The versions were not timed alternately, and the machines differ by a factor of 2.
+
+## The problem
+
+`mixed` small on 120 servers, with 16,200 connections, reached 210,000 requests/s after 45 s. The mean
+server used 1.8 of its 4 cores. Three shard leaders used 3.4 and answered 10,000 to 13,000 validation
+messages a second each, with 2.5 keys per message. The bucket had split twice.
+
+The split threshold of 60,000 key accesses a second was an estimate from nine nodes on one machine, where
+many keys share a message. A leader with 120 gateways saturated at about that threshold, so it seldom
+crossed it.
+
+## Changes
+
+| Run | Change | Closed loop, steps of 10 s, in thousands of requests/s |
+|---|---|---|
+| 1 | Balancing moves one shard for every six nodes at once | 120, 163, 210 |
+| 2 | The threshold falls with the number of nodes to 10,000; the interval is 1 s instead of 3; hot shards are balanced apart | 145, 239, 374, 420, 448 |
+| 3 | None: a second bucket on the same cluster | 114, 120, 132, 120, 120, 105, 114 |
+| 4 | A hot shard splits although followers lag | 139, 185, 280, 352, 391, 417, 433 |
+| 5 | 32,400 connections, and the changes of [read-path-speed.md](read-path-speed.md) | 290, 307, 358, 551, 591, 635, 637 |
+
+The three changes of run 2, and the two of run 5, were not measured apart. Only one threshold was tried. A
+lower one gives more Raft groups: in run 2, 61 shards already sent 96,000 Raft envelopes a second, with 5.7
+commands per entry.
+
+**Run 3 was a failure that run 2 had hidden.** The new bucket's shard was led by one of the slowest
+machines, and did not split for 150 s. A split by load required all eight followers to be current. The
+leader was saturated, and its round trips took 76 ms at p99; `tyto status` had shown hot shards with seven or
+eight live voters in run 2. The condition is the likely cause, though no log names it. The journal's own
+condition, five current followers, is now the only one, and no later run stalled. My other guess was a
+bucket marker that dominated the key sample, but markers are not read through the sampled table.
+
+**A cluster with more shards than nodes never split by load.** I found this by reading. The rule was meant to
+keep batches large, but ten billion objects need 1,500 shards, so no hot range would ever have split. Without
+the rule, the threshold bounds the number of hot shards. Equal totals then say little about load, so leaders
+report whether a shard is hot, and the planner balances the two classes apart. The controller remembers the
+flag for a minute, because a new leader has no measurement yet.
+
+**Balancing.** One move per 1.2 s was not run at this size: 40 shards need about 370 moves, or 7 minutes. The
+planner's test now needs under 30 rounds. Growing from 12 to 120 machines was balanced in about 25 s.
+
+## Wrong guesses about the limit
+
+- **The clients' links, at about 100 MB/s.** Each client received 92 MB/s at the 12-machine peak, which looked
+  like a cap. One TCP stream carries 170 MB/s, and one machine received 397 MB/s from four.
+- **CPU.** The mean server never used more than 2.9 of 4 cores, of which Tyto had less than half.
+
+Plain TCP exchanges showed the limit: the round trip grows from 2.6 to 19 ms between 13,000 and 37,000 packets
+a second per machine. The first attempt at that measurement was void, because the machines started in two
+groups and the later group counted closed connections as fast replies.
+
+## What still misses
+
+The rate per node is 66% of that on 12 machines, and 445,000 requests/s is outside the latency limits. In run 2,
+at 400,000 requests/s, almost nothing shared a message:
+
+| per second | messages | items |
+|---|---|---|
+| validations | 143,000 | 146,000 keys |
+| commits | 36,000 | 36,000 commands |
+| reads of bytes from other nodes | 106,000 | 29% of the GETs |
+
+Each gateway sees 1/120 of the traffic and talks to 50 leaders. Waiting to fill a message would need tens of
+milliseconds. Routing each key to one gateway per zone would raise the hit rates, at the cost of a hop; it
+was not tried.
+
+A PUT also waits for the append in flight before its own starts. A lane made 22 appends a second in run 2,
+so that wait is a large part of the PUT latency on this network. Several appends in flight were not tried.
+
+## Placement by free space
+
+Nodes held 3.5 to 7.2 GB after one load, and a new disk got no more than a nearly full one. The map now has
+each disk's available bytes, updated at most every 30 s and only after a change of a sixteenth. Ties in the
+ranking are drawn in proportion to them, and the fifth copy leaves the gateway's own disk if that has under
+half of the mean. A unit test checks the proportions; the effect on a real cluster was not measured. With
+three nodes in a zone it is weak, because standbys must avoid each node in turn. Nothing moves old extents.
+
+## Idle cost at 1,000 nodes
+
+| simulated | CPU per node | root leader sends |
+|---|---|---|
+| before | 11.1 ms/s | 3,318 messages/s, 1.03 MB/s |
+| after | 3.5 ms/s | 2,637 messages/s, 133 KB/s |
+
+The runs were on different machines: 120 nodes took 3.5 ms/s on the first and 2.3 on the second. The allocator
+had 24% of the first profile, because it ranked every disk on each change of the map. It now skips a pair
+of zones whose standbys are complete and healthy. The first run was probably also still balancing.
+
+## 120 processes on one machine
+
+The first attempt failed with "address already in use": that machine's ephemeral ports start at 16,384, inside
+the range that the tests choose from. A network namespace with the default range avoids it. `test/promises`
+then needed over 260 MiB for each of 121 processes, on a machine with 32 GiB.

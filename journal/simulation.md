@@ -60,7 +60,7 @@ now copies the longest replica's end first.
 ## 5,000 seeds
 
 Seeds 10001 to 15000, on 40 machines of 8 cores, took about three minutes. 4,998 passed. The other two were the last
-two bugs above; neither gave a wrong answer or lost a write. The whole set has not been run again since their fixes.
+two bugs above; neither gave a wrong answer or lost a write. After their fixes, all 5,000 passed on commit `2924f88`.
 
 | in all seeds | count |
 |---|---|
@@ -88,3 +88,10 @@ counted.
 
 The two zeros need a coincidence that random faults rarely make, such as a rollback of the one voter that completes
 both majorities. For those rules the evidence is the directed tests, which `test/mutation` checks.
+
+## The race detector and virtual time
+
+`go test -race ./internal/node` died with SIGSEGV inside ThreadSanitizer, on a system stack in a bubble, and
+one simulation seed had aborted there before. No race was reported. In `runtime/time.go`, all timers of a bubble
+share one race context, which two threads can use at once; golang/go#78156 reports the same abort. CI
+therefore runs the race detector with `-cpu 1`. Retrying was rejected, since it would also hide real races.

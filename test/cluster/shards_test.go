@@ -39,7 +39,7 @@ func TestRecoverRebuildsShardsThatLostTheirMajority(t *testing.T) {
 	load.Stop()
 	shardCount := len(cluster.WaitUntilHealthy().Shards)
 	cluster.Apply(cluster.Kill, "a", "b1", "c1")
-	client, err := cluster.FindAdminClient(t.Context())
+	client, err := cluster.FindLiveAdminClient(t.Context())
 	require.NoError(t, err)
 	countShards := func(options admin.RecoverOptions, isCounted func(admin.LostShard) bool) int {
 		shards, err := client.Recover(t.Context(), options)

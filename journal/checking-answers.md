@@ -66,3 +66,12 @@ Comparing timestamps of two machines needs synchronized clocks, and their error 
 short stale windows that matter. The reading client instead returns its observation to the writing
 client, with a lower bound for the call on the writer's own clock, derived from a timestamp that it had
 already received. The only slack is the one-way delay between the two.
+
+## Two faults of the tests, found on the last run
+
+- `TestRecoverRebuildsShardsThatLostTheirMajority` passed on 32 cores and failed twice on 2. It killed a majority and
+  then looked for a node that reaches the controller, which presumably succeeded only while the old leader's lease
+  lasted. It now takes any running node; its assertions are unchanged, and a second model checked that.
+- Both long `-power-loss` runs exhausted the 24 GB that their machines had free, and ended with I/O errors on the
+  loop devices. The likely cause is that the disk images never return freed blocks. Mounting them with `discard`
+  has not been tried.

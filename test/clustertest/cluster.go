@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/admin"
+	_ "github.com/tyto-store/tyto/internal/cli" // Makes a change to the server invalidate cached test results.
 	"github.com/tyto-store/tyto/internal/devcluster"
 )
 

@@ -47,9 +47,14 @@ func (l *loopDisks) forEach(disks []diskReference, action func(path, image strin
 	require.NoError(l.t, group.Wait())
 }
 
-// mountImage sets a long commit interval, so that only a sync makes metadata durable.
+// mountImage sets a long commit interval, so that only a sync makes metadata durable. Without discard,
+// an image keeps the blocks of deleted files and grows to its full size. fstrim frees those that a
+// crash left undiscarded.
 func mountImage(path, image string) error {
-	return runCommand("mount", "-o", "loop,commit=300", image, path)
+	if err := runCommand("mount", "-o", "loop,commit=300,discard", image, path); err != nil {
+		return err
+	}
+	return runCommand("fstrim", path)
 }
 
 // unmount retries, because a killed process closes its files one by one.

@@ -157,7 +157,29 @@ func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) er
 	if !row.HasFinalLength() {
 		return fmt.Errorf("extent %v has no final length", ID(row.Id))
 	}
-	frames := &scanner{id: ID(row.Id), limit: row.Length, sources: c.openSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}
+	return visitFrames(ctx, &scanner{id: ID(row.Id), limit: row.Length, sources: c.openSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
+}
+
+// ListDamagedFrames returns the data frames from start, where a batch begins, to end, continuing
+// beyond units that no disk verifies. Their keys and payloads may be damaged.
+func (c *Client) ListDamagedFrames(ctx context.Context, id ID, disks []topology.DiskID, start, end uint64) (frames []*Frame, err error) {
+	sources := c.openSources(id, disks)
+	err = visitFrames(ctx, &scanner{id: id, offset: start, limit: end, skipBelow: end, sources: sources}, func(frame *Frame) error {
+		frames = append(frames, frame)
+		return nil
+	})
+	for _, source := range sources {
+		if source.err != nil {
+			return nil, source.err
+		}
+	}
+	if errors.Is(err, ErrCorrupt) {
+		err = nil // The last frame is incomplete.
+	}
+	return frames, err
+}
+
+func visitFrames(ctx context.Context, frames *scanner, visit func(*Frame) error) error {
 	defer frames.close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

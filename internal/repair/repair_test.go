@@ -19,7 +19,19 @@ import (
 
 const testShardID = 2
 
-type scannedTable struct{ *extenttest.Table }
+type scannedTable struct {
+	*extenttest.Table
+	// committedOffsets has the offsets of the frames that a record references.
+	committedOffsets *sync.Map
+}
+
+func (t scannedTable) FenceAndFindLiveFrames(_ context.Context, _ extent.ID, frames []*extent.Frame) ([]bool, error) {
+	isLive := make([]bool, len(frames))
+	for index, frame := range frames {
+		_, isLive[index] = t.committedOffsets.Load(frame.Offset)
+	}
+	return isLive, nil
+}
 
 func (t scannedTable) ScanExtents(_ context.Context, _ *topology.Shard, visit func(*extent.Row) error) error {
 	for _, row := range t.ListRows() {
@@ -33,11 +45,12 @@ func (t scannedTable) ScanExtents(_ context.Context, _ *topology.Shard, visit fu
 // fixture runs a Service on every node. Node a1 writes, to zones b and c, and node a3 leads the table.
 type fixture struct {
 	*extenttest.Cluster
-	t               *testing.T
-	gateway, leader *extenttest.Node
-	services        map[*extenttest.Node]*Service
-	stops           map[*extenttest.Node]func()
-	downSince       map[*extenttest.Node]time.Time
+	t                *testing.T
+	gateway, leader  *extenttest.Node
+	services         map[*extenttest.Node]*Service
+	stops            map[*extenttest.Node]func()
+	downSince        map[*extenttest.Node]time.Time
+	committedOffsets sync.Map
 }
 
 func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -66,7 +79,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 func (f *fixture) startService(node *extenttest.Node, isLeader bool) {
 	view := node.View
 	service := NewService(Config{
-		Transport: node.Transport, View: view, Clock: node.Clock, Table: scannedTable{f.Table}, Store: node.Store,
+		Transport: node.Transport, View: view, Clock: node.Clock, Table: scannedTable{f.Table, &f.committedOffsets}, Store: node.Store,
 		Incarnation: view.Self().Incarnation, GracePeriod: time.Minute,
 		RotateExtents: func() {
 			if node == f.gateway {

@@ -36,10 +36,7 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		return fmt.Errorf("no further replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
 	}
 	longest := examined[0]
-	request := &extent.RestoreRequest{
-		Disk: longest, ExtentId: row.Id, Length: extent.AlignDown(lengths[longest]), Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths),
-	}
-	length, err := c.client.Restore(ctx, request, func(uint64, uint64) {})
+	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined)
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 		return err
 	}
@@ -63,6 +60,36 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		c.sealedExtents.Inc()
 	}
 	return err
+}
+
+// restoreLongestReplica returns the results of Restore for examined[0]. That stops at a torn write,
+// and continues beyond damage to acknowledged bytes.
+func (c *coordinator) restoreLongestReplica(
+	ctx context.Context, plan *planner, row *extent.Row, lengths map[topology.DiskID]uint64, examined []topology.DiskID,
+) (uint64, error) {
+	id, end := extent.ID(row.Id), extent.AlignDown(lengths[examined[0]])
+	request := &extent.RestoreRequest{Disk: examined[0], ExtentId: row.Id, Length: end, Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths)}
+	length, restoreError := c.client.Restore(ctx, request, func(uint64, uint64) {})
+	if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) ||
+		countWitnesses(plan.snapshot, row, lengths, length) >= sealQuorum || !mayBeTornWrite(row, lengths, length) {
+		return length, restoreError
+	}
+	// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
+	frames, err := c.client.ListDamagedFrames(ctx, id, examined, length, end)
+	var isLive []bool
+	if err == nil {
+		lookupContext, cancel := context.WithTimeout(ctx, tableTimeout)
+		defer cancel()
+		isLive, err = c.config.Table.FenceAndFindLiveFrames(lookupContext, id, frames)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
+	}
+	if !slices.Contains(isLive, true) {
+		return length, restoreError
+	}
+	request.SkipBelow = end
+	return c.client.Restore(ctx, request, func(uint64, uint64) {})
 }
 
 // extendWriteReplicas copies the end of the longest replica, examined[0], to the shorter ones before
@@ -126,16 +153,26 @@ func getAcknowledgedLength(row *extent.Row, lengths map[topology.DiskID]uint64) 
 // isLengthFinal reports whether no acknowledged byte lies, or can come to lie, beyond verifiedLength.
 // lengths has the fenced replicas.
 func isLengthFinal(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) bool {
+	return countWitnesses(snapshot, row, lengths, verifiedLength) >= sealQuorum || mayBeTornWrite(row, lengths, verifiedLength)
+}
+
+// countWitnesses returns the number of nodes with a fenced write replica that ends within verifiedLength.
+func countWitnesses(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) int {
 	witnesses := make(map[*topology.Node]bool)
-	isTornWrite := verifiedLength >= getAcknowledgedLength(row, lengths)
 	for _, disk := range row.WriteDisks {
-		length, isFenced := lengths[disk]
-		if _, node := snapshot.FindDisk(disk); isFenced && length <= verifiedLength {
+		if length, isFenced := lengths[disk]; isFenced && length <= verifiedLength {
+			_, node := snapshot.FindDisk(disk)
 			witnesses[node] = true
 		}
-		isTornWrite = isTornWrite && isFenced
 	}
-	// Bytes that do not verify may be acknowledged and corrupt, with an intact copy out of reach. They
-	// count as a torn write only if they could be the last batch and all four write replicas lack them.
-	return len(witnesses) >= sealQuorum || isTornWrite
+	return len(witnesses)
+}
+
+// mayBeTornWrite reports whether the bytes beyond verifiedLength could be the last batch, and all four
+// write replicas lack them. Otherwise they may be acknowledged and corrupt, with an intact copy out of reach.
+func mayBeTornWrite(row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) bool {
+	return verifiedLength >= getAcknowledgedLength(row, lengths) && !slices.ContainsFunc(row.WriteDisks, func(disk topology.DiskID) bool {
+		_, isFenced := lengths[disk]
+		return !isFenced
+	})
 }

@@ -109,6 +109,28 @@ func TestAcknowledgedBlockLostEverywhereIsNotTakenForATornWrite(t *testing.T) {
 	})
 }
 
+func TestDamageWithoutAFifthCopyIsCutOffOnlyIfNoRecordReferencesWhatFollows(t *testing.T) {
+	const headerOffset, blockOffset = 10, 1000
+	for _, damagedOffset := range []int64{headerOffset, blockOffset} {
+		for _, isCommitted := range []bool{true, false} {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				last, id, disks, content := f.writeTwoBatches()
+				f.kill(f.gateway)
+				expected := 0
+				if isCommitted {
+					f.committedOffsets.Store(last.Segments[0].Offset, nil)
+					expected = len(content)
+				}
+				for _, disk := range disks[:4] {
+					require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), damagedOffset))
+				}
+				f.WaitUntil(5*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+				require.EqualValues(t, expected, f.GetRow(id).Length)
+			})
+		}
+	}
+}
+
 func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		first, id, _, expected := f.writeTwoBatches()

@@ -47,6 +47,8 @@ type Table interface {
 	extent.Table
 	// ScanExtents visits the rows of shard. visit may block.
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
+	// FenceAndFindLiveFrames reports which frames a record references. The others never will be.
+	FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
 }
 
 // Config configures a Service. The fields from GracePeriod on are optional.

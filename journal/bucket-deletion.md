@@ -17,7 +17,7 @@ This was reasoned out before the code; only the second was built.
    one. CreateBucket is one root commit, and cancelling a deletion is one root commit and touches no shard.
 
 The cost is the same in both: a marker per deleted bucket and shard stays for good, 18 bytes and a map
-entry. A workload that deletes millions of buckets would need a way to prune them.
+entry. A workload that deletes millions of buckets would need a way to prune them; `known-faults.md` adds one.
 
 ## A first version that merges would have broken
 

@@ -51,7 +51,7 @@ answer in the first case, so only an operator can decide. `docs/guarantees.md` a
 
 ## Known and not fixed
 
-These come from reading, and have no test.
+These come from reading, and have no test. The first two were fixed later; see `known-faults.md`.
 
 - The marker of a deleted bucket stays in its shard forever: 27 bytes on disk and one map entry. About
   48,000 of them keep a shard from merging.

@@ -93,7 +93,7 @@ These come from reading; none has a test.
   cause SlowDown for its other XML bodies over 16 KiB. Both need a writable grant.
 - An extent with a unit lost everywhere is never compacted, and is read again 30 s after each attempt.
 - If a writer dies before the fifth copy has its last batches, and all four write replicas lose the same
-  block of them, that is still taken for a torn write.
+  block of them, that is still taken for a torn write. This was fixed later; see `known-faults.md`.
 
 ## Checked and found sound
 

@@ -55,13 +55,13 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		return names
 	}
 	shards := []LostShard{}
-	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, snapshot) {
+	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
 		shard := LostShard{
 			ID: lost.Shard.Id, VoterCount: len(lost.Shard.Voters), Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters),
 			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
 		}
 		if options.Confirm && (options.AcceptDataLoss || !lost.MayLoseWrites) {
-			err := lost.Rebuild(ctx, recoverer.Transport, snapshot)
+			err := lost.Rebuild(ctx, recoverer.Transport, recoverer.View)
 			if shard.IsRebuilt = err == nil; err != nil {
 				shard.Error = err.Error()
 			}

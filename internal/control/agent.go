@@ -53,9 +53,14 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer cancel()
 	var livenessVersion uint64
 	isInContact := true
-	for {
+	for previousMap := a.config.View.Snapshot().Map; ; {
 		request := a.describeNode()
 		baseMap := a.config.View.Snapshot().Map
+		if isRootRebuiltSince(previousMap, baseMap.Shards[0]) {
+			// No shard refuses a bucket whose creation the rebuild has lost.
+			a.config.Metadata.ForgetBuckets()
+		}
+		previousMap = baseMap
 		request.MapVersion, request.LivenessVersion = baseMap.Version, livenessVersion
 		request.Registration.NodeId = a.config.View.SelfID()
 		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()

@@ -35,9 +35,10 @@ type Registration struct {
 	StoreNonce uint64        `protobuf:"varint,6,opt,name=store_nonce,json=storeNonce,proto3" json:"store_nonce,omitempty"`
 	Disks      []*DiskReport `protobuf:"bytes,7,rep,name=disks,proto3" json:"disks,omitempty"`
 	// 0 until the node has joined.
-	NodeId        uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId          uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -122,6 +123,13 @@ func (x *Registration) GetDisks() []*DiskReport {
 func (x *Registration) GetNodeId() uint32 {
 	if x != nil {
 		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Registration) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -713,6 +721,129 @@ func (x *JoinResponse) GetRefusal() string {
 	return ""
 }
 
+// DiscoveryRequest asks another member for what it knows, and announces the sender's address.
+type DiscoveryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MapVersion    uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	NodeId        uint32                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscoveryRequest) Reset() {
+	*x = DiscoveryRequest{}
+	mi := &file_internal_control_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscoveryRequest) ProtoMessage() {}
+
+func (x *DiscoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscoveryRequest.ProtoReflect.Descriptor instead.
+func (*DiscoveryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DiscoveryRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *DiscoveryRequest) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *DiscoveryRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *DiscoveryRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type DiscoveryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if the receiver's map is newer than the sender's.
+	Map *topology.Map `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	// Node ID to the address that the node has recently announced to the receiver.
+	Addresses     map[uint32]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscoveryResponse) Reset() {
+	*x = DiscoveryResponse{}
+	mi := &file_internal_control_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscoveryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscoveryResponse) ProtoMessage() {}
+
+func (x *DiscoveryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscoveryResponse.ProtoReflect.Descriptor instead.
+func (*DiscoveryResponse) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DiscoveryResponse) GetMap() *topology.Map {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+func (x *DiscoveryResponse) GetAddresses() map[uint32]string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // ChangeRequest is an operator's change to the map.
 type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -730,7 +861,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[9]
+	mi := &file_internal_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +873,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[9]
+	mi := &file_internal_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +886,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -855,7 +986,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[10]
+	mi := &file_internal_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +998,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[10]
+	mi := &file_internal_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1011,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangeResponse) GetOutcome() *Outcome {
@@ -898,7 +1029,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[11]
+	mi := &file_internal_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1041,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[11]
+	mi := &file_internal_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1054,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 type ReportsResponse struct {
@@ -939,7 +1070,7 @@ type ReportsResponse struct {
 
 func (x *ReportsResponse) Reset() {
 	*x = ReportsResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[12]
+	mi := &file_internal_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1082,7 @@ func (x *ReportsResponse) String() string {
 func (*ReportsResponse) ProtoMessage() {}
 
 func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[12]
+	mi := &file_internal_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1095,7 @@ func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsResponse.ProtoReflect.Descriptor instead.
 func (*ReportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportsResponse) GetOutcome() *Outcome {
@@ -1013,7 +1144,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_control_control_proto_msgTypes[13]
+	mi := &file_internal_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1156,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[13]
+	mi := &file_internal_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1169,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Traffic) GetRequests() float64 {
@@ -1109,7 +1240,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_internal_control_control_proto_msgTypes[14]
+	mi := &file_internal_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1252,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[14]
+	mi := &file_internal_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1265,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LatencyHistogram) GetOperation() string {
@@ -1162,7 +1293,7 @@ var File_internal_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xfb\x01\n" +
+	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xa6\x02\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1173,7 +1304,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\vstore_nonce\x18\x06 \x01(\x04R\n" +
 	"storeNonce\x12.\n" +
 	"\x05disks\x18\a \x03(\v2\x18.tyto.control.DiskReportR\x05disks\x12\x17\n" +
-	"\anode_id\x18\b \x01(\rR\x06nodeId\"\xb0\x01\n" +
+	"\anode_id\x18\b \x01(\rR\x06nodeId\x12)\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"\xb0\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
@@ -1225,7 +1357,20 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xf2\x01\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x85\x01\n" +
+	"\x10DiscoveryRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
+	"\vmap_version\x18\x02 \x01(\x04R\n" +
+	"mapVersion\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xc5\x01\n" +
+	"\x11DiscoveryResponse\x12$\n" +
+	"\x03map\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x03map\x12L\n" +
+	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x1a<\n" +
+	"\x0eAddressesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x01\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
 	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
@@ -1276,7 +1421,7 @@ func file_internal_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_control_proto_rawDescData
 }
 
-var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_control_control_proto_goTypes = []any{
 	(*Registration)(nil),       // 0: tyto.control.Registration
 	(*DiskReport)(nil),         // 1: tyto.control.DiskReport
@@ -1287,45 +1432,50 @@ var file_internal_control_control_proto_goTypes = []any{
 	(*HeartbeatResponse)(nil),  // 6: tyto.control.HeartbeatResponse
 	(*JoinRequest)(nil),        // 7: tyto.control.JoinRequest
 	(*JoinResponse)(nil),       // 8: tyto.control.JoinResponse
-	(*ChangeRequest)(nil),      // 9: tyto.control.ChangeRequest
-	(*ChangeResponse)(nil),     // 10: tyto.control.ChangeResponse
-	(*ReportsRequest)(nil),     // 11: tyto.control.ReportsRequest
-	(*ReportsResponse)(nil),    // 12: tyto.control.ReportsResponse
-	(*Traffic)(nil),            // 13: tyto.control.Traffic
-	(*LatencyHistogram)(nil),   // 14: tyto.control.LatencyHistogram
-	nil,                        // 15: tyto.control.ReportsResponse.HeartbeatsEntry
-	(topology.DiskState)(0),    // 16: tyto.topology.DiskState
-	(*topology.Shard)(nil),     // 17: tyto.topology.Shard
-	(*topology.Map)(nil),       // 18: tyto.topology.Map
-	(*topology.MapDelta)(nil),  // 19: tyto.topology.MapDelta
-	(*topology.Liveness)(nil),  // 20: tyto.topology.Liveness
-	(*topology.AccessKey)(nil), // 21: tyto.topology.AccessKey
+	(*DiscoveryRequest)(nil),   // 9: tyto.control.DiscoveryRequest
+	(*DiscoveryResponse)(nil),  // 10: tyto.control.DiscoveryResponse
+	(*ChangeRequest)(nil),      // 11: tyto.control.ChangeRequest
+	(*ChangeResponse)(nil),     // 12: tyto.control.ChangeResponse
+	(*ReportsRequest)(nil),     // 13: tyto.control.ReportsRequest
+	(*ReportsResponse)(nil),    // 14: tyto.control.ReportsResponse
+	(*Traffic)(nil),            // 15: tyto.control.Traffic
+	(*LatencyHistogram)(nil),   // 16: tyto.control.LatencyHistogram
+	nil,                        // 17: tyto.control.DiscoveryResponse.AddressesEntry
+	nil,                        // 18: tyto.control.ReportsResponse.HeartbeatsEntry
+	(topology.DiskState)(0),    // 19: tyto.topology.DiskState
+	(*topology.Shard)(nil),     // 20: tyto.topology.Shard
+	(*topology.Map)(nil),       // 21: tyto.topology.Map
+	(*topology.MapDelta)(nil),  // 22: tyto.topology.MapDelta
+	(*topology.Liveness)(nil),  // 23: tyto.topology.Liveness
+	(*topology.AccessKey)(nil), // 24: tyto.topology.AccessKey
 }
 var file_internal_control_control_proto_depIdxs = []int32{
 	1,  // 0: tyto.control.Registration.disks:type_name -> tyto.control.DiskReport
-	16, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
-	17, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
+	19, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
+	20, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
 	0,  // 3: tyto.control.HeartbeatRequest.registration:type_name -> tyto.control.Registration
 	2,  // 4: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
 	5,  // 5: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
-	18, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
-	19, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
-	20, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
+	21, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
+	22, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
+	23, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
 	3,  // 9: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
 	0,  // 10: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
-	18, // 11: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
-	21, // 12: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
-	5,  // 13: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
-	5,  // 14: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	18, // 15: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	15, // 16: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
-	14, // 17: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
-	4,  // 18: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	21, // 11: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
+	21, // 12: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
+	17, // 13: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
+	24, // 14: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
+	5,  // 15: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
+	5,  // 16: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
+	21, // 17: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	18, // 18: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	16, // 19: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
+	4,  // 20: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_control_proto_init() }
@@ -1333,7 +1483,7 @@ func file_internal_control_control_proto_init() {
 	if File_internal_control_control_proto != nil {
 		return
 	}
-	file_internal_control_control_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_control_control_proto_msgTypes[11].OneofWrappers = []any{
 		(*ChangeRequest_AddAccessKey)(nil),
 		(*ChangeRequest_RevokeAccessKey)(nil),
 		(*ChangeRequest_DrainNode)(nil),
@@ -1346,7 +1496,7 @@ func file_internal_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_control_proto_rawDesc), len(file_internal_control_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -86,7 +86,7 @@ func NewController(config Config) *Controller {
 func (c *Controller) Run(ctx context.Context) {
 	isMapCurrent := false
 	for clock.Sleep(ctx, roundInterval) {
-		term := c.getRootTerm()
+		term := c.getRootStatus().Term
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		var changes mapChanges
 		c.mutex.Lock()
@@ -111,16 +111,16 @@ func (c *Controller) Run(ctx context.Context) {
 	}
 }
 
-// getRootTerm returns the term in which the local replica serves the root shard, or 0.
-func (c *Controller) getRootTerm() uint64 {
+// getRootStatus returns the status of the local replica if it serves the root shard, or the zero value.
+func (c *Controller) getRootStatus() journal.Status {
 	if store := c.config.GetStore(); store != nil {
 		if replica := store.Replica(topology.RootShardID); replica != nil {
 			if status := replica.Status(); status.IsServing {
-				return status.Term
+				return status
 			}
 		}
 	}
-	return 0
+	return journal.Status{}
 }
 
 // updateMap applies change to the stored map, and installs the result in the view.
@@ -145,20 +145,28 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	if err != nil {
 		return err
 	}
-	// Until the row is first written, the map is the one that formed the cluster.
-	stored := c.config.View.Snapshot().Map
-	if rowVersion != 0 {
-		stored = &topology.Map{}
-		if err := stored.UnmarshalVT(encoded); err != nil {
-			return fmt.Errorf("decode the cluster map: %w", err)
-		}
-		c.config.View.Update(stored)
+	stored := &topology.Map{}
+	if err := stored.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("decode the cluster map: %w", err)
 	}
-	changed := stored.CloneVT()
-	if err := change(changed); err != nil || rowVersion != 0 && changed.EqualVT(stored) {
+	// The view is ahead of the row before that is first written, and after a rebuild has lost writes.
+	// If it is ahead for another reason, the swap fails.
+	c.config.View.Update(stored)
+	root := c.getRootStatus().Shard
+	if root == nil {
+		return errNotController
+	}
+	if isRootRebuiltSince(c.config.View.Snapshot().Map, root) {
+		c.fetchNewestMap(ctx)
+	}
+	changed := c.config.View.Snapshot().CloneVT()
+	if isRootRebuiltSince(changed, root) {
+		recordRootRebuild(changed, root)
+	}
+	if err := change(changed); err != nil || changed.EqualVT(stored) {
 		return err
 	}
-	changed.Version = max(stored.Version, c.config.View.Snapshot().Version) + 1
+	changed.Version++
 	if encoded, err = changed.MarshalVT(); err != nil {
 		return err
 	}
@@ -235,7 +243,7 @@ func (c *Controller) handleReports(ctx context.Context, response *ReportsRespons
 }
 
 func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) error {
-	if c.getRootTerm() == 0 {
+	if c.getRootStatus().Term == 0 {
 		return errNotController
 	}
 	if err := c.updateMap(ctx, func(clusterMap *topology.Map) error { return applyChange(clusterMap, request) }); err != nil {

@@ -46,6 +46,7 @@ func getReportedState(registration *Registration, label string) topology.DiskSta
 // isRegistered reports whether node, which may be nil, already reflects registration.
 func isRegistered(node *topology.Node, registration *Registration) bool {
 	if node == nil || node.Zone != registration.Zone || node.Address != registration.Address ||
+		node.ProtocolVersion != registration.ProtocolVersion ||
 		node.Incarnation != registration.Incarnation || node.StoreId != getStoreID(node.Id, registration.StoreNonce) {
 		return false
 	}
@@ -71,7 +72,7 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration, isU
 	}
 	node := clusterMap.FindNodeByName(registration.Name)
 	if id := registration.NodeId; id != 0 && id <= clusterMap.LastNodeId && id != node.GetId() {
-		return newRefusal("node %q was decommissioned: empty its disks to add it as a new node", registration.Name)
+		return newRefusal("node %q was decommissioned, or 'tyto recover' lost its entry: empty its disks to add it as a new node", registration.Name)
 	}
 	if node == nil {
 		return nil
@@ -97,7 +98,7 @@ func applyRegistration(clusterMap *topology.Map, registration *Registration) {
 		clusterMap.Nodes = append(clusterMap.Nodes, node)
 	}
 	node.Address = registration.Address
-	node.Incarnation = registration.Incarnation
+	node.Incarnation, node.ProtocolVersion = registration.Incarnation, registration.ProtocolVersion
 	node.StoreId = getStoreID(node.Id, registration.StoreNonce)
 	for _, report := range registration.Disks {
 		disk := findDiskByLabel(node, report.Label)

@@ -46,9 +46,10 @@ type surveyedReplica struct {
 	store topology.StoreID
 }
 
-// FindLostShards asks every node of clusterMap for its replicas. It needs no leader and changes nothing.
-func FindLostShards(ctx context.Context, transport *rpc.Transport, clusterMap *topology.Snapshot) []LostShard {
-	stores, replicas := surveyStores(ctx, transport, clusterMap)
+// FindLostShards asks every node of view for its replicas. It needs no leader and changes nothing.
+func FindLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
+	stores, replicas := surveyStores(ctx, transport, view)
+	clusterMap := view.Snapshot()
 	newest := make(map[topology.ShardID]*ShardState)
 	for _, shard := range clusterMap.Shards {
 		newest[shard.Id] = &ShardState{Shard: shard}
@@ -84,20 +85,24 @@ func FindLostShards(ctx context.Context, transport *rpc.Transport, clusterMap *t
 	return lost
 }
 
-func surveyStores(ctx context.Context, transport *rpc.Transport, clusterMap *topology.Snapshot) ([]topology.StoreID, map[topology.ShardID][]surveyedReplica) {
+func surveyStores(ctx context.Context, transport *rpc.Transport, view *topology.View) ([]topology.StoreID, map[topology.ShardID][]surveyedReplica) {
+	clusterMap := view.Snapshot()
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	responses := make([]*SurveyResponse, len(clusterMap.Nodes))
 	var calls sync.WaitGroup
 	for index, node := range clusterMap.Nodes {
 		// A node that does not answer is no survivor.
-		calls.Go(func() { responses[index], _ = surveyMethod.Call(ctx, transport, node.Address, &rpc.Empty{}) })
+		calls.Go(func() {
+			responses[index], _ = surveyMethod.Call(ctx, transport, view.GetAddress(node.Id), &rpc.Empty{})
+		})
 	}
 	calls.Wait()
 	var stores []topology.StoreID
 	replicas := make(map[topology.ShardID][]surveyedReplica)
 	for _, response := range responses {
-		if response == nil {
+		// A node can answer twice, if it now has the former address of another.
+		if response == nil || slices.Contains(stores, response.Store) {
 			continue
 		}
 		stores = append(stores, response.Store)
@@ -151,12 +156,12 @@ func chooseVoters(clusterMap *topology.Snapshot, candidates []topology.StoreID) 
 // Rebuild replaces the shard's membership with NewVoters and its contents with those of the first
 // survivor. It is safe only if the other voters are gone for good: a majority of them that still runs,
 // cut off from the survivors, would go on serving its own contents.
-func (l LostShard) Rebuild(ctx context.Context, transport *rpc.Transport, clusterMap *topology.Snapshot) error {
+func (l LostShard) Rebuild(ctx context.Context, transport *rpc.Transport, view *topology.View) error {
 	if len(l.Survivors) == 0 {
 		return errors.New("journal: no replica of the shard is reachable")
 	}
 	request := &RebuildRequest{ToStore: l.Survivors[0], ShardId: l.Shard.Id, Voters: l.NewVoters, Newest: l.newest, Next: l.next}
-	address := clusterMap.FindNode(topology.GetStoreNode(request.ToStore)).GetAddress()
+	address := view.GetAddress(topology.GetStoreNode(request.ToStore))
 	if _, err := rebuildMethod.Call(ctx, transport, address, request); err != nil {
 		return fmt.Errorf("rebuild shard %d: %w", l.Shard.Id, err)
 	}

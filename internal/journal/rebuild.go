@@ -17,7 +17,8 @@ import (
 // A rebuild advances the generation, the term and the index far beyond what a lost voter can hold, so
 // that one that returns is removed or overwritten.
 const (
-	rebuildGenerationStep = 1 << 10
+	// RebuildGenerationStep is the least by which a rebuild raises the generation of a shard.
+	RebuildGenerationStep = 1 << 10
 	rebuildTermStep       = 1 << 20
 	rebuildIndexStep      = 1 << 40
 )
@@ -114,7 +115,7 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	previous, state := g.state, g.state.CloneVT()
 	state.correctRange(task.request.Newest, task.request.Next)
 	state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
-	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) + rebuildGenerationStep
+	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) + RebuildGenerationStep
 	state.AppliedTerm, state.AppliedIndex = term+rebuildTermStep, state.AppliedIndex+rebuildIndexStep
 	isExtended := endsBefore(previous.Shard, state.Shard)
 	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state.Shard)); !task.isRebuilt {

@@ -12,7 +12,7 @@ import (
 
 func (c *testCluster) findLostShards(from *node) []journal.LostShard {
 	time.Sleep(journal.LostShardDelay + time.Second)
-	return journal.FindLostShards(c.test.Context(), from.Transport, from.View.Snapshot())
+	return journal.FindLostShards(c.test.Context(), from.Transport, from.View)
 }
 
 func TestShardIsRebuiltFromItsMostCurrentSurvivor(t *testing.T) {
@@ -33,7 +33,7 @@ func TestShardIsRebuiltFromItsMostCurrentSurvivor(t *testing.T) {
 		require.Equal(t, []uint64{survivors[1].StoreID, survivors[0].StoreID}, lost[0].Survivors)
 		require.True(t, lost[0].MayLoseWrites)
 		require.Len(t, lost[0].NewVoters, 6)
-		require.NoError(t, lost[0].Rebuild(t.Context(), survivors[0].Transport, survivors[0].View.Snapshot()))
+		require.NoError(t, lost[0].Rebuild(t.Context(), survivors[0].Transport, survivors[0].View))
 		c.requireValue(1, "key", "value")
 		c.put(1, "key", "new")
 		c.requireConvergence(1)
@@ -66,7 +66,7 @@ func TestRestartedBareMajorityIsRebuiltWithoutLoss(t *testing.T) {
 		lost := c.findLostShards(c.Nodes[0])
 		require.Len(t, lost, 1)
 		require.False(t, lost[0].MayLoseWrites)
-		require.NoError(t, lost[0].Rebuild(t.Context(), c.Nodes[0].Transport, c.Nodes[0].View.Snapshot()))
+		require.NoError(t, lost[0].Rebuild(t.Context(), c.Nodes[0].Transport, c.Nodes[0].View))
 		c.requireValue(1, "key", "value")
 	})
 }
@@ -87,7 +87,7 @@ func TestRebuildFromBeforeASplitLeavesTheOtherHalfAlone(t *testing.T) {
 		lost := c.findLostShards(stale)
 		require.Len(t, lost, 2)
 		for _, shard := range lost {
-			require.NoError(t, shard.Rebuild(t.Context(), stale.Transport, stale.View.Snapshot()))
+			require.NoError(t, shard.Rebuild(t.Context(), stale.Transport, stale.View))
 		}
 		require.Equal(t, []byte("m"), c.getLeaderReplica(1).Shard().EndKey)
 		c.requireValue(2, "z", "value")
@@ -98,7 +98,7 @@ func TestRebuildFromBeforeASplitLeavesTheOtherHalfAlone(t *testing.T) {
 func (c *testCluster) rebuildAll(from *node) {
 	c.test.Helper()
 	for _, shard := range c.findLostShards(from) {
-		require.NoError(c.test, shard.Rebuild(c.test.Context(), from.Transport, from.View.Snapshot()))
+		require.NoError(c.test, shard.Rebuild(c.test.Context(), from.Transport, from.View))
 	}
 }
 

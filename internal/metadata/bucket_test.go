@@ -104,3 +104,24 @@ func TestI13AbandonedDeletionIsCancelledOrFinished(t *testing.T) {
 		require.NoError(t, f.client.DeleteBucket(f.ctx, bucketName))
 	})
 }
+
+func TestI13OnlyExistingBucketsAreServedAfterMarkersArePruned(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		f.putObject("key", makeObject("first"))
+		f.readObject("key")
+		deleted, err := f.client.CreateBucketWithID(f.ctx, "deleted", bucketID+1)
+		require.NoError(t, err)
+		require.NoError(t, f.other.DeleteBucket(f.ctx, "deleted"))
+		_, err = f.client.CreateBucketWithID(f.ctx, "unused", bucketID+2)
+		require.NoError(t, err)
+		require.NoError(t, f.other.FillBucketMarkers(f.ctx, bucketID+3))
+
+		require.ErrorIs(t, f.client.PutObject(f.ctx, deleted, "key", makeObject("content"), nil), metadata.ErrNoSuchBucket)
+		require.NoError(t, f.other.DeleteBucket(f.ctx, "unused"))
+		f.putObject("key", makeObject("second"))
+		require.Equal(t, computeMD5("second"), f.readObject("key").Md5)
+		reopened, err := f.other.GetBucket(f.ctx, bucketName)
+		require.NoError(t, err)
+		require.Greater(t, reopened.Generation, f.bucket.Generation, "the shard has not pruned its markers")
+	})
+}

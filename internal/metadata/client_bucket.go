@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,11 @@ const (
 	// cancels the attempt, whose gateway may have died.
 	deletionPollInterval = 20 * time.Millisecond
 	deletionPollCount    = 25
+	// A reopened bucket gets at least the epoch times this as its generation, which passes the floor of
+	// any shard in one step, or a few.
+	generationsPerEpoch = 1 << 16
+	// markerPruningVersion is the first protocol version that has Command.may_prune_markers.
+	markerPruningVersion = 1
 )
 
 // bucketCache needs no coherence: a shard refuses an entry that is out of date (I13).
@@ -59,6 +65,13 @@ func (c *bucketCache) set(name string, bucket *Bucket) {
 		byName[bucket.Name] = bucket
 	}
 	c.byName.Store(&byName)
+}
+
+// ForgetBuckets empties the cache of buckets.
+func (c *Client) ForgetBuckets() {
+	c.buckets.mutex.Lock()
+	defer c.buckets.mutex.Unlock()
+	c.buckets.byName.Store(nil)
 }
 
 func (b *Bucket) isBeingDeleted() bool { return b.Generation%2 == 1 }
@@ -162,6 +175,23 @@ func (c *Client) refreshBucket(ctx context.Context, name string) (*Bucket, error
 	}
 }
 
+// reopenBucket is like refreshBucket, after a shard has refused the given bucket. If the root shard still
+// has that generation, the cause is the shard's floor, or a deletion attempt that a rebuild of the root
+// shard has lost. Then it raises the generation.
+func (c *Client) reopenBucket(ctx context.Context, refused *Bucket) (*Bucket, error) {
+	bucket, version, err := c.readBucketRow(ctx, refused.Name)
+	if err != nil {
+		return nil, err
+	}
+	if bucket.EqualVT(refused) {
+		bucket.Generation = max(bucket.Generation+2, uint64(c.view.Snapshot().Epoch)*generationsPerEpoch)
+		if err := c.commit(ctx, newRowSwap(keys.EncodeBucket(bucket.Name), version, bucket)); err != nil && !errors.Is(err, ErrConflict) {
+			return nil, fmt.Errorf("%w: reopen bucket %q: %s", ErrUnavailable, bucket.Name, err.Error())
+		}
+	}
+	return c.refreshBucket(ctx, refused.Name)
+}
+
 // runInBucket runs operation with the cached bucket, and again with a fresh one while a shard
 // refuses it.
 func (c *Client) runInBucket(ctx context.Context, name string, operation func(*Bucket) error) error {
@@ -170,7 +200,7 @@ func (c *Client) runInBucket(ctx context.Context, name string, operation func(*B
 		if err = operation(bucket); !errors.Is(err, errBucketClosed) {
 			break
 		}
-		bucket, err = c.refreshBucket(ctx, name)
+		bucket, err = c.reopenBucket(ctx, bucket)
 	}
 	return err
 }
@@ -181,14 +211,14 @@ func (c *Client) commitInBucket(ctx context.Context, bucket *Bucket, command *Co
 		if err := c.commit(ctx, command); !errors.Is(err, errBucketClosed) {
 			return err
 		}
-		current, err := c.refreshBucket(ctx, bucket.Name)
+		current, err := c.reopenBucket(ctx, bucket)
 		if err != nil {
 			return err
 		}
 		if current.Id != bucket.Id {
 			return ErrBucketReplaced
 		}
-		command.BucketGeneration = current.Generation
+		bucket, command.BucketGeneration = current, current.Generation
 	}
 }
 
@@ -213,6 +243,10 @@ func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
 	if !bucket.isBeingDeleted() {
 		// Looking first keeps a mistaken request from interrupting the traffic of a bucket in use.
 		page, err := c.listBucket(ctx, bucket, Query_QUERY_OBJECT_PAGE, ListQuery{})
+		if errors.Is(err, errBucketClosed) {
+			_, err = c.reopenBucket(ctx, bucket)
+			return cmp.Or(err, ErrConflict)
+		}
 		if err != nil {
 			return err
 		}
@@ -243,7 +277,10 @@ func (c *Client) drainBucket(ctx context.Context, bucket *Bucket) error {
 		if !errors.Is(err, ErrConflict) {
 			return err
 		}
-		err = c.commit(ctx, &Command{Operation: Operation_OPERATION_CLOSE_BUCKET, Key: request.Key, BucketGeneration: bucket.Generation})
+		err = c.commit(ctx, &Command{
+			Operation: Operation_OPERATION_CLOSE_BUCKET, Key: request.Key, BucketGeneration: bucket.Generation,
+			MayPruneMarkers: c.view.Snapshot().HasProtocolVersion(markerPruningVersion),
+		})
 		if err != nil {
 			return err
 		}

@@ -42,7 +42,7 @@ const (
 	Operation_OPERATION_ABORT_UPLOAD Operation = 7
 	// value: the row. Also uses expected_version, new_version and attachment.
 	Operation_OPERATION_SWAP_ROW Operation = 8
-	// Makes the shard refuse the bucket's requests up to bucket_generation.
+	// Makes the shard refuse the bucket's requests up to bucket_generation. Also uses may_prune_markers.
 	Operation_OPERATION_CLOSE_BUCKET Operation = 9
 	// Uses extent_ids and oldest_active_epoch.
 	Operation_OPERATION_FENCE_EXTENTS Operation = 10
@@ -319,9 +319,11 @@ type Command struct {
 	// If set, the upload is aborted only if it was not created, and got no part, after this.
 	IdleSince *ActivityTime `protobuf:"bytes,15,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
 	// If not empty, it is stored beside the row until the row is deleted.
-	Attachment    []byte `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Attachment []byte `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// Every node has protocol version 1, so the shard may replace its markers of closed buckets with a floor.
+	MayPruneMarkers bool `protobuf:"varint,20,opt,name=may_prune_markers,json=mayPruneMarkers,proto3" json:"may_prune_markers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -466,6 +468,13 @@ func (x *Command) GetAttachment() []byte {
 	return nil
 }
 
+func (x *Command) GetMayPruneMarkers() bool {
+	if x != nil {
+		return x.MayPruneMarkers
+	}
+	return false
+}
+
 // ActivityTime is one moment on two scales. An upload is idle only if both say so, so a step of a
 // wall clock cannot end an upload in progress.
 type ActivityTime struct {
@@ -592,7 +601,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
-	"\bcommands\x18\x05 \x03(\fR\bcommands\"\xff\x04\n" +
+	"\bcommands\x18\x05 \x03(\fR\bcommands\"\xab\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -618,7 +627,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"idle_since\x18\x0f \x01(\v2\x1b.tyto.metadata.ActivityTimeR\tidleSince\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x10 \x01(\fR\n" +
-	"attachment\"Q\n" +
+	"attachment\x12*\n" +
+	"\x11may_prune_markers\x18\x14 \x01(\bR\x0fmayPruneMarkers\"Q\n" +
 	"\fActivityTime\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"\x80\x01\n" +

@@ -64,6 +64,7 @@ func (m *Command) CloneVT() *Command {
 	r.NewVersion = m.NewVersion
 	r.OldestActiveEpoch = m.OldestActiveEpoch
 	r.IdleSince = m.IdleSince.CloneVT()
+	r.MayPruneMarkers = m.MayPruneMarkers
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -282,6 +283,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if string(this.Attachment) != string(that.Attachment) {
 		return false
 	}
+	if this.MayPruneMarkers != that.MayPruneMarkers {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -435,6 +439,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayPruneMarkers {
+		i--
+		if m.MayPruneMarkers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Attachment) > 0 {
 		i -= len(m.Attachment)
@@ -759,6 +775,9 @@ func (m *Command) SizeVT() (n int) {
 	l = len(m.Attachment)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayPruneMarkers {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1446,6 +1465,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Attachment = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayPruneMarkers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayPruneMarkers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2308,6 +2347,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attachment = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayPruneMarkers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayPruneMarkers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

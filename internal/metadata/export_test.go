@@ -29,6 +29,19 @@ func (c *Client) StartBucketDeletion(ctx context.Context, name string) error {
 	return c.drainBucket(ctx, bucket)
 }
 
+// FillBucketMarkers closes so many absent buckets that the shard of firstID prunes its markers.
+func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
+	var commands []*Command
+	for offset := range uint64(maxBucketMarkers) {
+		bucket := &Bucket{Id: firstID + offset, Generation: 1}
+		commands = append(commands, bucket.newCommand(Operation_OPERATION_CLOSE_BUCKET, ""))
+	}
+	if err := getFirstError(c.commitAll(ctx, commands)); err != nil {
+		return err
+	}
+	return c.drainBucket(ctx, &Bucket{Id: firstID + maxBucketMarkers, Generation: 1})
+}
+
 // ForgetSession makes the next write to the shard of key start a new session.
 func (c *Client) ForgetSession(bucket *Bucket, key string) {
 	state := getRouteState(c.router.Find(keys.EncodeObject(bucket.Id, key)).Route)

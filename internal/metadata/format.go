@@ -37,6 +37,7 @@ const (
 const (
 	sessionFloorCounter = iota
 	fenceWatermarkCounter
+	bucketFloorCounter
 )
 
 const (

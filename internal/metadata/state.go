@@ -29,10 +29,9 @@ type shardState struct {
 	fences             fenceSet
 	uploads            uploadCache
 
-	// closedBuckets maps a bucket ID to the highest generation that the shard refuses (I13). The
-	// applying goroutine writes it under closedBucketsMutex, and reads it without.
+	// The applying goroutine writes closedBuckets under closedBucketsMutex, and reads it without.
 	closedBucketsMutex sync.RWMutex
-	closedBuckets      map[uint64]uint64
+	closedBuckets      closedBucketSet
 }
 
 func loadShardState(reader journal.Reader) (*shardState, error) {
@@ -142,8 +141,13 @@ func (s *shardState) execute(batch journal.Batch, command *Command) (Status, err
 	case command.Operation == Operation_OPERATION_FENCE_EXTENTS:
 		return s.fences.add(batch, command)
 	case command.Operation == Operation_OPERATION_CLOSE_BUCKET:
+		if command.MayPruneMarkers && len(s.closedBuckets.markers) >= maxBucketMarkers {
+			if err := s.pruneBucketMarkers(batch); err != nil {
+				return 0, err
+			}
+		}
 		return Status_STATUS_OK, s.closeBucket(batch, bucketID, command.BucketGeneration)
-	case !command.isMaintenance() && isBucketClosed(s.closedBuckets, bucketID, command.BucketGeneration):
+	case !command.isMaintenance() && s.closedBuckets.contains(bucketID, command.BucketGeneration):
 		return Status_STATUS_BUCKET_CLOSED, nil
 	case s.fences.containsAny(command.ExtentIds):
 		return Status_STATUS_EXTENT_FENCED, nil

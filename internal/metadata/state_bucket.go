@@ -5,12 +5,28 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
+// maxBucketMarkers is the number of markers at which a shard prunes them. That sends every gateway to
+// the root shard once for each bucket of the shard, so it should be rare.
+const maxBucketMarkers = 4096
+
+// closedBucketSet is the generations of buckets that a shard refuses (I13). It only ever grows as a set.
+type closedBucketSet struct {
+	// floor closes the lower generations of every bucket.
+	floor uint64
+	// markers maps a bucket ID to its highest closed generation.
+	markers map[uint64]uint64
+}
+
 // loadClosedBuckets skips the markers that a split copied from the other half.
-func loadClosedBuckets(reader localReader, span keys.Span) (map[uint64]uint64, error) {
-	closedBuckets := make(map[uint64]uint64)
-	return closedBuckets, scanLocalRows(reader, closedBucketPrefix, func(id uint64, value []byte) (err error) {
+func loadClosedBuckets(reader localReader, span keys.Span) (closedBucketSet, error) {
+	floor, err := getLocalNumber(reader, counterPrefix, bucketFloorCounter)
+	closed := closedBucketSet{floor, make(map[uint64]uint64)}
+	if err != nil {
+		return closed, err
+	}
+	return closed, scanLocalRows(reader, closedBucketPrefix, func(id uint64, value []byte) (err error) {
 		if !span.Intersect(getBucketSpan(id)).IsEmpty() {
-			closedBuckets[id], _, err = decodeNumbered(value)
+			closed.markers[id], _, err = decodeNumbered(value)
 		}
 		return err
 	})
@@ -18,9 +34,9 @@ func loadClosedBuckets(reader localReader, span keys.Span) (map[uint64]uint64, e
 
 func getBucketSpan(id uint64) keys.Span { return keys.GetPrefixSpan(keys.EncodeObject(id, "")) }
 
-func isBucketClosed(closedBuckets map[uint64]uint64, id, generation uint64) bool {
-	closedGeneration, found := closedBuckets[id]
-	return found && generation <= closedGeneration
+func (c *closedBucketSet) contains(id, generation uint64) bool {
+	closedGeneration, found := c.markers[id]
+	return found && generation <= closedGeneration || generation < c.floor
 }
 
 // isBucketOpen is for readers. It can see a marker before its batch commits, which only sends the
@@ -28,25 +44,69 @@ func isBucketClosed(closedBuckets map[uint64]uint64, id, generation uint64) bool
 func (s *shardState) isBucketOpen(id, generation uint64) bool {
 	s.closedBucketsMutex.RLock()
 	defer s.closedBucketsMutex.RUnlock()
-	return !isBucketClosed(s.closedBuckets, id, generation)
+	return !s.closedBuckets.contains(id, generation)
 }
 
 func (s *shardState) closeBucket(batch journal.Batch, id, generation uint64) error {
-	if isBucketClosed(s.closedBuckets, id, generation) {
+	if s.closedBuckets.contains(id, generation) {
 		return nil
 	}
 	s.closedBucketsMutex.Lock()
-	s.closedBuckets[id] = generation
+	s.closedBuckets.markers[id] = generation
 	s.closedBucketsMutex.Unlock()
 	return setLocalNumber(batch, closedBucketPrefix, id, generation)
+}
+
+func (s *shardState) raiseBucketFloor(batch journal.Batch, floor uint64) error {
+	if floor <= s.closedBuckets.floor {
+		return nil
+	}
+	s.closedBucketsMutex.Lock()
+	s.closedBuckets.floor = floor
+	s.closedBucketsMutex.Unlock()
+	return setLocalNumber(batch, counterPrefix, bucketFloorCounter, floor)
+}
+
+// pruneBucketMarkers replaces all markers with a floor above them. A bucket that still exists passes
+// the floor by getting a higher generation from the root shard, which a deleted one cannot.
+func (s *shardState) pruneBucketMarkers(batch journal.Batch) error {
+	var floor uint64
+	for _, generation := range s.closedBuckets.markers {
+		floor = max(floor, generation+1)
+	}
+	if err := s.raiseBucketFloor(batch, floor); err != nil {
+		return err
+	}
+	s.closedBucketsMutex.Lock()
+	clear(s.closedBuckets.markers)
+	s.closedBucketsMutex.Unlock()
+	// The rows include those that a split copied from the other half.
+	var ids []uint64
+	err := scanLocalRows(batch, closedBucketPrefix, func(id uint64, _ []byte) error {
+		ids = append(ids, id)
+		return nil
+	})
+	for index := 0; index < len(ids) && err == nil; index++ {
+		err = batch.DeleteLocal(encodeLocalKey(closedBucketPrefix, ids[index]))
+	}
+	return err
+}
+
+// isClosureStored reads the stored rows and not the closedBucketSet. The floor is read last because it
+// replaces markers.
+func isClosureStored(reader journal.Reader, id, generation uint64) (bool, error) {
+	if marker, err := getLocalNumber(reader, closedBucketPrefix, id); err != nil || generation <= marker {
+		return err == nil, err
+	}
+	floor, err := getLocalNumber(reader, counterPrefix, bucketFloorCounter)
+	return generation < floor, err
 }
 
 // readBucketIsDrained reads the stored marker before the objects, so that it sees every object
 // that the shard accepted before it was closed.
 func readBucketIsDrained(reader journal.Reader, request *ReadRequest) (*ReadResponse, error) {
 	id, _ := keys.GetBucketID(request.Key)
-	closedGeneration, err := getLocalNumber(reader, closedBucketPrefix, id)
-	if err != nil || closedGeneration < request.BucketGeneration {
+	if isClosed, err := isClosureStored(reader, id, request.BucketGeneration); !isClosed {
 		return &ReadResponse{Status: Status_STATUS_CONFLICT}, err
 	}
 	response := &ReadResponse{ResumeKey: getResumeKey(reader, request, nil)}

@@ -17,7 +17,10 @@ func (s *shardState) MergeLocal(batch journal.Batch, right journal.Reader) error
 			return err
 		}
 	}
-	for id, generation := range absorbed.closedBuckets {
+	if err := s.raiseBucketFloor(batch, absorbed.closedBuckets.floor); err != nil {
+		return err
+	}
+	for id, generation := range absorbed.closedBuckets.markers {
 		if err := s.closeBucket(batch, id, generation); err != nil {
 			return err
 		}

@@ -258,6 +258,30 @@ func TestI13ClosedShardServesOnlyLaterGenerations(t *testing.T) {
 	})
 }
 
+func TestI13PrunedMarkersStillRefuseTheirBuckets(t *testing.T) {
+	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
+		closeBucket := func(id uint64, mayPrune bool) {
+			command := &Command{Sequence: id, Operation: Operation_OPERATION_CLOSE_BUCKET, Key: keys.EncodeObject(id, ""), BucketGeneration: 3, MayPruneMarkers: mayPrune}
+			require.Equal(shard.t, Status_STATUS_OK, shard.applyBatch(&CommandBatch{SessionId: 2, Watermark: id}, command).Statuses[0])
+		}
+		for id := range uint64(maxBucketMarkers + 1) {
+			closeBucket(id, false)
+		}
+		require.Greater(shard.t, len(shard.tables[localTable]), maxBucketMarkers, "a replica of an older build would not prune")
+		closeBucket(maxBucketMarkers+1, true)
+		require.Less(shard.t, len(shard.tables[localTable]), 10)
+		shard = handOver()
+		require.Empty(shard.t, shard.state.closedBuckets.markers)
+
+		require.Equal(shard.t, Status_STATUS_OK, shard.read(&ReadRequest{Query: Query_QUERY_BUCKET_IS_DRAINED, Key: encodeTestKey("z"), BucketGeneration: 3}).Status)
+		require.Equal(shard.t, Status_STATUS_CONFLICT, shard.read(&ReadRequest{Query: Query_QUERY_BUCKET_IS_DRAINED, Key: encodeTestKey("z"), BucketGeneration: 5}).Status)
+		stale, current := makePut(0, "z", "stale"), makePut(1, "z", "current")
+		stale.BucketGeneration, current.BucketGeneration = 2, 4
+		shard.requireStatus(Status_STATUS_BUCKET_CLOSED, stale)
+		shard.requireStatus(Status_STATUS_OK, current)
+	})
+}
+
 func TestMalformedCommandsChangeNothing(t *testing.T) {
 	shard := newMemoryShard(t)
 	shard.requireStatus(Status_STATUS_INVALID_REQUEST,

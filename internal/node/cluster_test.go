@@ -85,7 +85,10 @@ func (c *testCluster) startNode(config Config) *Node {
 func (c *testCluster) stopNode(name string) Config {
 	c.nodes[name].Close()
 	delete(c.nodes, name)
-	config := c.configs[name]
+	return cloneDisks(c.configs[name])
+}
+
+func cloneDisks(config Config) Config {
 	config.Disks, config.JournalDisk = []*disk.Disk{config.Disks[0].Clone(), config.Disks[1].Clone()}, config.JournalDisk.Clone()
 	return config
 }

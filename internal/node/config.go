@@ -46,7 +46,7 @@ type Config struct {
 	Network          rpc.Network
 	ListenAddress    string
 	AdvertiseAddress string
-	// Join lists the RPC addresses of the seeds. It is used until the disks hold a cluster map.
+	// Join lists the RPC addresses of the seeds. A member needs them only to find peers that have moved.
 	Join  []string
 	Token string
 

@@ -25,7 +25,7 @@ const (
 func (n *Node) buildRegistration() *control.Registration {
 	registration := &control.Registration{
 		ClusterId: n.identity.clusterID, Name: n.identity.name, Zone: n.config.Zone,
-		Address: n.transport.Address(), Incarnation: n.incarnation,
+		Address: n.transport.Address(), Incarnation: n.incarnation, ProtocolVersion: topology.ProtocolVersion,
 	}
 	if directory := n.storeDirectory.Load(); directory != nil {
 		registration.StoreNonce = directory.nonce

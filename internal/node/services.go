@@ -91,6 +91,8 @@ func (n *Node) startServices(view *topology.View) *services {
 	s.controlClient = control.NewClient(n.transport, s.metadataClient)
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
 	n.startTask(s.agent.Run)
+	discovery := control.NewDiscovery(controlConfig)
+	n.startLoop(func(ctx context.Context) { discovery.Run(ctx, config.Join, s.agent.GetHeartbeatCount) })
 	if config.Gatherer != nil {
 		registerer.MustRegister(healthCollector{s})
 		control.ServeTraffic(n.transport, config.Gatherer)

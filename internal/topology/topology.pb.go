@@ -304,9 +304,11 @@ type Node struct {
 	// Identifies the node's current process.
 	Incarnation uint64 `protobuf:"varint,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The node is being emptied, and takes no new replicas.
-	Draining      bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The ProtocolVersion of the node's build. The first release reports 0.
+	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -393,6 +395,13 @@ func (x *Node) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Node) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type Disk struct {
@@ -793,7 +802,7 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x01(\v2\x12.tyto.topology.MapR\achanges\x12#\n" +
 	"\rremoved_nodes\x18\x03 \x03(\rR\fremovedNodes\x12%\n" +
 	"\x0eremoved_shards\x18\x04 \x03(\x04R\rremovedShards\x12.\n" +
-	"\x13removed_access_keys\x18\x05 \x03(\tR\x11removedAccessKeys\"\xdc\x01\n" +
+	"\x13removed_access_keys\x18\x05 \x03(\tR\x11removedAccessKeys\"\x87\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -802,7 +811,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\bstore_id\x18\x05 \x01(\x04R\astoreId\x12)\n" +
 	"\x05disks\x18\x06 \x03(\v2\x13.tyto.topology.DiskR\x05disks\x12 \n" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"\x99\x01\n" +
+	"\bdraining\x18\b \x01(\bR\bdraining\x12)\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"\x99\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x12\n" +

@@ -117,6 +117,7 @@ func (m *Node) CloneVT() *Node {
 	r.StoreId = m.StoreId
 	r.Incarnation = m.Incarnation
 	r.Draining = m.Draining
+	r.ProtocolVersion = m.ProtocolVersion
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*Disk, len(rhs))
 		for k, v := range rhs {
@@ -470,6 +471,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.Draining != that.Draining {
+		return false
+	}
+	if this.ProtocolVersion != that.ProtocolVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -921,6 +925,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Draining {
 		i--
@@ -1469,6 +1480,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.Draining {
 		n += 2
+	}
+	if m.ProtocolVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2498,6 +2512,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4502,6 +4535,25 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Draining = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,11 @@ func (m *Map) FindNodeByName(name string) *Node {
 	return nil
 }
 
+// HasProtocolVersion reports whether every node last ran a build with at least version.
+func (m *Map) HasProtocolVersion(version uint32) bool {
+	return !slices.ContainsFunc(m.Nodes, func(node *Node) bool { return node.ProtocolVersion < version })
+}
+
 // Snapshot is an indexed Map. Neither it nor anything that it returns may be modified.
 type Snapshot struct {
 	*Map
@@ -109,6 +114,8 @@ type View struct {
 	updateMutex sync.Mutex
 	snapshot    atomic.Pointer[Snapshot]
 	liveness    atomic.Pointer[Liveness]
+	// announcedAddresses is nil unless some addresses in the map are outdated.
+	announcedAddresses atomic.Pointer[map[NodeID]string]
 }
 
 // NewView returns the view of node self, which clusterMap must list.
@@ -127,8 +134,26 @@ func (v *View) Self() *Node { return v.Snapshot().FindNode(v.self) }
 // Snapshot returns the latest map.
 func (v *View) Snapshot() *Snapshot { return v.snapshot.Load() }
 
-// GetAddress returns the RPC address of node, or "" if the map does not list it.
-func (v *View) GetAddress(node NodeID) string { return v.Snapshot().FindNode(node).GetAddress() }
+// GetAddress returns the RPC address of node, or "" if it is unknown. Unlike the map, it follows an
+// address change while the root shard has no leader.
+func (v *View) GetAddress(node NodeID) string {
+	if announced := v.announcedAddresses.Load(); announced != nil {
+		if address, found := (*announced)[node]; found {
+			return address
+		}
+	}
+	return v.Snapshot().FindNode(node).GetAddress()
+}
+
+// SetAnnouncedAddresses replaces the addresses that GetAddress prefers to the map's. addresses must not
+// be modified afterwards.
+func (v *View) SetAnnouncedAddresses(addresses map[NodeID]string) {
+	if len(addresses) == 0 {
+		v.announcedAddresses.Store(nil)
+	} else {
+		v.announcedAddresses.Store(&addresses)
+	}
+}
 
 // Update installs clusterMap if it is newer than the current map, and reports whether it was.
 func (v *View) Update(clusterMap *Map) bool {

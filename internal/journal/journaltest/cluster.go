@@ -78,7 +78,9 @@ func Start(test testing.TB, config Config) *Cluster {
 		}
 		node.StoreID = topology.MakeStoreID(node.ID, topology.NewStoreNonce())
 		c.Nodes, voters = append(c.Nodes, node), append(voters, node.StoreID)
-		c.Map.Nodes = append(c.Map.Nodes, &topology.Node{Id: node.ID, Name: node.Name, Zone: zone, Address: node.Name, StoreId: node.StoreID})
+		c.Map.Nodes = append(c.Map.Nodes, &topology.Node{
+			Id: node.ID, Name: node.Name, Zone: zone, Address: node.Name, StoreId: node.StoreID, ProtocolVersion: topology.ProtocolVersion,
+		})
 	}
 	for index := range len(config.SplitKeys) + 1 {
 		shard := &topology.Shard{Id: topology.ShardID(index + 1), Generation: 1, Voters: voters[:voterCount:voterCount]}

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	discoveryInterval = time.Second
+	discoveryTimeout  = time.Second
+	// announcementLifetime covers several rounds, and the time that the controller needs to record an address.
+	announcementLifetime = 5 * time.Second
+)
+
+type announcement struct {
+	address  string
+	received time.Time
+}
+
+// announcements are the addresses that nodes have recently reported, by node ID.
+type announcements map[topology.NodeID]announcement
+
+// getAddresses first deletes the announcements that have expired.
+func (a announcements) getAddresses() map[topology.NodeID]string {
+	maps.DeleteFunc(a, func(_ topology.NodeID, entry announcement) bool {
+		return time.Since(entry.received) > announcementLifetime
+	})
+	addresses := make(map[topology.NodeID]string, len(a))
+	for node, entry := range a {
+		addresses[node] = entry.address
+	}
+	return addresses
+}
+
+// Discovery reconnects a member whose map has outdated addresses. Only the root shard can change the
+// map, and it has no leader if its voters have all moved. So a node without contact to the controller
+// announces its address to the seeds, and learns those of the others from them. The newest map spreads
+// the same way.
+//
+// An address is only a hint: every message names the store, disk or shard that it is meant for.
+type Discovery struct {
+	config Config
+
+	mutex sync.Mutex
+	// received came from the announcing nodes themselves. Only those are passed on, so that they expire.
+	received announcements
+}
+
+// NewDiscovery starts to answer the requests of other members.
+func NewDiscovery(config Config) *Discovery {
+	discovery := &Discovery{config: config, received: announcements{}}
+	discoveryMethod.Handle(config.Transport, discovery.handleRequest)
+	return discovery
+}
+
+func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *DiscoveryRequest) (*DiscoveryResponse, error) {
+	snapshot := d.config.View.Snapshot()
+	if request.ClusterId != snapshot.ClusterId {
+		return nil, fmt.Errorf("the node belongs to cluster %s, not to cluster %s", snapshot.ClusterId, request.ClusterId)
+	}
+	if request.MapVersion > snapshot.Version {
+		// The sender may be the only node with that map, and unknown to the others.
+		queryMembers(ctx, d.config, []string{request.Address})
+		snapshot = d.config.View.Snapshot()
+	}
+	d.mutex.Lock()
+	d.received[request.NodeId] = announcement{request.Address, time.Now()}
+	response := &DiscoveryResponse{Addresses: d.received.getAddresses()}
+	d.mutex.Unlock()
+	response.Addresses[d.config.View.SelfID()] = d.config.Transport.Address()
+	if snapshot.Version > request.MapVersion {
+		response.Map = snapshot.Map
+	}
+	if snapshot.Version >= request.MapVersion {
+		deleteMappedAddresses(response.Addresses, snapshot)
+	}
+	return response, nil
+}
+
+func deleteMappedAddresses(addresses map[topology.NodeID]string, snapshot *topology.Snapshot) {
+	maps.DeleteFunc(addresses, func(node topology.NodeID, address string) bool {
+		return snapshot.FindNode(node).GetAddress() == address
+	})
+}
+
+// Run asks seeds after each interval in which getHeartbeatCount has not advanced, until ctx ends.
+func (d *Discovery) Run(ctx context.Context, seeds []string, getHeartbeatCount func() uint64) {
+	learned := announcements{}
+	for previousCount := uint64(0); clock.Sleep(ctx, discoveryInterval); {
+		if count := getHeartbeatCount(); count != previousCount {
+			previousCount = count
+		} else {
+			for node, address := range queryMembers(ctx, d.config, seeds) {
+				learned[node] = announcement{address, time.Now()}
+			}
+		}
+		addresses := learned.getAddresses()
+		deleteMappedAddresses(addresses, d.config.View.Snapshot())
+		d.config.View.SetAnnouncedAddresses(addresses)
+	}
+}
+
+// queryMembers installs the newest map that any of members has, and returns the addresses that they report.
+func queryMembers(ctx context.Context, config Config, members []string) map[topology.NodeID]string {
+	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	view := config.View
+	request := &DiscoveryRequest{
+		ClusterId: view.Snapshot().ClusterId, MapVersion: view.Snapshot().Version, NodeId: view.SelfID(), Address: config.Transport.Address(),
+	}
+	responses := make([]*DiscoveryResponse, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		// A member that does not answer contributes nothing.
+		calls.Go(func() { responses[index], _ = discoveryMethod.Call(ctx, config.Transport, member, request) })
+	}
+	calls.Wait()
+	addresses := map[topology.NodeID]string{}
+	for _, response := range responses {
+		// A view must list its own node. The controller refuses a node that was removed.
+		if response.GetMap().FindNodeByName(view.Self().GetName()).GetId() == view.SelfID() {
+			view.Update(response.Map)
+		}
+		maps.Copy(addresses, response.GetAddresses())
+	}
+	return addresses
+}

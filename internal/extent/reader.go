@@ -82,6 +82,8 @@ type blockRange struct {
 	segment *Segment
 	first   int // The index in the segment.
 	count   int
+	// isNew is set if the fifth copy probably lacks the blocks.
+	isNew bool
 }
 
 func (b blockRange) getSequenceIndex(index int) int64 {
@@ -112,20 +114,6 @@ func NewReader(config ReaderConfig) *Reader {
 		hedges:       newCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
 		corruptReads: newCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
 	}
-}
-
-// ReadCached returns a range of a byte sequence if it lies inside one cached block. The result must
-// not be modified. It neither blocks nor allocates.
-func (r *Reader) ReadCached(writeID WriteID, offset, length int64) ([]byte, bool) {
-	start := offset % BlockSize
-	if offset < 0 || length < 0 || length > BlockSize-start {
-		return nil, false
-	}
-	block, found := r.config.Cache.Get(writeID, offset/BlockSize)
-	if !found || start+length > int64(len(block)) {
-		return nil, false
-	}
-	return block[start : start+length], true
 }
 
 // fetchShared is fetchBlocks through the cache. It may return fewer blocks than requested, or more.
@@ -182,9 +170,13 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 	if !found {
 		disks = blocks.segment.Disks
 	}
+	preferred := disks
+	if blocks.isNew && !found {
+		preferred = disks[:min(len(disks), writeReplicaCount)]
+	}
 	verified := fetchResult{blocks: make([][]byte, blocks.count)}
 	// Only the fifth copy may lag, so two replicas without the bytes suggest that the extent moved.
-	err := r.readReplicas(ctx, blocks, disks, &verified, 2)
+	err := r.readReplicas(ctx, blocks, preferred, &verified, 2)
 	if err == nil {
 		return verified, nil
 	}
@@ -212,15 +204,16 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 }
 
 // readRecentBlock returns a single verified block (I11) from the memory of the node's own store, or nil.
-func (r *Reader) readRecentBlock(blocks blockRange) []byte {
+func (r *Reader) readRecentBlock(blocks blockRange) (block []byte) {
 	if r.config.Store == nil || blocks.count != 1 {
 		return nil
 	}
-	unit := r.config.Store.recent.find(ID(blocks.segment.ExtentId), blocks.getStoredOffset(), blocks.getStoredSize())
-	if unit == nil || !verifyUnit(unit, getBlockSeed(blocks.writeID, blocks.getSequenceIndex(0))) {
-		return nil
-	}
-	return bytes.Clone(unit[:len(unit)-checksumSize]) // A cached block must not pin the whole batch.
+	r.config.Store.recent.read(ID(blocks.segment.ExtentId), blocks.getStoredOffset(), blocks.getStoredSize(), func(unit []byte) {
+		if verifyUnit(unit, getBlockSeed(blocks.writeID, blocks.getSequenceIndex(0))) {
+			block = bytes.Clone(unit[:len(unit)-checksumSize])
+		}
+	})
+	return block
 }
 
 func (r *Reader) rememberLocation(id ID, disks []topology.DiskID) {

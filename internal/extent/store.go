@@ -174,7 +174,7 @@ func checkAligned(offset, length uint64) error {
 }
 
 // IsTransient implements rpc.TransientRequest.
-func (r *AppendRequest) IsTransient() bool { return !r.KeepInMemory }
+func (r *AppendRequest) IsTransient() bool { return true }
 
 func (s *Store) serveAppend(ctx context.Context, target *volume, request *AppendRequest, _ *ReplicaResponse) error {
 	if err := checkAligned(request.Offset, uint64(len(request.Data))); err != nil {
@@ -301,8 +301,7 @@ func (s *Store) serveRead(_ rpc.Peer, request *ReadRequest, reply func(*ReplicaR
 }
 
 func (s *Store) readMemory(request *ReadRequest, reply func(*ReplicaResponse, error)) bool {
-	if data := s.recent.find(ID(request.ExtentId), request.Offset, int(request.Length)); data != nil {
-		reply(&ReplicaResponse{Data: data}, nil)
+	if s.recent.read(ID(request.ExtentId), request.Offset, int(request.Length), func(data []byte) { reply(&ReplicaResponse{Data: data}, nil) }) {
 		return true
 	}
 	if len(request.WriteId) != len(WriteID{}) {

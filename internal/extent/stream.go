@@ -98,7 +98,7 @@ func (s *Stream) fetchNext() (err error) {
 		s.current = next.fetched
 		return next.err
 	}
-	blocks, err := s.planFetch(s.offset / BlockSize)
+	blocks, err := planFetch(s.writeID, s.segments, s.offset/BlockSize, s.end)
 	if err != nil {
 		return err
 	}
@@ -116,17 +116,17 @@ func (s *Stream) fetchNext() (err error) {
 	return err
 }
 
-// planFetch returns the longest run from blockIndex that one fetch may have.
-func (s *Stream) planFetch(blockIndex int64) (blockRange, error) {
+// planFetch returns the longest run from blockIndex, up to the offset end, that one fetch may have.
+func planFetch(writeID WriteID, segments []*Segment, blockIndex, end int64) (blockRange, error) {
 	start := uint64(blockIndex) * BlockSize
-	index := sort.Search(len(s.segments), func(index int) bool { return s.segments[index].Start+uint64(s.segments[index].Length) > start })
-	if index == len(s.segments) || s.segments[index].Start > start {
-		return blockRange{}, fmt.Errorf("no segment of byte sequence %v holds offset %d", s.writeID, start)
+	index := sort.Search(len(segments), func(index int) bool { return segments[index].Start+uint64(segments[index].Length) > start })
+	if index == len(segments) || segments[index].Start > start {
+		return blockRange{}, fmt.Errorf("no segment of byte sequence %v holds offset %d", writeID, start)
 	}
-	segment := s.segments[index]
-	length := min(segment.Start+uint64(segment.Length), uint64(s.end)) - start
+	segment := segments[index]
+	length := min(segment.Start+uint64(segment.Length), uint64(end)) - start
 	return blockRange{
-		writeID: s.writeID, segment: segment, first: int((start - segment.Start) / BlockSize),
+		writeID: writeID, segment: segment, first: int((start - segment.Start) / BlockSize),
 		count: min(countBlocks(int(length)), bulkFetchBlocks),
 	}, nil
 }
@@ -148,7 +148,7 @@ func (s *Stream) startReadAhead(nextIndex int64) {
 			return
 		}
 		// A planning error is reported when the stream reaches that block.
-		blocks, err := s.planFetch(nextIndex)
+		blocks, err := planFetch(s.writeID, s.segments, nextIndex, s.end)
 		if err != nil || !s.reader.budget.TryAcquire(int64(blocks.getStoredSize())) {
 			return
 		}

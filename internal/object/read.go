@@ -14,18 +14,31 @@ func (s *Service) GetObject(ctx context.Context, input GetInput) (output GetOutp
 		if err := s.selectBytes(stepContext, &input, record, &output); err != nil || output.Length == 0 {
 			return err
 		}
-		if len(record.Parts) == 1 {
-			writeID := extent.WriteID(record.Parts[0].WriteId)
-			if data, isCached := s.reader.ReadCached(writeID, output.Offset, output.Length); isCached {
-				output.Data = data
-				return nil
+		var err error
+		if len(record.Parts) == 1 && extent.IsInOneBlock(output.Offset, output.Length) {
+			// Only a body can follow bytes that have moved.
+			if output.Data, err = s.readBlock(stepContext, record, output.Offset, output.Length); !errors.Is(err, extent.ErrLocationGone) {
+				return err
 			}
 		}
-		var err error
 		output.Body, err = s.openBody(ctx, input.Bucket, input.Key, record, output.Offset, output.Length)
 		return err
 	})
 	return output, err
+}
+
+// readBlock returns a range inside one block of the record's only part.
+func (s *Service) readBlock(ctx context.Context, record *metadata.Object, offset, length int64) ([]byte, error) {
+	part := record.Parts[0]
+	if data, isCached := s.reader.ReadCached(extent.WriteID(part.WriteId), offset, length); isCached {
+		return data, nil
+	}
+	age := s.clock.Wall().Sub(toTime(record.ModifiedTime))
+	data, err := s.reader.FetchRange(ctx, extent.WriteID(part.WriteId), part.Segments, offset, length, age)
+	if err != nil {
+		return nil, toStorageFailure(err)
+	}
+	return data, nil
 }
 
 // HeadObject is GetObject without the body.

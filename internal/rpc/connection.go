@@ -234,10 +234,17 @@ func (c *connection) writeBatch(batch []*buffer) error {
 	return c.socket.flush()
 }
 
+// isPooling reports whether this end receives large payloads into pooled buffers. A response of ClassData
+// is usually cached, and would keep a buffer of up to twice its size.
+func (c *connection) isPooling() bool {
+	_, isServer := c.endpoint.(*server)
+	return c.class == ClassBulk || c.class == ClassData && isServer
+}
+
 // deliverLocally makes the writer act as the reader of the other end.
 func (c *connection) deliverLocally(batch []*buffer) error {
 	var source bytes.Reader
-	reader := frameReader{source: &source, isPooling: c.class == ClassBulk}
+	reader := frameReader{source: &source, isPooling: c.loopback.isPooling()}
 	for _, chunk := range batch {
 		for source.Reset(chunk.data); source.Len() > 0; {
 			header, payload, err := reader.readFrame()
@@ -253,7 +260,7 @@ func (c *connection) deliverLocally(batch []*buffer) error {
 }
 
 func (c *connection) runReader() {
-	reader := frameReader{source: c.stream, isPooling: c.class == ClassBulk}
+	reader := frameReader{source: c.stream, isPooling: c.isPooling()}
 	lossy, _ := c.socket.Conn.(lossyStream)
 	for {
 		header, payload, err := reader.readFrame()

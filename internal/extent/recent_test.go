@@ -1,0 +1,38 @@
+package extent
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecentAppendsReturnOnlyBytesThatWereNotOverwritten(t *testing.T) {
+	const capacity, maxBatchSize = 1000, 300
+	type batch struct {
+		id     ID
+		offset uint64
+		data   []byte
+	}
+	recent, source := newRecentAppends(capacity), rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	var lengths [3]uint64
+	var batches []batch
+	for range 500 {
+		id, data := random.IntN(len(lengths)), make([]byte, 1+random.IntN(maxBatchSize))
+		_, _ = source.Read(data)
+		recent.add(ID(id), lengths[id], data)
+		batches = append(batches, batch{ID(id), lengths[id], data})
+		lengths[id] += uint64(len(data))
+
+		newerBytes := 0
+		for index := len(batches) - 1; index >= 0; index-- {
+			expected := batches[index]
+			isFound := recent.read(expected.id, expected.offset, len(expected.data), func(actual []byte) { require.Equal(t, expected.data, actual) })
+			// One wrap of the ring skips less than maxBatchSize.
+			if newerBytes += len(expected.data); newerBytes <= capacity-maxBatchSize || newerBytes > capacity {
+				require.Equal(t, newerBytes <= capacity, isFound, "%d bytes from the end", newerBytes)
+			}
+		}
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -107,6 +106,21 @@ func (s *scenario) runSlowDisks() {
 	}
 }
 
+// runSlowJournals delays the journals of two zones, so that a majority must wait for two slow ones.
+func (s *scenario) runSlowJournals() {
+	s.waitForVoters()
+	fastZone := s.drawNode().Zone
+	for _, node := range s.cluster.GetOtherNodes(fastZone) {
+		if node.JournalDisk != "" {
+			s.cluster.InjectFault(admin.Fault{Action: admin.FaultSlowDisk, Disk: admin.JournalDisk, DelayMilliseconds: 20 + s.random.IntN(60)}, node.Name)
+		}
+	}
+	s.countFault("slow journals in two zones", "all but "+fastZone)
+	for range 3 {
+		s.auditCopies()
+	}
+}
+
 // runCorruption damages every data disk of the victim zone, whose gateways prefer those replicas.
 func (s *scenario) runCorruption() {
 	for _, disk := range s.listVictimDisks() {
@@ -175,9 +189,7 @@ func (s *scenario) runBlackout() {
 	for _, load := range s.loads {
 		load.Stop()
 	}
-	// After its journal disk has failed, a node keeps its journal on a data disk.
-	journals, err := filepath.Glob(filepath.Join(s.getDiskPath(s.victimDisk), "journal-*"))
-	require.NoError(s.t, err)
+	journals := s.listJournals(s.victimDisk)
 	s.replaceDisk(s.victimDisk)
 	for _, node := range s.cluster.GetOtherNodes(s.victimZone) {
 		s.heal(node.Name)
@@ -199,6 +211,7 @@ func (s *scenario) runBlackout() {
 // It never accepts data loss.
 func (s *scenario) recoverShards() {
 	s.countFault("tyto recover", "without zone "+s.victimZone)
+	s.mayLackVoters = true
 	client := s.cluster.GetAdminClient(s.cluster.GetOtherNodes(s.victimZone)[0])
 	s.waitFor(promiseSurvival, func() error {
 		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true})

@@ -28,6 +28,56 @@ var mutants = []struct {
 		original: "len(attempt.acknowledged) < writeReplicaCount", replacement: "len(attempt.acknowledged) < writeReplicaCount-1",
 	},
 	{
+		name: "acknowledge a log entry before it is written", file: "journal/group_commit.go", expected: promiseJournal,
+		original: "if len(q.records) == 0 && !q.isWriting {", replacement: "if q != nil {",
+	},
+	{
+		name: "count four copies as enough", file: "repair/plan.go", expected: promiseFiveCopies,
+		original: "CountPlacedCopies(disks) >= topology.ExtentCopies", replacement: "CountPlacedCopies(disks) >= topology.ExtentCopies-1",
+	},
+	{
+		name: "ignore deletes", file: "metadata/state_object.go", expected: "stale answer",
+		original: "return Status_STATUS_OK, batch.Delete(mainTable, command.Key)", replacement: "return Status_STATUS_OK, nil",
+	},
+	{
+		name: "answer HEAD from an old record", file: "object/read.go", expected: "HEAD .* stale answer",
+		original: "func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOutput, err error) {",
+		replacement: `var lastHead = make(chan GetOutput, 1)
+		func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
+			select { case output = <-lastHead: return output, nil; default: }
+			defer func() { if err == nil { select { case lastHead <- output: default: } } }()`,
+	},
+	{
+		name: "omit the last byte", file: "object/read.go", expected: "partial answer",
+		original: "Length: int64(record.Size)}", replacement: "Length: max(0, int64(record.Size)-1)}",
+	},
+	{
+		name: "list keys out of order", file: "object/list.go", expected: "malformed listing",
+		original: "entry := &page.Entries[index]", replacement: "entry := &page.Entries[len(page.Entries)-1-index]",
+	},
+	{
+		name: "ignore conditions, seen only in the history", file: "metadata/state_object.go", expected: promiseOrder, flags: []string{"-history-only"},
+		original: "return Status_STATUS_PRECONDITION_FAILED", replacement: "",
+	},
+	{
+		name: "serve a deleted bucket", file: "metadata/state_bucket.go", expected: promiseBuckets,
+		original: "return !s.closedBuckets.contains(id, generation)", replacement: "return true",
+	},
+	{
+		name: "refuse writes while a node is down", file: "metadata/client_object.go", expected: promiseAvailability,
+		original: "return c.commitInBucket(ctx, bucket, command)",
+		replacement: `for _, node := range c.view.Snapshot().Nodes { if c.view.GetDowntime(node.Id) > 0 { return ErrUnavailable } }
+		return c.commitInBucket(ctx, bucket, command)`,
+	},
+	{
+		name: "wait 9 s for a majority", file: "object/deadline.go", expected: promiseErrors,
+		original: "stepTimeout = 4500 * time.Millisecond", replacement: "stepTimeout = 9 * time.Second",
+	},
+	{
+		name: "exit when a disk fails", file: "node/diskhealth.go", expected: promiseRecovery,
+		original: `n.logger.Error("the disk has failed", "disk", watched.Path(), "error", err)`, replacement: "n.cancel(err)",
+	},
+	{
 		name: "skip fsync of extents", file: "extent/volume.go", expected: promiseSurvival, flags: []string{"-power-loss"},
 		original: "err = file.SyncData()", replacement: "level.name = false",
 	},

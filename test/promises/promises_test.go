@@ -24,16 +24,19 @@ import (
 )
 
 var (
-	seedFlag      = flag.Uint64("seed", 1, "seed of the fault schedule; 0 draws one")
-	durationFlag  = flag.Duration("duration", 0, "start new rounds until this time has passed; the default is one round")
-	rateFlag      = flag.Float64("rate", clustertest.GetDefaultRate(), "requests per second of the main load")
-	serverFlags   = flag.String("server-flags", "", "further flags of every server, separated by spaces")
-	powerLossFlag = flag.Bool("power-loss", false, "put each disk on a loop device, so that a crash drops unsynced writes; needs root")
+	seedFlag        = flag.Uint64("seed", 1, "seed of the fault schedule; 0 draws one")
+	durationFlag    = flag.Duration("duration", 0, "start new rounds until this time has passed; the default is one round")
+	rateFlag        = flag.Float64("rate", clustertest.GetDefaultRate(), "requests per second of the main load")
+	serverFlags     = flag.String("server-flags", "", "further flags of every server, separated by spaces")
+	historyOnlyFlag = flag.Bool("history-only", false, "do not check answers as they arrive, which shows what the check of the history finds alone")
+	powerLossFlag   = flag.Bool("power-loss", false, "put each disk on a loop device, so that a crash drops unsynced writes; needs root")
 )
 
 // The promises, as they are named in a failure.
 const (
 	promiseCopies       = "PROMISE copies at acknowledgment"
+	promiseJournal      = "PROMISE journal majority at acknowledgment"
+	promiseFiveCopies   = "PROMISE five copies in three zones"
 	promiseSurvival     = "PROMISE acknowledged writes survive"
 	promiseAnswers      = "PROMISE fresh and intact answers"
 	promiseOrder        = "PROMISE one order per key"
@@ -69,6 +72,10 @@ type scenario struct {
 	states  map[string]*nodeState
 	// bucketContent is the current object of the bucket that is deleted and created again.
 	bucketContent string
+	// auditedBodies are those that auditCopies has written in this round.
+	auditedBodies [][]byte
+	// mayLackVoters is set from `tyto recover`, which shrinks shards, until all have nine voters again.
+	mayLackVoters bool
 
 	faultCounts  map[string]int
 	auditedCount int
@@ -140,7 +147,7 @@ func (s *scenario) runRound() {
 	s.startLoads()
 	s.takeBackups()
 	episodes := []func(){
-		s.runZoneOutage, s.runMajorityLoss, s.runSlowDisks, s.runCorruption, s.runLostReplies,
+		s.runZoneOutage, s.runMajorityLoss, s.runSlowDisks, s.runSlowJournals, s.runCorruption, s.runLostReplies,
 		s.runOverlappingFaults, s.runOverlappingFaults, s.runBlackout,
 	}
 	s.random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
@@ -164,6 +171,8 @@ func (s *scenario) runRound() {
 		load.Close()
 	}
 	s.restoreRedundancy()
+	s.waitFor(promiseFiveCopies, s.checkFiveCopies)
+	s.auditedBodies = nil
 }
 
 func (s *scenario) startLoads() {
@@ -191,14 +200,20 @@ func (s *scenario) startLoads() {
 // checkAnswers ends the test at the first wrong answer, while the log still shows its cause.
 func (s *scenario) checkAnswers() {
 	for _, load := range s.loads {
-		require.NoError(s.t, load.CheckAnswers(), promiseAnswers)
+		s.checkLoadAnswers(load, promiseAnswers)
+	}
+}
+
+func (s *scenario) checkLoadAnswers(load *clustertest.Load, promise string) {
+	if !*historyOnlyFlag {
+		require.NoError(s.t, load.CheckAnswers(), promise)
 	}
 }
 
 func (s *scenario) checkSurvival(load *clustertest.Load) {
-	require.NoError(s.t, load.CheckAnswers(), promiseAnswers)
+	s.checkLoadAnswers(load, promiseAnswers)
 	require.NoError(s.t, load.ReadBack(s.t.Context()), promiseSurvival)
-	require.NoError(s.t, load.CheckAnswers(), promiseSurvival)
+	s.checkLoadAnswers(load, promiseSurvival)
 }
 
 // waitFor waits until check returns nil. A timeout is a violation of promise.
@@ -267,6 +282,7 @@ func (s *scenario) waitForVoters() {
 		}
 		return nil
 	})
+	s.mayLackVoters = false
 }
 
 func draw[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }

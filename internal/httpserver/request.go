@@ -97,13 +97,18 @@ func (e *Exchange) parseHead(head []byte) error {
 		return newMalformedError("a line contains CR or NUL")
 	}
 	line, rest := cutLine(string(head))
-	if err := e.parseRequestLine(line); err != nil {
+	authority, err := e.parseRequestLine(line)
+	if err != nil {
 		return err
 	}
 	for rest != "" {
 		line, rest = cutLine(rest)
 		colon := strings.IndexByte(line, ':')
-		e.Headers = append(e.Headers, Header{line[:colon], trimSpace(line[colon+1:])})
+		header := Header{line[:colon], trimSpace(line[colon+1:])}
+		if authority != "" && header.Name == "host" {
+			header.Value = authority // RFC 9112, section 3.2.2.
+		}
+		e.Headers = append(e.Headers, header)
 	}
 	return e.interpretHeaders()
 }
@@ -138,23 +143,24 @@ func trimSpace(value string) string {
 	return value
 }
 
-func (e *Exchange) parseRequestLine(line string) error {
+// parseRequestLine returns the authority if the target is a URL.
+func (e *Exchange) parseRequestLine(line string) (authority string, err error) {
 	method, rest, _ := strings.Cut(line, " ")
 	target, version, _ := strings.Cut(rest, " ")
 	if !IsToken(method) || target == "" || (version != "HTTP/1.1" && version != "HTTP/1.0") {
-		return newMalformedError("expected the request line METHOD TARGET HTTP/1.1")
+		return "", newMalformedError("expected the request line METHOD TARGET HTTP/1.1")
 	}
 	e.Method, e.isVersion10 = method, version == "HTTP/1.0"
 	e.Path, e.Query, _ = strings.Cut(target, "?")
 	if target[0] != '/' {
 		_, location, isAbsolute := strings.Cut(e.Path, "://")
 		if !isAbsolute {
-			return newMalformedError("the target is neither a path nor a URL")
+			return "", newMalformedError("the target is neither a path nor a URL")
 		}
-		_, path, _ := strings.Cut(location, "/")
-		e.Path = "/" + path
+		authority, e.Path, _ = strings.Cut(location, "/")
+		e.Path = "/" + e.Path
 	}
-	return nil
+	return authority, nil
 }
 
 // interpretHeaders applies the headers that frame the message and control the connection.

@@ -43,9 +43,10 @@ func TestRequestIsPassedAsSent(t *testing.T) {
 		require.Equal(t, []Header{{"host", "h"}, {"x-amz-meta-a", "One  two"}, {"x-amz-meta-a", ""}, {"content-length", "2"}}, actual.Headers)
 	}
 
-	actual, _, _, err := parseRequest(strings.NewReader(formatHead("GET http://test/bucket/key?acl")))
+	actual, _, _, err := parseRequest(strings.NewReader(formatHead("GET http://other/bucket/key?acl")))
 	require.NoError(t, err)
 	require.Equal(t, []string{"/bucket/key", "acl"}, []string{actual.Path, actual.Query})
+	require.Equal(t, []Header{{"host", "other"}}, actual.Headers)
 }
 
 var malformedRequests = []string{

@@ -18,8 +18,7 @@ func (c *Conditions) checkRead(info *Info) error {
 		return ErrPreconditionFailed
 	}
 	if c.IfNoneMatch != "" {
-		// If-None-Match uses the weak comparison, which ignores the W/ prefix.
-		if matchesETag(strings.ReplaceAll(c.IfNoneMatch, "W/", ""), info.ETag) {
+		if matchesETag(removeWeakPrefixes(c.IfNoneMatch), info.ETag) {
 			return ErrNotModified
 		}
 	} else if !c.IfModifiedSince.IsZero() && modified <= c.IfModifiedSince.Unix() {
@@ -27,6 +26,9 @@ func (c *Conditions) checkRead(info *Info) error {
 	}
 	return nil
 }
+
+// removeWeakPrefixes gives the weak comparison, which If-None-Match uses.
+func removeWeakPrefixes(list string) string { return strings.ReplaceAll(list, "W/", "") }
 
 func matchesETag(list string, actual ETag) bool {
 	for text := range strings.SplitSeq(list, ",") {
@@ -44,7 +46,7 @@ func (c *Conditions) toRecordConditions() *metadata.Conditions {
 	if c.IfMatch == "" && c.IfNoneMatch == "" {
 		return nil
 	}
-	return &metadata.Conditions{IfMatch: toRecordETags(c.IfMatch), IfNoneMatch: toRecordETags(c.IfNoneMatch)}
+	return &metadata.Conditions{IfMatch: toRecordETags(c.IfMatch), IfNoneMatch: toRecordETags(removeWeakPrefixes(c.IfNoneMatch))}
 }
 
 func toRecordETags(list string) []*metadata.ETag {

@@ -129,7 +129,17 @@ func (c *call) route() error {
 	if c.request.Method == http.MethodPost && target != resourceService {
 		return newNotImplementedError("This POST operation")
 	}
+	c.exchange.AddHeader("Allow", strings.Join(listMethods(target), ", "))
 	return newError("MethodNotAllowed", "The method %s is not allowed on this resource.", c.request.Method)
+}
+
+func listMethods(target resource) (methods []string) {
+	for _, candidate := range operations[1:] {
+		if candidate.resource == target && !slices.Contains(methods, candidate.method) {
+			methods = append(methods, candidate.method)
+		}
+	}
+	return methods
 }
 
 func (c *call) checkParameters(selected *operation) error {

@@ -152,3 +152,9 @@ func TestAddressing(t *testing.T) {
 		require.Equal(t, [][]any{{object.GetInput{Bucket: test.expectedBucket, Key: test.expectedKey}}}, store.takeCalls())
 	}
 }
+
+func TestMethodNotAllowedListsTheMethods(t *testing.T) {
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	require.Equal(t, "GET", server.send(testRequest{line: "POST /"}).header.Get("Allow"))
+	require.Equal(t, "GET, HEAD, PUT, POST, DELETE", server.send(testRequest{line: "PATCH /lake/key"}).header.Get("Allow"))
+}

@@ -211,6 +211,19 @@ func TestPathIsDecodedOnceAndSignedCanonically(t *testing.T) {
 	}
 }
 
+func TestTabInAHeaderMayBeSignedAsASpace(t *testing.T) {
+	const sent = "dark \t red"
+	for _, signed := range []string{sent, "dark red"} {
+		source, err := http.NewRequest(http.MethodPut, "http://s3.test/bucket/key", nil)
+		require.NoError(t, err)
+		source.Header.Set("X-Amz-Meta-Color", signed)
+		request := signWithSDK(t, source, EmptyPayloadHash)
+		setHeader(request, "x-amz-meta-color", sent)
+		_, err = verifyRequest(request, testSecret, testTime)
+		require.NoError(t, err, signed)
+	}
+}
+
 func TestQueryIsSortedByEscapedForm(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := rapid.String().Draw(t, "a"), rapid.String().Draw(t, "b")

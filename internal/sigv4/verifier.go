@@ -2,6 +2,7 @@ package sigv4
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -35,9 +36,7 @@ func (v *Verifier) Verify(request *Request, authorization *Authorization, secret
 	if !isCached {
 		key = deriveSigningKey(secret, scope.date, scope.region)
 	}
-	// Some clients sign a path in the non-canonical encoding that they send. Both forms decode to the
-	// same key, so accepting either authorizes nothing more.
-	if !authorization.matches(request, key, false) && !authorization.matches(request, key, true) {
+	if !authorization.matches(request, key) && !authorization.matchesWithoutTabs(request, key) {
 		return ErrSignatureMismatch
 	}
 	if !isCached {
@@ -51,7 +50,23 @@ func (v *Verifier) Verify(request *Request, authorization *Authorization, secret
 	return nil
 }
 
-func (a *Authorization) matches(request *Request, key *signingKey, verbatimPath bool) bool {
-	expected := key.signRequest(request, a.timestamp, a.signedHeaders, a.PayloadHash, verbatimPath)
-	return expected.matches(a.signature)
+// matches also accepts a path that was signed in the non-canonical encoding in which it was sent, as some
+// clients do. Both forms decode to the same key, so that authorizes nothing more.
+func (a *Authorization) matches(request *Request, key *signingKey) bool {
+	for _, verbatimPath := range [...]bool{false, true} {
+		if expected := key.signRequest(request, a.timestamp, a.signedHeaders, a.PayloadHash, verbatimPath); expected.matches(a.signature) {
+			return true
+		}
+	}
+	return false
+}
+
+// matchesWithoutTabs follows botocore, which signs a tab in a header as a space. The Go SDK keeps it.
+func (a *Authorization) matchesWithoutTabs(request *Request, key *signingKey) bool {
+	changed := *request
+	changed.Headers = slices.Clone(request.Headers)
+	for index, header := range changed.Headers {
+		changed.Headers[index].Value = strings.ReplaceAll(header.Value, "\t", " ")
+	}
+	return !slices.Equal(changed.Headers, request.Headers) && a.matches(&changed, key)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -11,9 +12,10 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 )
 
-// lookupBackoff is how long a failed request stays in flight before its reads try again. Retries join
-// ordinary batches, so a failover costs the same messages however many reads wait.
-const lookupBackoff = 10 * time.Millisecond
+// A failed request stays in flight for a backoff before its reads try again. Retries join ordinary
+// batches, so a failover costs the same messages however many reads wait. Each consecutive failure adds
+// lookupBackoffStep, because every gateway retries at a node that is trying to win an election.
+const minLookupBackoff, lookupBackoffStep, maxLookupBackoff = 10 * time.Millisecond, 5 * time.Millisecond, 100 * time.Millisecond
 
 // errLookupFailed means that a validation gave no answer and may be repeated.
 var errLookupFailed = errors.New("validation failed")
@@ -29,6 +31,8 @@ type lookupLane struct {
 	*lookupClient
 	leader *routing.Leader
 	queue  coherence.Queue[*Object]
+	// failureCount counts the requests that have failed since the last success.
+	failureCount atomic.Int64
 }
 
 func (l *lookupLane) validate(ctx context.Context, validation recordValidation, now clock.Instant) (*Object, error) {
@@ -76,6 +80,7 @@ func (l *lookupLane) send(batch *recordBatch) {
 			err = fmt.Errorf("reply has %d results for %d keys", len(response.Results), len(batch.Validations))
 		default:
 			l.applyResponse(batch, response, shard, now)
+			l.failureCount.Store(0)
 			route.EndCall(true)
 			l.finish(batch, now)
 			return
@@ -84,7 +89,8 @@ func (l *lookupLane) send(batch *recordBatch) {
 		for index := range batch.Validations {
 			batch.Validations[index].Err = err
 		}
-		time.AfterFunc(lookupBackoff, func() {
+		backoff := minLookupBackoff + time.Duration(l.failureCount.Add(1)-1)*lookupBackoffStep
+		time.AfterFunc(min(backoff, maxLookupBackoff), func() {
 			route.EndCall(false)
 			l.finish(batch, l.client.clock.Now())
 		})

@@ -14,9 +14,13 @@ import (
 )
 
 const (
-	// probeInterval is how long a route with waiting calls may go without a success before it asks
-	// other voters who leads, and the interval of those probes.
-	probeInterval = 40 * time.Millisecond
+	// A route whose calls wait without a success asks other voters who leads: every probeInterval while
+	// a new leader is likely, and otherwise every slowProbeInterval. Frequent probes of a leader that is
+	// only slow would add to the overload; see journal/leader-discovery.md.
+	probeInterval     = 40 * time.Millisecond
+	slowProbeInterval = 5 * probeInterval
+	// With the journal's default timing, an election ends between these times after a leader's last reply.
+	minElectionDelay, maxElectionDelay = 600 * time.Millisecond, time.Second
 	// probesPerInterval is small because every gateway probes every shard of a failed node at once.
 	probesPerInterval = 2
 	probeTimeout      = time.Second
@@ -161,9 +165,15 @@ func (r *Route) checkProgress() {
 		return
 	}
 	r.armTimer()
-	if !hasSucceeded {
+	if !hasSucceeded && r.isProbeDue() {
 		r.probeVoters()
 	}
+}
+
+func (r *Route) isProbeDue() bool {
+	stalledFor := time.Duration(r.stalledIntervals.Load()) * probeInterval
+	return stalledFor%slowProbeInterval == 0 || minElectionDelay <= stalledFor && stalledFor <= maxElectionDelay ||
+		stalledFor < outageDelay && !r.router.transport.IsReachable(r.leader.Load().GetAddress())
 }
 
 func (r *Route) probeVoters() {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"net"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 const delayLineLength = 256
 
 type delayedWrite struct {
-	output *buffer
-	due    time.Time
+	data []byte
+	due  time.Time
 }
 
 // SetDelays injects latency: what is sent to each address in delays leaves that much later, in order.
@@ -33,8 +34,10 @@ func (s *socket) writeLater(output *buffer, delay time.Duration) error {
 		s.delayLine = make(chan delayedWrite, delayLineLength)
 		s.owner.transport.goroutines.Go(s.runDelayLine)
 	}
+	// A pooled buffer is far larger than most writes, and each peer would hold hundreds of them.
+	defer output.release()
 	select {
-	case s.delayLine <- delayedWrite{output, time.Now().Add(delay)}:
+	case s.delayLine <- delayedWrite{bytes.Clone(output.data), time.Now().Add(delay)}:
 		return nil
 	case <-s.owner.ctx.Done():
 		return net.ErrClosed
@@ -48,7 +51,7 @@ func (s *socket) runDelayLine() {
 			if remaining := time.Until(write.due); remaining > 0 {
 				clock.Sleep(ctx, remaining)
 			}
-			if err := s.write(write.output); err != nil {
+			if err := s.write(write.data); err != nil {
 				s.owner.close(err)
 			}
 		case <-ctx.Done():

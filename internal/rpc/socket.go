@@ -81,15 +81,15 @@ func (s *socket) flush() error {
 	if delay := s.getDelay(); delay > 0 || s.delayLine != nil {
 		return s.writeLater(output, delay)
 	}
-	return s.write(output)
+	defer output.release()
+	return s.write(output.data)
 }
 
-func (s *socket) write(output *buffer) error {
-	defer output.release()
+func (s *socket) write(data []byte) error {
 	if err := s.owner.waitWhileIsolated(); err != nil {
 		return err
 	}
-	s.owner.noteSending(len(output.data))
-	_, err := s.Conn.Write(output.data)
+	s.owner.noteSending(len(data))
+	_, err := s.Conn.Write(data)
 	return err
 }

@@ -106,6 +106,25 @@ func TestCallLeavesASilentLeader(t *testing.T) {
 	})
 }
 
+func TestProbesAreFrequentOnlyWhileANewLeaderIsLikely(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hint := &atomic.Pointer[Hint]{}
+		hint.Store(&Hint{Shard: makeShard(1, 1, "", ""), Leader: 1, Term: 1})
+		route := startVoters(t, hint).Find(nil).Route
+		route.BeginCall()
+		defer route.EndCall(true)
+		time.Sleep(time.Millisecond)
+		for _, step := range []struct {
+			duration       time.Duration
+			expectedRounds uint32
+		}{{160 * time.Millisecond, 0}, {400 * time.Millisecond, 2}, {440 * time.Millisecond, 11}, {3 * time.Second, 15}} {
+			cursor := route.probeCursor.Load()
+			time.Sleep(step.duration)
+			require.Equal(t, step.expectedRounds*probesPerInterval, route.probeCursor.Load()-cursor, "%+v", step)
+		}
+	})
+}
+
 func TestCallEndsAtItsDeadlineWithTheLastError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hint, expected := &atomic.Pointer[Hint]{}, errors.New("refused")

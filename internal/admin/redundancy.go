@@ -24,6 +24,10 @@ type Redundancy struct {
 	RepairBytesPerSecond float64 `json:"repair_bytes_per_second"`
 	// RepairRemainingSeconds is 0 if nothing is pending or there is no estimate yet.
 	RepairRemainingSeconds float64 `json:"repair_remaining_seconds"`
+	// RebalancePendingBytes are to move to emptier disks. They have all their copies meanwhile.
+	RebalancePendingBytes uint64 `json:"rebalance_pending_bytes"`
+	// RebalanceBytesPerSecond is 0 while a repair is pending, since that goes first.
+	RebalanceBytesPerSecond float64 `json:"rebalance_bytes_per_second"`
 }
 
 // GetStatus returns the status of the cluster that backend belongs to.
@@ -59,10 +63,13 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 	s.UnderReplicatedBytes = summary.UnderReplicatedBytes
 	s.Redundancy = Redundancy{
 		BytesByCopyCount: summary.BytesByCopyCount, UnrecoverableExtents: summary.UnrecoverableCount, RepairPendingBytes: summary.PendingBytes,
+		RebalancePendingBytes: summary.RebalanceBytes,
 	}
 	if summary.PendingBytes > 0 && summary.BytesPerSecond >= 1 {
 		s.Redundancy.RepairBytesPerSecond = summary.BytesPerSecond
 		s.Redundancy.RepairRemainingSeconds = float64(summary.PendingBytes) / summary.BytesPerSecond
+	} else if summary.RebalanceBytes > 0 && summary.BytesPerSecond >= 1 {
+		s.Redundancy.RebalanceBytesPerSecond = summary.BytesPerSecond
 	}
 	if summary.UnrecoverableCount > 0 {
 		s.addProblem("%d extents have a block that is damaged in every copy", summary.UnrecoverableCount)

@@ -72,13 +72,18 @@ func printRedundancy(table io.Writer, redundancy admin.Redundancy) {
 			fmt.Fprintf(table, "%d\t%s\n", count, humanize.IBytes(byteCount))
 		}
 	}
-	if redundancy.RepairPendingBytes == 0 {
+	printProgress(table, "Repair has %s to copy", redundancy.RepairPendingBytes, redundancy.RepairBytesPerSecond)
+	printProgress(table, "Rebalancing has %s to move", redundancy.RebalancePendingBytes, redundancy.RebalanceBytesPerSecond)
+}
+
+func printProgress(table io.Writer, format string, pendingBytes uint64, bytesPerSecond float64) {
+	if pendingBytes == 0 {
 		return
 	}
-	fmt.Fprintf(table, "\nRepair has %s to copy", humanize.IBytes(redundancy.RepairPendingBytes))
-	if redundancy.RepairRemainingSeconds > 0 {
-		remaining := time.Duration(min(math.Ceil(redundancy.RepairRemainingSeconds), math.MaxInt32)) * time.Second
-		fmt.Fprintf(table, " at %s/s: about %v", humanize.IBytes(uint64(redundancy.RepairBytesPerSecond)), remaining)
+	fmt.Fprintf(table, "\n"+format, humanize.IBytes(pendingBytes))
+	if bytesPerSecond > 0 {
+		remaining := time.Duration(min(math.Ceil(float64(pendingBytes)/bytesPerSecond), math.MaxInt32)) * time.Second
+		fmt.Fprintf(table, " at %s/s: about %v", humanize.IBytes(uint64(bytesPerSecond)), remaining)
 	}
 	fmt.Fprintln(table, ".")
 }

@@ -16,15 +16,15 @@ const (
 type mapChanges struct {
 	registrations []*Registration
 	shards        []*topology.Shard
-	// availableBytes holds the disks whose entry in the map has become inaccurate.
-	availableBytes map[topology.DiskID]uint64
+	// diskSpace holds the disks whose sizes in the map have become inaccurate.
+	diskSpace map[topology.DiskID]*DiskReport
 	// epoch and oldestActiveEpoch are 0 if they do not change.
 	epoch             uint32
 	oldestActiveEpoch uint32
 }
 
 func (c mapChanges) isEmpty() bool {
-	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.availableBytes) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0
+	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
@@ -39,7 +39,8 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 	}
 	for _, node := range clusterMap.Nodes {
 		for _, disk := range node.Disks {
-			disk.AvailableBytes = cmp.Or(c.availableBytes[disk.Id], disk.AvailableBytes)
+			disk.TotalBytes = cmp.Or(c.diskSpace[disk.Id].GetTotalBytes(), disk.TotalBytes)
+			disk.AvailableBytes = cmp.Or(c.diskSpace[disk.Id].GetAvailableBytes(), disk.AvailableBytes)
 		}
 	}
 	clusterMap.Epoch = max(clusterMap.Epoch, c.epoch)

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Every spaceInterval, the map takes the available bytes of the disks that have changed by more
+	// Every spaceInterval, the map takes the sizes of the disks whose space has changed by more
 	// than one part in spaceResolution. Both limit how often every node receives a new map.
 	spaceInterval   = 30 * time.Second
 	spaceResolution = 16
@@ -173,7 +173,7 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 		}
 	}
 	if now.Sub(o.lastSpaceCheck) > spaceInterval {
-		changes.availableBytes, o.lastSpaceCheck = findSpaceChanges(snapshot, heartbeats), now
+		changes.diskSpace, o.lastSpaceCheck = findSpaceChanges(snapshot, heartbeats), now
 	}
 	if now.Sub(o.lastEpoch) > epochInterval {
 		changes.epoch, o.lastEpoch = snapshot.Epoch+1, now
@@ -192,13 +192,16 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	return changes
 }
 
-func findSpaceChanges(snapshot *topology.Snapshot, heartbeats map[topology.NodeID]*HeartbeatRequest) map[topology.DiskID]uint64 {
-	changes := map[topology.DiskID]uint64{}
+func findSpaceChanges(snapshot *topology.Snapshot, heartbeats map[topology.NodeID]*HeartbeatRequest) map[topology.DiskID]*DiskReport {
+	hasChanged := func(listed, actual uint64) bool {
+		return max(listed, actual)-min(listed, actual) > actual/spaceResolution
+	}
+	changes := map[topology.DiskID]*DiskReport{}
 	for _, node := range snapshot.Nodes {
 		for _, report := range heartbeats[node.Id].GetRegistration().GetDisks() {
-			disk, actual := findDiskByLabel(node, report.Label), report.AvailableBytes
-			if disk != nil && max(actual, disk.AvailableBytes)-min(actual, disk.AvailableBytes) > actual/spaceResolution {
-				changes[disk.Id] = actual
+			disk := findDiskByLabel(node, report.Label)
+			if disk != nil && (hasChanged(disk.AvailableBytes, report.AvailableBytes) || hasChanged(disk.TotalBytes, report.TotalBytes)) {
+				changes[disk.Id] = report
 			}
 		}
 	}

@@ -24,4 +24,10 @@ func TestMapFollowsOnlyLargeChangesOfAvailableBytes(t *testing.T) {
 		require.NoError(t, changes.apply(clusterMap))
 		require.Equal(t, step.expected, clusterMap.Nodes[0].Disks[0].AvailableBytes)
 	}
+	// A map of an older release has no sizes.
+	registration.Disks[0].TotalBytes = 4000
+	now = now.Add(2 * spaceInterval)
+	observed.recordHeartbeat(1, &HeartbeatRequest{Registration: registration}, now)
+	require.NoError(t, observed.collectChanges(topology.NewSnapshot(clusterMap), now, DefaultEpochInterval).apply(clusterMap))
+	require.EqualValues(t, 4000, clusterMap.Nodes[0].Disks[0].TotalBytes)
 }

@@ -27,7 +27,6 @@ const (
 	maxHedgeDelay    = 500 * time.Millisecond
 	slowReadPenalty  = time.Second
 
-	maxCachedLocations = 16 << 10
 	// readBudgetBytes bounds the large fetches of all streams, read-ahead included.
 	readBudgetBytes = 64 << 20
 )
@@ -58,11 +57,11 @@ type Reader struct {
 
 	fetches, fetchedBytes, hedges, corruptReads prometheus.Counter
 
-	mutex sync.Mutex // Guards the maps.
+	locations *locationCache
+
+	mutex sync.Mutex // Guards flights.
 	// flights has the fetches in progress by their first block, for concurrent misses to share.
 	flights map[cacheKey]*flight
-	// locations has the disks of the extents whose placement hints turned out to be stale.
-	locations map[ID][]topology.DiskID
 }
 
 type flight struct {
@@ -108,7 +107,7 @@ func NewReader(config ReaderConfig) *Reader {
 	client := NewClient(config.Transport, config.View)
 	return &Reader{
 		config: config, client: client, health: newHealthTracker(client), budget: semaphore.NewWeighted(readBudgetBytes),
-		flights: make(map[cacheKey]*flight), locations: make(map[ID][]topology.DiskID),
+		flights: make(map[cacheKey]*flight), locations: newLocationCache(),
 		fetches:      newCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
 		fetchedBytes: newCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
 		hedges:       newCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
@@ -164,9 +163,7 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 		return fetchResult{blocks: [][]byte{block}}, nil
 	}
 	id := ID(blocks.segment.ExtentId)
-	r.mutex.Lock()
-	disks, found := r.locations[id]
-	r.mutex.Unlock()
+	disks, found := r.locations.findDisks(id)
 	if !found {
 		disks = blocks.segment.Disks
 	}
@@ -189,7 +186,7 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 	}
 	if tableError == nil && !slices.Equal(row.Disks, disks) {
 		disks = row.Disks
-		r.rememberLocation(id, disks)
+		r.locations.setDisks(id, disks)
 	}
 	if err = r.readReplicas(ctx, blocks, disks, &verified, len(disks)+1); err == nil {
 		return verified, nil
@@ -214,18 +211,6 @@ func (r *Reader) readRecentBlock(blocks blockRange) (block []byte) {
 		}
 	})
 	return block
-}
-
-func (r *Reader) rememberLocation(id ID, disks []topology.DiskID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for victim := range r.locations {
-		if len(r.locations) < maxCachedLocations {
-			break
-		}
-		delete(r.locations, victim)
-	}
-	r.locations[id] = disks
 }
 
 // rankReplicas orders disks by health, then by distance. Ties depend on the frame, so that one
@@ -342,11 +327,17 @@ func (r *Reader) verifyBlocks(blocks blockRange, result readResult, verified [][
 	return !slices.ContainsFunc(verified, func(block []byte) bool { return block == nil })
 }
 
-// reportMissing reports the write replicas that lacked bytes which they once acknowledged.
+// reportMissing handles the replicas that lacked the bytes of a successful read. They have moved or
+// are damaged, unless one is the lagging fifth copy of a recent extent.
 func (r *Reader) reportMissing(segment *Segment, missing []topology.DiskID) {
+	id := ID(segment.ExtentId)
 	for _, disk := range missing {
-		if index := slices.Index(segment.Disks, disk); index >= 0 && index < writeReplicaCount {
-			r.reportDamage(ID(segment.ExtentId), disk)
+		index := slices.Index(segment.Disks, disk)
+		if index >= 0 && index < writeReplicaCount {
+			r.reportDamage(id, disk)
+		}
+		if index < writeReplicaCount || id.Epoch() < r.config.View.Snapshot().Epoch {
+			r.locations.markStale(id)
 		}
 	}
 }

@@ -123,6 +123,24 @@ func TestReadFollowsTheTableWhenTheHintIsStale(t *testing.T) {
 	})
 }
 
+func TestReaderStopsAskingTheDiskThatAReplicaHasLeft(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object := writeFiveCopies(gateway, 5000)
+		source := object.Segments[0].Disks[0]
+		require.NoError(t, cluster.Table.UpdateExtent(t.Context(), object.GetExtent(), func(row *extent.Row) (*extent.Row, error) {
+			row.Disks = row.Disks[1:]
+			return row, nil
+		}))
+		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), source, object.GetExtent()))
+		node := cluster.GetOwner(source)
+		go node.Reader.RefreshLocations(t.Context())
+		node.RequireReadable(object)
+		time.Sleep(2 * time.Second)
+		node.RequireReadable(object)
+		require.Equal(t, []topology.DiskID{source}, node.ListDamagedDisks(), "only the first read misses the replica")
+	})
+}
+
 func TestConcurrentMissesShareOneFetch(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		object, node, registry := writeFiveCopies(gateway, 5000), cluster.Nodes[1], prometheus.NewRegistry()

@@ -69,6 +69,7 @@ type Config struct {
 
 	RepairGracePeriod time.Duration
 	ScrubPeriod       time.Duration
+	RebalanceMinAge   time.Duration
 	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
 	// links and disks. Turn it on when redundancy matters more than latency; see journal/repair-rate.md.
 	UnthrottledRepair bool

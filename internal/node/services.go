@@ -68,13 +68,15 @@ func (n *Node) startServices(view *topology.View) *services {
 		Transport: n.transport, View: view, Clock: config.Clock, Table: s.metadataClient, Store: s.extentStore,
 		Incarnation: n.incarnation, RotateExtents: s.extentWriter.RotateExtents, ScrubJournal: s.scrubJournal,
 		GetLedShards: func() []*topology.Shard { return metadata.GetLedExtentShards(s.store.Load()) },
-		GracePeriod:  config.RepairGracePeriod, ScrubPeriod: config.ScrubPeriod, Logger: logger, Registerer: registerer,
+		GracePeriod:  config.RepairGracePeriod, ScrubPeriod: config.ScrubPeriod, RebalanceMinAge: config.RebalanceMinAge,
+		Logger: logger, Registerer: registerer,
 	}))
 	n.startLoop(s.repair.Run)
 	s.extentReader = extent.NewReader(extent.ReaderConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		Store: s.extentStore, OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
+	n.startLoop(s.extentReader.RefreshLocations)
 	s.objects = object.NewService(object.Config{
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock,
 	})

@@ -24,6 +24,9 @@ const (
 	// A stream moves one small window at a time, so a node needs several to fill its link.
 	tasksPerNode = 3
 	maxTasks     = 512
+	// There is a leader for about every eight nodes, and all of them send moves to the same new nodes.
+	movesPerNode = 2
+	maxMoves     = 16
 
 	minRetryDelay = time.Second
 	maxRetryDelay = 30 * time.Second
@@ -41,7 +44,10 @@ type coordinator struct {
 
 	mutex sync.Mutex // Guards the fields below.
 	// queue has the most urgent extents of the last scan that have not been started.
-	queue   []candidate
+	queue []candidate
+	// moves has those of the last scan that have not been started. It is empty during a scan, which
+	// would miss a move that starts after it has read the row.
+	moves   []move
 	running map[extent.ID]runningTask
 	// failures has the extents of the last scan whose last task failed.
 	failures map[extent.ID]failure
@@ -56,6 +62,8 @@ type coordinator struct {
 type runningTask struct {
 	shard  topology.ShardID
 	cancel context.CancelFunc
+	// moveNode is the destination if the task is a move, and otherwise 0.
+	moveNode topology.NodeID
 	// restoredBytes is the progress on the replica that the task is restoring.
 	restoredBytes uint64
 }
@@ -98,7 +106,7 @@ func (c *coordinator) scanContinuously(ctx context.Context) {
 	for ctx.Err() == nil {
 		c.mutex.Lock()
 		done, mustCheckLengths := c.nextScan, c.mustCheckLengths
-		c.nextScan, c.mustCheckLengths = make(chan struct{}), false
+		c.nextScan, c.mustCheckLengths, c.moves = make(chan struct{}), false, nil
 		c.mutex.Unlock()
 		if mustCheckLengths {
 			c.lengthChecks = nil
@@ -125,7 +133,7 @@ func (c *coordinator) scanContinuously(ctx context.Context) {
 func (c *coordinator) installScan(result *scan) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.queue, c.summaries = result.candidates, result.summaries
+	c.queue, c.moves, c.summaries = result.candidates, result.moves, result.summaries
 	maps.DeleteFunc(c.failures, func(id extent.ID, _ failure) bool { return !result.retried[id] })
 	for _, task := range c.running {
 		if !slices.ContainsFunc(result.shards, func(shard *topology.Shard) bool { return shard.Id == task.shard }) {
@@ -139,22 +147,50 @@ func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
 	limit := min(tasksPerNode*len(c.config.View.Snapshot().Nodes), maxTasks)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	moveCounts, moveCount := make(map[topology.NodeID]int), 0
+	for _, task := range c.running {
+		if task.moveNode != 0 {
+			moveCounts[task.moveNode]++
+			moveCount++
+		}
+	}
 	for ; len(c.queue) > 0; c.queue = c.queue[1:] {
 		next := c.queue[0]
 		// Urgent extents have slots of their own, so they do not wait for long copies of safer ones.
-		if len(c.running) >= limit && (next.copyCount >= minReachableCopies || len(c.running) >= 2*limit) {
+		if repairCount := len(c.running) - moveCount; repairCount >= limit && (next.copyCount >= minReachableCopies || repairCount >= 2*limit) {
 			return
 		}
-		if _, isRunning := c.running[next.id]; isRunning {
+		c.startTaskLocked(ctx, tasks, next.id, runningTask{shard: next.shard}, func(ctx context.Context) error { return c.repairExtent(ctx, next.id) })
+	}
+	// No move starts while a repair runs.
+	for index := 0; index < len(c.moves) && len(c.running) == moveCount && moveCount < maxMoves; index++ {
+		next := c.moves[index]
+		_, node := c.planner.Load().snapshot.FindDisk(next.destination)
+		if moveCounts[node.Id] >= movesPerNode {
 			continue
 		}
-		taskContext, cancel := context.WithCancel(ctx)
-		c.running[next.id] = runningTask{shard: next.shard, cancel: cancel}
-		tasks.Go(func() {
-			defer cancel()
-			c.finishTask(next.id, c.repairExtent(taskContext, next.id))
-		})
+		task := runningTask{shard: next.shard, moveNode: node.Id}
+		if c.startTaskLocked(ctx, tasks, extent.ID(next.row.Id), task, func(ctx context.Context) error { return c.moveReplica(ctx, next) }) {
+			moveCounts[node.Id]++
+			moveCount++
+		}
+		c.moves = slices.Delete(c.moves, index, index+1)
+		index--
 	}
+}
+
+// startTaskLocked returns false if the extent already has a task.
+func (c *coordinator) startTaskLocked(ctx context.Context, tasks *sync.WaitGroup, id extent.ID, task runningTask, run func(context.Context) error) bool {
+	if _, isRunning := c.running[id]; isRunning {
+		return false
+	}
+	ctx, task.cancel = context.WithCancel(ctx)
+	c.running[id] = task
+	tasks.Go(func() {
+		defer task.cancel()
+		c.finishTask(id, run(ctx))
+	})
+	return true
 }
 
 func (c *coordinator) finishTask(id extent.ID, err error) {

@@ -82,8 +82,11 @@ func (l *lengthChecker) checkRows(ctx context.Context, rows []*extent.Row) {
 	for disk, q := range queries {
 		for index := 0; index < len(q.rows) && q.err == nil; index++ {
 			if row := q.rows[index]; q.lengths[index] < row.Length {
-				row.IncompleteDisks = append(row.IncompleteDisks, disk)
-				q.err = l.service.markIncomplete(ctx, extent.Replica{Extent: extent.ID(row.Id), Disk: disk})
+				var isListed bool
+				isListed, q.err = l.service.markIncomplete(ctx, extent.Replica{Extent: extent.ID(row.Id), Disk: disk})
+				if isListed || q.err != nil {
+					row.IncompleteDisks = append(row.IncompleteDisks, disk)
+				}
 			}
 		}
 		l.due[disk] = q.err == nil

@@ -78,6 +78,7 @@ func (s *Summary) add(other *Summary) {
 	}
 	s.UnderReplicatedBytes += other.UnderReplicatedBytes
 	s.PendingBytes += other.PendingBytes
+	s.RebalanceBytes += other.RebalanceBytes
 	s.UnsealedCount += other.UnsealedCount
 	s.UnrecoverableCount += other.UnrecoverableCount
 	s.BytesPerSecond += other.BytesPerSecond

@@ -200,13 +200,23 @@ func (p *planner) planDrop(row *extent.Row) step {
 	kept := p.listKeptDisks(row)
 	durable := filterDisks(kept, func(disk topology.DiskID) bool { return isComplete(row, disk) })
 	reachable := filterDisks(durable, p.isReachable)
-	// The newest go first, because the placement hints in records name the oldest.
+	// The last go first: a move lists its source last, and otherwise the hints in records name the first.
 	for _, disk := range slices.Backward(row.Disks) {
 		if p.disks[disk] == diskLost && p.isFullyReplicated(durable) || p.isFullyReplicated(removeDisk(reachable, disk)) {
 			return step{stepDrop, disk}
 		}
 	}
 	return step{}
+}
+
+// findMoveDestination returns the disk that next fills if row is in the middle of a move, and otherwise 0.
+func (p *planner) findMoveDestination(row *extent.Row, next step) topology.DiskID {
+	if next.kind == stepRestore && p.isFullyReplicated(filterDisks(p.listKeptDisks(row), func(disk topology.DiskID) bool {
+		return p.isReachable(disk) && isComplete(row, disk)
+	})) {
+		return next.disk
+	}
+	return 0
 }
 
 // countPendingCopies returns the number of copies that the steps for row will make.

@@ -35,7 +35,7 @@ type Summary struct {
 	UnsealedCount uint64 `protobuf:"varint,4,opt,name=unsealed_count,json=unsealedCount,proto3" json:"unsealed_count,omitempty"`
 	// Extents with a block that every replica has lost.
 	UnrecoverableCount uint64 `protobuf:"varint,5,opt,name=unrecoverable_count,json=unrecoverableCount,proto3" json:"unrecoverable_count,omitempty"`
-	// Recent progress on pending_bytes.
+	// Recent progress on pending_bytes and rebalance_bytes.
 	BytesPerSecond float64 `protobuf:"fixed64,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// Disks whose files have not been compared with the table since their node restarted.
 	UncheckedDiskCount uint32 `protobuf:"varint,7,opt,name=unchecked_disk_count,json=uncheckedDiskCount,proto3" json:"unchecked_disk_count,omitempty"`
@@ -43,8 +43,10 @@ type Summary struct {
 	MapVersion uint64 `protobuf:"varint,8,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// The replicas, also of open extents, that each draining node still has.
 	DrainingReplicaCounts map[uint32]uint64 `protobuf:"bytes,9,rep,name=draining_replica_counts,json=drainingReplicaCounts,proto3" json:"draining_replica_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The bytes that are to move to emptier disks; an estimate.
+	RebalanceBytes uint64 `protobuf:"varint,10,opt,name=rebalance_bytes,json=rebalanceBytes,proto3" json:"rebalance_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -138,6 +140,13 @@ func (x *Summary) GetDrainingReplicaCounts() map[uint32]uint64 {
 		return x.DrainingReplicaCounts
 	}
 	return nil
+}
+
+func (x *Summary) GetRebalanceBytes() uint64 {
+	if x != nil {
+		return x.RebalanceBytes
+	}
+	return 0
 }
 
 type SummaryRequest struct {
@@ -376,7 +385,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\x9b\x04\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xc4\x04\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -387,7 +396,9 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x14unchecked_disk_count\x18\a \x01(\rR\x12uncheckedDiskCount\x12\x1f\n" +
 	"\vmap_version\x18\b \x01(\x04R\n" +
 	"mapVersion\x12g\n" +
-	"\x17draining_replica_counts\x18\t \x03(\v2/.tyto.repair.Summary.DrainingReplicaCountsEntryR\x15drainingReplicaCounts\x1aH\n" +
+	"\x17draining_replica_counts\x18\t \x03(\v2/.tyto.repair.Summary.DrainingReplicaCountsEntryR\x15drainingReplicaCounts\x12'\n" +
+	"\x0frebalance_bytes\x18\n" +
+	" \x01(\x04R\x0erebalanceBytes\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"5\n" +

@@ -80,7 +80,7 @@ func (f *fixture) startService(node *extenttest.Node, isLeader bool) {
 	view := node.View
 	service := NewService(Config{
 		Transport: node.Transport, View: view, Clock: node.Clock, Table: scannedTable{f.Table, &f.committedOffsets}, Store: node.Store,
-		Incarnation: view.Self().Incarnation, GracePeriod: time.Minute,
+		Incarnation: view.Self().Incarnation, GracePeriod: time.Minute, RebalanceMinAge: time.Second,
 		RotateExtents: func() {
 			if node == f.gateway {
 				node.Writer.RotateExtents()

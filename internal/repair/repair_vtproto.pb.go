@@ -34,6 +34,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.BytesPerSecond = m.BytesPerSecond
 	r.UncheckedDiskCount = m.UncheckedDiskCount
 	r.MapVersion = m.MapVersion
+	r.RebalanceBytes = m.RebalanceBytes
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -185,6 +186,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 			return false
 		}
 	}
+	if this.RebalanceBytes != that.RebalanceBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -335,6 +339,11 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RebalanceBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RebalanceBytes))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.DrainingReplicaCounts) > 0 {
 		for k := range m.DrainingReplicaCounts {
@@ -655,6 +664,9 @@ func (m *Summary) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.RebalanceBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RebalanceBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1070,6 +1082,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DrainingReplicaCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebalanceBytes", wireType)
+			}
+			m.RebalanceBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebalanceBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1925,6 +1956,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DrainingReplicaCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebalanceBytes", wireType)
+			}
+			m.RebalanceBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RebalanceBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

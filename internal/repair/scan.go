@@ -36,6 +36,7 @@ type scan struct {
 
 	rowCount   int
 	candidates []candidate // Fewest copies first, once the scan has ended.
+	moves      []move
 	retried    map[extent.ID]bool
 	summaries  map[topology.ShardID]*Summary // Lacks a shard whose scan failed.
 }
@@ -70,12 +71,14 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 	watchdog := time.AfterFunc(scanTimeout, cancel)
 	defer watchdog.Stop()
 	summary := newSummary(s.plan.snapshot.Version)
+	balance := newBalancer(s.plan, s.coordinator.config.Clock.Wall().Add(-s.coordinator.config.RebalanceMinAge))
 	var page []*extent.Row
 	assessPage := func() {
 		watchdog.Stop()
 		checker.checkRows(ctx, page)
 		for _, row := range page {
 			s.assessRow(ctx, shard.Id, row, summary)
+			balance.addRow(row)
 		}
 		page = page[:0]
 		watchdog.Reset(scanTimeout)
@@ -88,7 +91,9 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 	})
 	if err == nil {
 		assessPage()
-		s.summaries[shard.Id] = summary
+		moves, byteCount := balance.planMoves(shard.Id)
+		summary.RebalanceBytes += byteCount
+		s.moves, s.summaries[shard.Id] = append(s.moves, moves...), summary
 	}
 	return err
 }
@@ -116,9 +121,15 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	}
 	pendingBytes := row.Length * uint64(s.plan.countPendingCopies(row))
 	s.coordinator.mutex.Lock()
-	summary.PendingBytes += pendingBytes - min(pendingBytes, s.coordinator.running[id].restoredBytes)
+	pendingBytes -= min(pendingBytes, s.coordinator.running[id].restoredBytes)
 	lastFailure, hasFailed := s.coordinator.failures[id]
 	s.coordinator.mutex.Unlock()
+	destination := s.plan.findMoveDestination(row, next)
+	if destination != 0 {
+		summary.RebalanceBytes += pendingBytes
+	} else {
+		summary.PendingBytes += pendingBytes
+	}
 	if hasFailed {
 		s.retried[id] = true
 	}
@@ -126,6 +137,10 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		summary.UnrecoverableCount++
 	}
 	if time.Now().Before(lastFailure.retryAt) {
+		return
+	}
+	if destination != 0 {
+		s.moves = append(s.moves, move{row: row, shard: shard, destination: destination})
 		return
 	}
 	copyCount := len(intact)

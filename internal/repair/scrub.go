@@ -91,8 +91,9 @@ func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica ext
 	if err == nil && !isDamaged || ctx.Err() != nil {
 		return true
 	}
-	// Compaction may have deleted the extent during the scrub, which is no damage.
-	if _, lookupError := s.getRow(ctx, replica.Extent); errors.Is(lookupError, extent.ErrNotFound) {
+	// The replica may have been moved or compacted during the scrub, which is no damage.
+	current, lookupError := s.getRow(ctx, replica.Extent)
+	if errors.Is(lookupError, extent.ErrNotFound) || lookupError == nil && !slices.Contains(current.Disks, replica.Disk) {
 		return true
 	}
 	if err == nil {

@@ -1,9 +1,10 @@
-// Package repair keeps every extent at five intact copies.
+// Package repair keeps every extent at five intact copies, spread evenly over the disks.
 //
 // The leader of each shard of the extent table scans its rows, seals the extents of dead writers,
 // and has other nodes copy what is missing, fewest copies first. Every node scrubs its own disks and
-// removes its own orphan files. All progress is recorded in the extent table by compare-and-set, so
-// the work is restartable and a deposed leader does no harm. docs/repair.md describes the rules.
+// removes its own orphan files. When nothing needs repair, the leader moves replicas from fuller disks
+// to emptier ones. All progress is recorded in the extent table by compare-and-set, so the work is
+// restartable and a deposed leader does no harm. docs/repair.md describes the rules.
 package repair
 
 import (
@@ -29,6 +30,8 @@ const (
 	DefaultGracePeriod = 15 * time.Minute
 	// DefaultScrubPeriod is the default of Config.ScrubPeriod.
 	DefaultScrubPeriod = 14 * 24 * time.Hour
+	// DefaultRebalanceMinAge is the default of Config.RebalanceMinAge.
+	DefaultRebalanceMinAge = 5 * time.Minute
 
 	tableTimeout = 5 * time.Second
 	// maxDamageReports bounds the reports that wait for the table. Scrub finds what is dropped.
@@ -70,8 +73,11 @@ type Config struct {
 	GracePeriod time.Duration
 	// ScrubPeriod is the longest time that one pass over a node's replicas should take.
 	ScrubPeriod time.Duration
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// RebalanceMinAge is the time from the close of an extent until it may move to an emptier disk.
+	// Younger extents get most of the reads, and are the most likely to be compacted.
+	RebalanceMinAge time.Duration
+	Logger          *slog.Logger
+	Registerer      prometheus.Registerer
 }
 
 // Service is one node's part in repair and scrub. It is safe for concurrent use.
@@ -84,13 +90,14 @@ type Service struct {
 	scrubSlot     chan struct{}
 	awaitedCloses awaitedCloses
 
-	sealedExtents, completedReplicas, scrubbedBytes, damagedReplicas prometheus.Counter
+	sealedExtents, completedReplicas, scrubbedBytes, damagedReplicas, rebalancedBytes prometheus.Counter
 }
 
 // NewService registers the service's handlers.
 func NewService(config Config) *Service {
 	config.GracePeriod = cmp.Or(config.GracePeriod, DefaultGracePeriod)
 	config.ScrubPeriod = cmp.Or(config.ScrubPeriod, DefaultScrubPeriod)
+	config.RebalanceMinAge = cmp.Or(config.RebalanceMinAge, DefaultRebalanceMinAge)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "tyto_repair_" + name + "_total", Help: help})
@@ -104,16 +111,11 @@ func NewService(config Config) *Service {
 		completedReplicas: newCounter("completed_replicas", "Replicas that repair created, completed or verified."),
 		scrubbedBytes:     newCounter("scrubbed_bytes", "Bytes of local replicas that scrub verified."),
 		damagedReplicas:   newCounter("damaged_replicas", "Replicas found to be corrupt, short or absent."),
+		rebalancedBytes:   newCounter("rebalanced_bytes", "Bytes of the replicas that this node has had copied to emptier disks."),
 	}
 	s.coordinator = newCoordinator(s)
-	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tyto_repair_under_replicated_bytes", Help: "Bytes with too few copies, in the shards that this node leads.",
-	}, func() (total float64) {
-		for _, summary := range s.GetLedSummaries() {
-			total += float64(summary.UnderReplicatedBytes)
-		}
-		return total
-	})
+	s.registerGauge("under_replicated_bytes", "Bytes with too few copies", (*Summary).GetUnderReplicatedBytes)
+	s.registerGauge("rebalance_pending_bytes", "Bytes that are to move to emptier disks", (*Summary).GetRebalanceBytes)
 	summaryMethod.Handle(config.Transport, s.coordinator.serveSummary)
 	scrubMethod.Handle(config.Transport, s.serveScrub)
 	incarnationMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*IncarnationResponse, error)) {
@@ -124,6 +126,16 @@ func NewService(config Config) *Service {
 		reply(&rpc.Empty{}, nil)
 	})
 	return s
+}
+
+func (s *Service) registerGauge(name, help string, getValue func(*Summary) uint64) {
+	options := prometheus.GaugeOpts{Name: "tyto_repair_" + name, Help: help + ", in the shards that this node leads."}
+	promauto.With(s.config.Registerer).NewGaugeFunc(options, func() (total float64) {
+		for _, summary := range s.GetLedSummaries() {
+			total += float64(getValue(summary))
+		}
+		return total
+	})
 }
 
 // Run does the background work until ctx ends.
@@ -159,7 +171,8 @@ func (s *Service) recordDamageReports(ctx context.Context) {
 		select {
 		case replica := <-s.damage:
 			if !recorded[replica] {
-				recorded[replica] = s.markIncomplete(ctx, replica) == nil
+				_, err := s.markIncomplete(ctx, replica)
+				recorded[replica] = err == nil
 			}
 		case <-ticker.C:
 			clear(recorded)
@@ -175,11 +188,12 @@ var (
 )
 
 // markIncomplete makes the leader verify and repair a replica. A false report costs only that.
-func (s *Service) markIncomplete(ctx context.Context, replica extent.Replica) error {
+// isListed is false if the replica has moved or its extent was deleted.
+func (s *Service) markIncomplete(ctx context.Context, replica extent.Replica) (isListed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	err := s.config.Table.UpdateExtent(ctx, replica.Extent, func(row *extent.Row) (*extent.Row, error) {
-		if !slices.Contains(row.Disks, replica.Disk) || slices.Contains(row.IncompleteDisks, replica.Disk) {
+	err = s.config.Table.UpdateExtent(ctx, replica.Extent, func(row *extent.Row) (*extent.Row, error) {
+		if isListed = slices.Contains(row.Disks, replica.Disk); !isListed || slices.Contains(row.IncompleteDisks, replica.Disk) {
 			return nil, errUnchanged
 		}
 		row.IncompleteDisks = append(row.IncompleteDisks, replica.Disk)
@@ -189,9 +203,9 @@ func (s *Service) markIncomplete(ctx context.Context, replica extent.Replica) er
 		s.damagedReplicas.Inc()
 		s.config.Logger.Warn("a replica is damaged", "extent", replica.Extent, "disk", replica.Disk)
 	} else if errors.Is(err, errUnchanged) || errors.Is(err, extent.ErrNotFound) {
-		return nil
+		return isListed, nil
 	}
-	return err
+	return isListed, err
 }
 
 func (s *Service) getRow(ctx context.Context, id extent.ID) (*extent.Row, error) {

@@ -42,6 +42,30 @@ func (c *coordinator) repairExtent(ctx context.Context, id extent.ID) error {
 	return failures.err
 }
 
+// moveReplica lists the destination, and the source last. The steps of repair then fill the one and
+// drop the other, under the same rules as after a failure (I12).
+func (c *coordinator) moveReplica(ctx context.Context, planned move) error {
+	if planned.source != 0 {
+		if !c.client.IsReachable(planned.destination) {
+			return nil
+		}
+		err := c.updateRow(ctx, planned.row, func(row *extent.Row) {
+			row.Disks = append(removeDisk(row.Disks, planned.source), planned.destination, planned.source)
+			row.IncompleteDisks = append(row.IncompleteDisks, planned.destination)
+		})
+		if errors.Is(err, errStaleRow) || errors.Is(err, extent.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	err := c.repairExtent(ctx, extent.ID(planned.row.Id))
+	if err == nil {
+		c.rebalancedBytes.Add(float64(planned.row.Length))
+	}
+	return err
+}
+
 func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *restoreFailures) (isDone bool, err error) {
 	plan, writer := c.planner.Load(), c.newWriterChecker().getStatus(ctx, row)
 	// The destination counts as busy from the moment it is chosen, so concurrent tasks spread out.

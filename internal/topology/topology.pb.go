@@ -413,8 +413,10 @@ type Disk struct {
 	State DiskState `protobuf:"varint,4,opt,name=state,proto3,enum=tyto.topology.DiskState" json:"state,omitempty"`
 	// Approximate: the controller updates it only after a large change. 0 if unknown.
 	AvailableBytes uint64 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The size of the file system, updated by the same rule. 0 if unknown.
+	TotalBytes    uint64 `protobuf:"varint,6,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
@@ -478,6 +480,13 @@ func (x *Disk) GetState() DiskState {
 func (x *Disk) GetAvailableBytes() uint64 {
 	if x != nil {
 		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
 	}
 	return 0
 }
@@ -812,13 +821,15 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x05disks\x18\x06 \x03(\v2\x13.tyto.topology.DiskR\x05disks\x12 \n" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12)\n" +
-	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"\x99\x01\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"\xba\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12.\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x18.tyto.topology.DiskStateR\x05state\x12'\n" +
-	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\"\xa1\x01\n" +
+	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x06 \x01(\x04R\n" +
+	"totalBytes\"\xa1\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +

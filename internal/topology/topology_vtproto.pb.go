@@ -146,6 +146,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.Path = m.Path
 	r.State = m.State
 	r.AvailableBytes = m.AvailableBytes
+	r.TotalBytes = m.TotalBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -505,6 +506,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.AvailableBytes != that.AvailableBytes {
+		return false
+	}
+	if this.TotalBytes != that.TotalBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1024,6 +1028,11 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TotalBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TotalBytes))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.AvailableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableBytes))
 		i--
@@ -1510,6 +1519,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.AvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
+	}
+	if m.TotalBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TotalBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2699,6 +2711,25 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalBytes", wireType)
+			}
+			m.TotalBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TotalBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4730,6 +4761,25 @@ func (m *Disk) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AvailableBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TotalBytes", wireType)
+			}
+			m.TotalBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TotalBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -74,6 +74,7 @@ func (s settings) tune(componentConfig any) {
 		config.Interval = s.CompactionInterval
 	case *repair.Config:
 		config.GracePeriod, config.ScrubPeriod = 4*time.Second, 10*time.Second
+		config.RebalanceMinAge = -100_000 * time.Hour // Every closed extent may move, whatever the wall clocks say.
 	case *extent.StoreConfig:
 		config.RecentBytes = 256 << 10
 	}
@@ -124,16 +125,19 @@ func newCluster(t *testing.T, settings settings, seed uint64) *cluster {
 	c.network.SetDefaultConditions(c.getNormalConditions())
 	for number := 1; number <= settings.NodesPerZone; number++ {
 		for _, zone := range zones {
-			added := &machine{name: fmt.Sprint(zone, number), zone: zone, clock: clock.NewSimulated()}
-			added.disks = []*disk.Disk{disk.NewMemory(), disk.NewMemory()}
-			c.machines = append(c.machines, added)
-			if number <= topology.VotersPerZone {
+			if added := c.addStorageMachine(zone, number); number <= topology.VotersPerZone {
 				c.seeds = append(c.seeds, added.name)
 			}
 		}
 	}
 	c.machines = append(c.machines, &machine{name: "gateway", zone: zones[seed%3], clock: clock.NewSimulated()})
 	return c
+}
+
+func (c *cluster) addStorageMachine(zone string, number int) *machine {
+	added := &machine{name: fmt.Sprint(zone, number), zone: zone, clock: clock.NewSimulated(), disks: []*disk.Disk{disk.NewMemory(), disk.NewMemory()}}
+	c.machines = append(c.machines, added)
+	return added
 }
 
 func (c *cluster) getNormalConditions() rpc.Conditions {

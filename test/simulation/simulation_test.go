@@ -84,6 +84,9 @@ func (s *simulation) execute() {
 		time.Sleep(scrubDuration)
 		s.waitUntilHealthy()
 	}
+	if s.seed%2 == 0 {
+		s.checkGrowth()
+	}
 
 	// A cluster that reports full redundancy must survive the largest promised loss again.
 	s.destroyZoneAndDisk(false)

@@ -151,8 +151,8 @@ func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*top
 	if failure != nil {
 		return nil, failure
 	}
-	if founder := slices.Min(names); founder != j.name {
-		return nil, fmt.Errorf("no cluster exists yet; node %q forms it, and its log says what is missing", founder)
+	if firstSeed := slices.Min(names); firstSeed != j.name {
+		return nil, fmt.Errorf("no cluster exists yet; node %q forms it, and its log says what is missing", firstSeed)
 	}
 	return j.formCluster()
 }

@@ -159,8 +159,8 @@ func TestLookupFailsOverAndTheOldLeadersCacheEnds(t *testing.T) {
 func testFailover(f *lookupFixture, fault string) {
 	leader, _ := f.findLeader()
 	// This gateway stays on the old leader's side of the partition.
-	stranded := f.AddGateway()
-	f.runLoops(5*time.Millisecond, func() { _ = f.read(stranded) }, func() {
+	isolated := f.AddGateway()
+	f.runLoops(5*time.Millisecond, func() { _ = f.read(isolated) }, func() {
 		start := time.Now()
 		assert.NoError(f.t, f.read(f.reader))
 		assert.Less(f.t, time.Since(start), 1200*time.Millisecond)
@@ -178,12 +178,12 @@ func testFailover(f *lookupFixture, fault string) {
 				others = append(others, node.Name)
 			}
 		}
-		f.Network.Partition([]string{leader.Name, stranded.Name}, others)
+		f.Network.Partition([]string{leader.Name, isolated.Name}, others)
 	}
 	require.Less(f.t, f.overwrite(), 1200*time.Millisecond)
 	time.Sleep(time.Second)
 	f.Network.Heal()
-	require.NoError(f.t, f.read(stranded))
+	require.NoError(f.t, f.read(isolated))
 }
 
 func TestLookupLeasesEndWithoutAWaitAtATransferOrSplit(t *testing.T) {

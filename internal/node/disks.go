@@ -3,11 +3,9 @@ package node
 import (
 	"cmp"
 	"crypto/rand"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"slices"
@@ -37,25 +35,6 @@ type nodeDisk struct {
 	// label.Label is empty for a disk that failed before its label was read.
 	label diskLabel
 	lock  io.Closer
-}
-
-var errChecksumMismatch = errors.New("checksum mismatch")
-
-// writeChecksummedFile atomically writes content followed by its CRC-32.
-func writeChecksummedFile(target *disk.Disk, name string, content []byte) error {
-	return target.WriteFileAtomic(target.Join(name), binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE(content)))
-}
-
-func readChecksummedFile(source *disk.Disk, name string) ([]byte, error) {
-	stored, err := source.ReadFile(source.Join(name))
-	if err != nil {
-		return nil, err
-	}
-	length := len(stored) - crc32.Size
-	if length <= 0 || crc32.ChecksumIEEE(stored[:length]) != binary.BigEndian.Uint32(stored[length:]) {
-		return nil, fmt.Errorf("file %s on disk %s: %w", name, source.Path(), errChecksumMismatch)
-	}
-	return stored[:length], nil
 }
 
 func isDataDirectory(name string) bool {

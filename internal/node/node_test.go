@@ -79,7 +79,7 @@ func TestStoresSurviveAllJournalDisksFilling(t *testing.T) {
 	})
 }
 
-func TestFounderWithEmptyDisksRejoinsItsCluster(t *testing.T) {
+func TestFirstSeedWithEmptyDisksRejoinsItsCluster(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		expected := cluster.waitUntilHealthy().ClusterID
 		for _, name := range []string{"a1", "a2", "a3"} {

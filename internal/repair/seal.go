@@ -71,7 +71,7 @@ func (c *coordinator) restoreLongestReplica(
 	request := &extent.RestoreRequest{Disk: examined[0], ExtentId: row.Id, Length: end, Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths)}
 	length, restoreError := c.client.Restore(ctx, request, func(uint64, uint64) {})
 	if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) ||
-		countWitnesses(plan.snapshot, row, lengths, length) >= sealQuorum || !mayBeTornWrite(row, lengths, length) {
+		countNodesEndingWithin(plan.snapshot, row, lengths, length) >= sealQuorum || !mayBeTornWrite(row, lengths, length) {
 		return length, restoreError
 	}
 	// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
@@ -153,19 +153,19 @@ func getAcknowledgedLength(row *extent.Row, lengths map[topology.DiskID]uint64) 
 // isLengthFinal reports whether no acknowledged byte lies, or can come to lie, beyond verifiedLength.
 // lengths has the fenced replicas.
 func isLengthFinal(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) bool {
-	return countWitnesses(snapshot, row, lengths, verifiedLength) >= sealQuorum || mayBeTornWrite(row, lengths, verifiedLength)
+	return countNodesEndingWithin(snapshot, row, lengths, verifiedLength) >= sealQuorum || mayBeTornWrite(row, lengths, verifiedLength)
 }
 
-// countWitnesses returns the number of nodes with a fenced write replica that ends within verifiedLength.
-func countWitnesses(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) int {
-	witnesses := make(map[*topology.Node]bool)
+// countNodesEndingWithin returns the number of nodes with a fenced write replica that ends within verifiedLength.
+func countNodesEndingWithin(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) int {
+	nodes := make(map[*topology.Node]bool)
 	for _, disk := range row.WriteDisks {
 		if length, isFenced := lengths[disk]; isFenced && length <= verifiedLength {
 			_, node := snapshot.FindDisk(disk)
-			witnesses[node] = true
+			nodes[node] = true
 		}
 	}
-	return len(witnesses)
+	return len(nodes)
 }
 
 // mayBeTornWrite reports whether the bytes beyond verifiedLength could be the last batch, and all four

@@ -46,9 +46,9 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 			"x-amz-bucket-object-lock-enabled: true", "x-amz-storage-class: GLACIER", "x-amz-write-offset-bytes: 5",
 			"x-amz-if-match-size: 5", "x-amz-checksum-sha512: AA==", "x-amz-website-redirect-location: /a",
 		} {
-			hoisted := valid
-			hoisted.line, hoisted.isPresigned = valid.line+"&"+strings.Replace(header, ": ", "=", 1), true
-			requests = append(requests, valid.withHeaders(header), hoisted)
+			presigned := valid
+			presigned.line, presigned.isPresigned = valid.line+"&"+strings.Replace(header, ": ", "=", 1), true
+			requests = append(requests, valid.withHeaders(header), presigned)
 		}
 		for _, request := range requests {
 			actual := server.send(request)

@@ -36,50 +36,50 @@ var damages = []damage{
 // scheduleRollback copies the disks of a running machine, and later restarts it on the copies.
 func (s *simulation) scheduleRollback(start time.Duration) {
 	s.schedule(start, func() {
-		victim := s.pickLeader()
-		s.cluster.logger.Warn("FAULT copy disks", "victim", victim.name)
+		target := s.pickLeader()
+		s.cluster.logger.Warn("FAULT copy disks", "target", target.name)
 		var copies []*disk.Disk
-		for _, original := range victim.disks {
+		for _, original := range target.disks {
 			copies = append(copies, original.CloneAfterPowerLoss(nil))
 		}
 		s.schedule(start+pick(s.random, 50*time.Millisecond, time.Second, 5*time.Second), func() {
-			s.cluster.logger.Warn("FAULT roll back", "victim", victim.name)
-			restart := s.kill([]*machine{victim})
-			victim.disks = copies
+			s.cluster.logger.Warn("FAULT roll back", "target", target.name)
+			restart := s.kill([]*machine{target})
+			target.disks = copies
 			restart()
 		})
 	})
 }
 
 // scheduleDiskDamage damages up to three disks, at different times.
-func scheduleDiskDamage(inflict func(s *simulation, victim *machine, diskIndex int)) func(*simulation, time.Duration) {
+func scheduleDiskDamage(inject func(s *simulation, target *machine, diskIndex int)) func(*simulation, time.Duration) {
 	return func(s *simulation, start time.Duration) {
 		for range 1 + s.random.IntN(3) {
-			victim, diskIndex := pick(s.random, s.cluster.listStorageMachines()...), s.random.IntN(2)
+			target, diskIndex := pick(s.random, s.cluster.listStorageMachines()...), s.random.IntN(2)
 			s.schedule(start+drawDuration(s.random, 0, 3*time.Second), func() {
-				s.cluster.logger.Warn("FAULT "+s.damage.name, "victim", victim.name, "disk", diskIndex)
-				inflict(s, victim, diskIndex)
+				s.cluster.logger.Warn("FAULT "+s.damage.name, "target", target.name, "disk", diskIndex)
+				inject(s, target, diskIndex)
 			})
 		}
 	}
 }
 
-func (*simulation) failDisk(victim *machine, diskIndex int) { victim.disks[diskIndex].Fail() }
+func (*simulation) failDisk(target *machine, diskIndex int) { target.disks[diskIndex].Fail() }
 
-func (s *simulation) emptyDisk(victim *machine, diskIndex int) {
-	restart := s.kill([]*machine{victim})
-	victim.disks[diskIndex] = disk.NewMemory()
+func (s *simulation) emptyDisk(target *machine, diskIndex int) {
+	restart := s.kill([]*machine{target})
+	target.disks[diskIndex] = disk.NewMemory()
 	restart()
 }
 
-func (s *simulation) corruptDisk(victim *machine, diskIndex int) {
-	target := victim.disks[diskIndex]
-	path := target.Path()
+func (s *simulation) corruptDisk(target *machine, diskIndex int) {
+	damaged := target.disks[diskIndex]
+	path := damaged.Path()
 	// Half the time the labels are spared, since the node refuses a disk without one at its next start.
-	if choice, directories := s.random.Float64(), listDirectories(target); choice < 0.5 && len(directories) > 0 {
-		path = target.Join(directories[int(2*choice*float64(len(directories)))])
+	if choice, directories := s.random.Float64(), listDirectories(damaged); choice < 0.5 && len(directories) > 0 {
+		path = damaged.Join(directories[int(2*choice*float64(len(directories)))])
 	}
-	_, err := target.Corrupt(path, pick[int64](s.random, 2000, 50_000), s.random.Uint64())
+	_, err := damaged.Corrupt(path, pick[int64](s.random, 2000, 50_000), s.random.Uint64())
 	require.NoError(s.t, err)
 }
 
@@ -103,14 +103,14 @@ func scheduleZoneLoss(isJournalDisk bool) func(*simulation, time.Duration) {
 func (s *simulation) destroyZoneAndDisk(isJournalDisk bool) {
 	zone := pick(s.random, zones...)
 	s.lostMachines = s.cluster.listZone(zone)
-	victim := pick(s.random, slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool { return other.zone == zone })...)
-	diskIndex := slices.IndexFunc(victim.disks, holdsJournal)
+	target := pick(s.random, slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool { return other.zone == zone })...)
+	diskIndex := slices.IndexFunc(target.disks, holdsJournal)
 	if !isJournalDisk {
 		diskIndex = 1 - diskIndex
 	}
-	s.cluster.logger.Warn("FAULT destroy a zone and a disk", "zone", zone, "victim", victim.name, "disk", diskIndex)
+	s.cluster.logger.Warn("FAULT destroy a zone and a disk", "zone", zone, "target", target.name, "disk", diskIndex)
 	s.crash(s.lostMachines, func(*disk.Disk) *disk.Disk { return disk.NewMemory() })
-	s.failDisk(victim, diskIndex)
+	s.failDisk(target, diskIndex)
 }
 
 func holdsJournal(target *disk.Disk) bool {
@@ -123,7 +123,7 @@ func (s *simulation) replaceHardware() {
 	for _, target := range s.cluster.machines {
 		for diskIndex, installed := range target.disks {
 			if installed.Err() != nil {
-				s.cluster.logger.Warn("OPERATOR replace disk", "victim", target.name, "disk", diskIndex, "error", installed.Err())
+				s.cluster.logger.Warn("OPERATOR replace disk", "target", target.name, "disk", diskIndex, "error", installed.Err())
 				s.emptyDisk(target, diskIndex)
 			}
 		}

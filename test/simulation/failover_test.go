@@ -17,9 +17,9 @@ const maxFailoverLatency = 1500 * time.Millisecond
 // the other machines must see a bounded delay and no error.
 func (s *simulation) checkFailover() {
 	leader := s.pickLeader()
-	victims := pick(s.random, []*machine{leader}, s.cluster.listZone(leader.zone))
+	targets := pick(s.random, []*machine{leader}, s.cluster.listZone(leader.zone))
 	chosen := pick(s.random, fault{"power loss", (*simulation).cutPower}, fault{"pause", (*simulation).pause})
-	survivors := s.cluster.listOthers(victims)
+	survivors := s.cluster.listOthers(targets)
 
 	var mutex sync.Mutex
 	measure := func(description string, request func() error) {
@@ -27,7 +27,7 @@ func (s *simulation) checkFailover() {
 		err := request()
 		if latency := time.Since(start); err != nil || latency > maxFailoverLatency {
 			s.cluster.logger.Warn("SLOW "+description, "latency", latency, "error", err)
-			s.t.Errorf("%s took %v around the %s of %v, error: %v", description, latency, chosen.name, getNames(victims), err)
+			s.t.Errorf("%s took %v around the %s of %v, error: %v", description, latency, chosen.name, getNames(targets), err)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -46,8 +46,8 @@ func (s *simulation) checkFailover() {
 	}
 
 	time.Sleep(drawDuration(s.random, time.Second, 2*time.Second))
-	s.cluster.logger.Warn("FAULT failover by "+chosen.name, "victims", getNames(victims))
-	undo := chosen.inject(s, victims)
+	s.cluster.logger.Warn("FAULT failover by "+chosen.name, "targets", getNames(targets))
+	undo := chosen.inject(s, targets)
 	time.Sleep(drawDuration(s.random, 2*time.Second, 4*time.Second))
 	undo()
 	s.waitUntilHealthy()

@@ -10,10 +10,10 @@ import (
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// fault starts a fault on victims and returns the function that ends it.
+// fault starts a fault on targets and returns the function that ends it.
 type fault struct {
 	name   string
-	inject func(s *simulation, victims []*machine) (undo func())
+	inject func(s *simulation, targets []*machine) (undo func())
 }
 
 // The faults of this file destroy no synced data, so any number of them may overlap on any machines.
@@ -29,8 +29,8 @@ var otherFaults = []fault{
 	{"pause", (*simulation).pause},
 	{"partition", (*simulation).partition},
 	{"partition from some", (*simulation).partitionFromSome},
-	{"block sending", func(s *simulation, victims []*machine) func() { return s.block(victims, s.cluster.listOthers(victims)) }},
-	{"block receiving", func(s *simulation, victims []*machine) func() { return s.block(s.cluster.listOthers(victims), victims) }},
+	{"block sending", func(s *simulation, targets []*machine) func() { return s.block(targets, s.cluster.listOthers(targets)) }},
+	{"block receiving", func(s *simulation, targets []*machine) func() { return s.block(s.cluster.listOthers(targets), targets) }},
 	{"lose and duplicate messages", (*simulation).loseMessages},
 	{"delay messages", (*simulation).delayMessages},
 	{"change clocks", (*simulation).changeClocks},
@@ -39,42 +39,42 @@ var otherFaults = []fault{
 	{"slow disk", (*simulation).slowDisks},
 }
 
-func (s *simulation) crash(victims []*machine, getSurvivingDisk func(*disk.Disk) *disk.Disk) func() {
-	for _, victim := range victims {
-		s.cluster.crash(victim, getSurvivingDisk)
+func (s *simulation) crash(targets []*machine, getSurvivingDisk func(*disk.Disk) *disk.Disk) func() {
+	for _, target := range targets {
+		s.cluster.crash(target, getSurvivingDisk)
 	}
 	return func() {
-		for _, victim := range victims {
-			if !slices.Contains(s.lostMachines, victim) {
-				s.cluster.start(victim)
+		for _, target := range targets {
+			if !slices.Contains(s.lostMachines, target) {
+				s.cluster.start(target)
 			}
 		}
 	}
 }
 
-func (s *simulation) kill(victims []*machine) func() { return s.crash(victims, (*disk.Disk).Clone) }
+func (s *simulation) kill(targets []*machine) func() { return s.crash(targets, (*disk.Disk).Clone) }
 
-func (s *simulation) cutPower(victims []*machine) func() {
+func (s *simulation) cutPower(targets []*machine) func() {
 	// The number of draws depends on the files, so they must not come from the schedule's source.
 	random := forkRandom(s.random)
-	return s.crash(victims, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(random) })
+	return s.crash(targets, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(random) })
 }
 
-// pause holds the victims' traffic, and delivers it late. Their goroutines cannot be stopped; suspend
+// pause holds the targets' traffic, and delivers it late. Their goroutines cannot be stopped; suspend
 // covers the timers that a stopped process misses.
-func (s *simulation) pause(victims []*machine) func() {
+func (s *simulation) pause(targets []*machine) func() {
 	setPaused := func(isPaused bool) {
-		for _, victim := range victims {
-			s.cluster.network.SetPaused(victim.name, isPaused)
+		for _, target := range targets {
+			s.cluster.network.SetPaused(target.name, isPaused)
 		}
 	}
 	setPaused(true)
 	return func() { setPaused(false) }
 }
 
-// suspend cuts the victims off, and lets time pass on every clock without firing any timer.
-func (s *simulation) suspend(victims []*machine) func() {
-	undo := s.pause(victims)
+// suspend cuts the targets off, and lets time pass on every clock without firing any timer.
+func (s *simulation) suspend(targets []*machine) func() {
+	undo := s.pause(targets)
 	duration := drawDuration(s.random, 100*time.Millisecond, 3*time.Second)
 	for _, target := range s.cluster.machines {
 		target.clock.Advance(duration)
@@ -105,26 +105,26 @@ func (s *simulation) blockBothWays(side, otherSide []*machine) func() {
 	}
 }
 
-func (s *simulation) partition(victims []*machine) func() {
-	return s.blockBothWays(victims, s.cluster.listOthers(victims))
+func (s *simulation) partition(targets []*machine) func() {
+	return s.blockBothWays(targets, s.cluster.listOthers(targets))
 }
 
 // partitionFromSome leaves machines that reach both sides, such as the gateways of a deposed leader.
-func (s *simulation) partitionFromSome(victims []*machine) func() {
-	others := shuffle(s.random, s.cluster.listOthers(victims))
-	return s.blockBothWays(victims, others[min(len(others), 1+s.random.IntN(3)):])
+func (s *simulation) partitionFromSome(targets []*machine) func() {
+	others := shuffle(s.random, s.cluster.listOthers(targets))
+	return s.blockBothWays(targets, others[min(len(others), 1+s.random.IntN(3)):])
 }
 
-// setConditions applies to what the victims send, to what they receive, or to both.
-func (s *simulation) setConditions(victims []*machine, conditions rpc.Conditions) func() {
+// setConditions applies to what the targets send, to what they receive, or to both.
+func (s *simulation) setConditions(targets []*machine, conditions rpc.Conditions) func() {
 	direction := s.random.IntN(3)
 	apply := func(conditions rpc.Conditions) {
-		forEachRoute(victims, s.cluster.machines, func(victim, other string) {
+		forEachRoute(targets, s.cluster.machines, func(target, other string) {
 			if direction != 0 {
-				s.cluster.network.SetConditions(victim, other, conditions)
+				s.cluster.network.SetConditions(target, other, conditions)
 			}
 			if direction != 1 {
-				s.cluster.network.SetConditions(other, victim, conditions)
+				s.cluster.network.SetConditions(other, target, conditions)
 			}
 		})
 	}
@@ -132,31 +132,31 @@ func (s *simulation) setConditions(victims []*machine, conditions rpc.Conditions
 	return func() { apply(s.cluster.getNormalConditions()) }
 }
 
-func (s *simulation) loseMessages(victims []*machine) func() {
+func (s *simulation) loseMessages(targets []*machine) func() {
 	conditions := s.cluster.getNormalConditions()
 	conditions.Loss, conditions.Duplication = pick(s.random, 0, 0.05, 0.3), pick(s.random, 0.05, 0.5)
-	return s.setConditions(victims, conditions)
+	return s.setConditions(targets, conditions)
 }
 
-func (s *simulation) delayMessages(victims []*machine) func() {
+func (s *simulation) delayMessages(targets []*machine) func() {
 	delay := pick(s.random, 20*time.Millisecond, 150*time.Millisecond, 600*time.Millisecond)
-	return s.setConditions(victims, rpc.Conditions{Delay: delay / 4, Jitter: delay})
+	return s.setConditions(targets, rpc.Conditions{Delay: delay / 4, Jitter: delay})
 }
 
 // changeClocks is permanent: it stays within the assumptions of the leases.
-func (s *simulation) changeClocks(victims []*machine) func() {
-	for _, victim := range victims {
-		victim.clock.SetDrift(pick(s.random, -clock.MaxDrift, 0, clock.MaxDrift))
-		victim.clock.StepWall(pick(s.random, -1000*time.Hour, -time.Second, time.Minute, 24*time.Hour))
+func (s *simulation) changeClocks(targets []*machine) func() {
+	for _, target := range targets {
+		target.clock.SetDrift(pick(s.random, -clock.MaxDrift, 0, clock.MaxDrift))
+		target.clock.StepWall(pick(s.random, -1000*time.Hour, -time.Second, time.Minute, 24*time.Hour))
 	}
 	return func() {}
 }
 
-func (s *simulation) applyDiskFault(victims []*machine, inject func(*disk.Disk)) func() {
+func (s *simulation) applyDiskFault(targets []*machine, inject func(*disk.Disk)) func() {
 	var affected []*disk.Disk
-	for _, victim := range victims {
-		if len(victim.disks) > 0 {
-			affected = append(affected, pick(s.random, victim.disks...))
+	for _, target := range targets {
+		if len(target.disks) > 0 {
+			affected = append(affected, pick(s.random, target.disks...))
 			inject(affected[len(affected)-1])
 		}
 	}
@@ -168,17 +168,17 @@ func (s *simulation) applyDiskFault(victims []*machine, inject func(*disk.Disk))
 	}
 }
 
-func (s *simulation) stallDisks(victims []*machine) func() {
-	return s.applyDiskFault(victims, (*disk.Disk).Stall)
+func (s *simulation) stallDisks(targets []*machine) func() {
+	return s.applyDiskFault(targets, (*disk.Disk).Stall)
 }
 
-func (s *simulation) slowDisks(victims []*machine) func() {
+func (s *simulation) slowDisks(targets []*machine) func() {
 	delay := pick(s.random, 5*time.Millisecond, 100*time.Millisecond)
-	return s.applyDiskFault(victims, func(target *disk.Disk) { target.SetDelay(delay) })
+	return s.applyDiskFault(targets, func(target *disk.Disk) { target.SetDelay(delay) })
 }
 
-func (s *simulation) fillDisks(victims []*machine) func() {
-	return s.applyDiskFault(victims, func(target *disk.Disk) { target.SetFull(true) })
+func (s *simulation) fillDisks(targets []*machine) func() {
+	return s.applyDiskFault(targets, func(target *disk.Disk) { target.SetFull(true) })
 }
 
 func shuffle[T any](random *rand.Rand, values []T) []T {
@@ -196,7 +196,7 @@ func (s *simulation) pickLeader() *machine {
 	return leaders[int(s.random.Float64()*float64(len(leaders)))]
 }
 
-func (s *simulation) pickVictims() []*machine {
+func (s *simulation) pickTargets() []*machine {
 	switch draw := s.random.IntN(20); {
 	case draw < 9:
 		return []*machine{s.pickLeader()}

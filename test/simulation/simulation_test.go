@@ -167,9 +167,9 @@ func (s *simulation) runFaultPhase() {
 		chosen := pick(s.random, enabledFaults...)
 		end := start + drawDuration(s.random, 0, pick(s.random, 300*time.Millisecond, 2*time.Second, 6*time.Second))
 		s.schedule(start, func() {
-			victims := s.pickVictims()
-			s.cluster.logger.Warn("FAULT "+chosen.name, "victims", getNames(victims), "duration", end-start)
-			s.schedule(end, chosen.inject(s, victims))
+			targets := s.pickTargets()
+			s.cluster.logger.Warn("FAULT "+chosen.name, "targets", getNames(targets), "duration", end-start)
+			s.schedule(end, chosen.inject(s, targets))
 		})
 	}
 	s.damage.schedule(s, drawDuration(s.random, 2*time.Second, faultPhaseDuration-5*time.Second))

@@ -20,20 +20,35 @@ const (
 	errorDeadline = 5 * time.Second
 	// leaseLimit exceeds every lease. Until its lease ends, a node that is cut off may answer reads.
 	leaseLimit = 2 * time.Second
+	// detectionLimit exceeds the time after which the cluster treats a silent node as down.
+	detectionLimit = 5 * time.Second
 	// errorFreeCount consecutive requests must succeed for service to count as restored.
 	errorFreeCount = 200
 )
 
 // runZoneOutage takes out a zone and one disk elsewhere, and expects service without errors.
 func (s *scenario) runZoneOutage() {
-	survivors := s.cluster.GetOtherNodes(s.victimZone)
+	survivors := s.cluster.GetOtherNodes(s.lossZone)
 	s.waitForVoters()
-	s.stopNodes(s.victimZone)
+	s.stopNodes(s.lossZone)
 	s.keepFaults(0, time.Second)
-	s.injectDiskFault(admin.FaultFailDisk, s.victimDisk)
+	s.injectDiskFault(admin.FaultFailDisk, s.lossDisk)
+	since := time.Now()
+	s.waitForService(survivors)
+	s.auditCopies()
+	s.recreateBucket(draw(s.random, survivors))
+	// The leased manifest changes meanwhile, so an isolated gateway has something stale to serve.
+	s.keepFaults(2*time.Second, 3*time.Second)
+	time.Sleep(time.Until(since.Add(detectionLimit)))
+	s.waitForService(survivors)
+	require.NoError(s.t, s.checkRefusals(s.listIsolatedNodes(), since), promiseErrors)
+}
+
+// waitForService waits until survivors, the nodes outside lossZone, serve new requests without errors.
+func (s *scenario) waitForService(survivors []devcluster.Node) {
 	since, checkProgress := time.Now(), s.expectProgress(survivors)
 	s.waitFor(promiseAvailability, func() error {
-		results := slices.DeleteFunc(s.loads[0].GetResults(since), func(result clustertest.Result) bool { return result.Node.Zone == s.victimZone })
+		results := slices.DeleteFunc(s.loads[0].GetResults(since), func(result clustertest.Result) bool { return result.Node.Zone == s.lossZone })
 		if len(results) < errorFreeCount {
 			return fmt.Errorf("%d requests have finished, expected %d", len(results), errorFreeCount)
 		}
@@ -44,11 +59,6 @@ func (s *scenario) runZoneOutage() {
 		}
 		return checkProgress()
 	})
-	s.auditCopies()
-	s.recreateBucket(draw(s.random, survivors))
-	// The leased manifest changes meanwhile, so an isolated gateway has something stale to serve.
-	s.keepFaults(2*time.Second, 3*time.Second)
-	require.NoError(s.t, s.checkRefusals(s.listIsolatedNodes(), since), promiseErrors)
 }
 
 // runMajorityLoss takes out two zones, and expects prompt errors from every node that clients reach.
@@ -121,16 +131,16 @@ func (s *scenario) runSlowJournals() {
 	}
 }
 
-// runCorruption damages every data disk of the victim zone, whose gateways prefer those replicas.
+// runCorruption damages every data disk of lossZone, whose gateways prefer those replicas.
 func (s *scenario) runCorruption() {
-	for _, disk := range s.listVictimDisks() {
+	for _, disk := range s.listLossDisks() {
 		if disk.disk != admin.JournalDisk {
 			s.injectDiskFault(admin.FaultCorruptDisk, disk)
 		}
 	}
 	// The restart empties the zone's caches.
-	s.kill(s.victimZone)
-	s.heal(s.victimZone)
+	s.kill(s.lossZone)
+	s.heal(s.lossZone)
 	s.waitFor(promiseRecovery, s.expectProgress(s.nodes))
 	s.keepFaults(time.Second, 2*time.Second)
 }
@@ -167,10 +177,10 @@ func (s *scenario) runOverlappingFaults() {
 		s.stepClock,
 		func() { s.injectDiskFault(admin.FaultSlowDisk, s.drawDisk(zones...)) },
 		func() { s.injectDiskFault(admin.FaultFillDisk, s.drawDisk(zones...)) },
-		func() { s.injectDiskFault(admin.FaultFailDisk, s.drawVictimDisk()) },
-		func() { s.injectDiskFault(admin.FaultCorruptDisk, s.drawVictimDisk()) },
-		func() { s.replaceDisk(s.drawVictimDisk()) },
-		func() { s.rollBackDisk(s.drawVictimDisk()) },
+		func() { s.injectDiskFault(admin.FaultFailDisk, s.drawLossDisk()) },
+		func() { s.injectDiskFault(admin.FaultCorruptDisk, s.drawLossDisk()) },
+		func() { s.replaceDisk(s.drawLossDisk()) },
+		func() { s.rollBackDisk(s.drawLossDisk()) },
 	}
 	for range 5 {
 		draw(s.random, faults)()
@@ -181,17 +191,17 @@ func (s *scenario) runOverlappingFaults() {
 	}
 }
 
-// runBlackout crashes every node at once, and reads everything back before the victim zone returns.
+// runClusterCrash crashes every node at once, and reads everything back before lossZone returns.
 // Neither a cache nor a repair can hide a missing copy.
-func (s *scenario) runBlackout() {
+func (s *scenario) runClusterCrash() {
 	s.waitForVoters()
 	s.kill(devcluster.AllNodes)
 	for _, load := range s.loads {
 		load.Stop()
 	}
-	journals := s.listJournals(s.victimDisk)
-	s.replaceDisk(s.victimDisk)
-	for _, node := range s.cluster.GetOtherNodes(s.victimZone) {
+	journals := s.listJournals(s.lossDisk)
+	s.replaceDisk(s.lossDisk)
+	for _, node := range s.cluster.GetOtherNodes(s.lossZone) {
 		s.heal(node.Name)
 	}
 	if len(journals) > 0 {
@@ -202,7 +212,7 @@ func (s *scenario) runBlackout() {
 		load.Resume()
 	}
 	damage := draw(s.random, []func(diskReference){s.replaceDisk, s.rollBackDisk})
-	for _, disk := range s.listDisks(s.victimZone) {
+	for _, disk := range s.listDisks(s.lossZone) {
 		damage(disk)
 	}
 }
@@ -210,9 +220,9 @@ func (s *scenario) runBlackout() {
 // recoverShards does what an operator must do when only five voters are left and all have restarted.
 // It never accepts data loss.
 func (s *scenario) recoverShards() {
-	s.countFault("tyto recover", "without zone "+s.victimZone)
+	s.countFault("tyto recover", "without zone "+s.lossZone)
 	s.mayLackVoters = true
-	client := s.cluster.GetAdminClient(s.cluster.GetOtherNodes(s.victimZone)[0])
+	client := s.cluster.GetAdminClient(s.cluster.GetOtherNodes(s.lossZone)[0])
 	s.waitFor(promiseSurvival, func() error {
 		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true})
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/devcluster"
+	"github.com/tyto-store/tyto/test/clustertest"
 )
 
 var zones = []string{"a", "b", "c"}
@@ -67,11 +68,11 @@ func (s *scenario) drawDisk(targets ...string) diskReference {
 	return draw(s.random, s.listDisks(targets...))
 }
 
-func (s *scenario) listVictimDisks() []diskReference {
-	return append(s.listDisks(s.victimZone), s.victimDisk)
+func (s *scenario) listLossDisks() []diskReference {
+	return append(s.listDisks(s.lossZone), s.lossDisk)
 }
 
-func (s *scenario) drawVictimDisk() diskReference { return draw(s.random, s.listVictimDisks()) }
+func (s *scenario) drawLossDisk() diskReference { return draw(s.random, s.listLossDisks()) }
 
 func (s *scenario) getDiskPath(disk diskReference) string {
 	path, err := s.cluster.GetNodes(disk.node)[0].GetDiskPath(disk.disk)
@@ -222,16 +223,20 @@ func (s *scenario) rollBackDisk(disk diskReference) {
 	s.countFault("rolled-back disk", disk)
 }
 
-// takeBackups copies the victims' disks under load. The pause makes each copy a crash image.
+// takeBackups copies the disks that may lose data under load. The pause makes each copy a crash image.
 func (s *scenario) takeBackups() {
 	for _, path := range s.backups {
 		require.NoError(s.t, os.RemoveAll(path))
 	}
 	s.backups = map[diskReference]string{}
-	for _, disk := range s.listVictimDisks() {
+	for _, disk := range s.listLossDisks() {
 		s.backups[disk] = s.t.TempDir()
 		s.whilePaused(s.cluster.GetNodes(disk.node), func() {
-			require.NoError(s.t, os.CopyFS(s.backups[disk], os.DirFS(s.getDiskPath(disk))))
+			// A system call that was running when the signal arrived may still delete a file.
+			clustertest.WaitUntil(s.t, func() error {
+				emptyDirectory(s.t, s.backups[disk])
+				return os.CopyFS(s.backups[disk], os.DirFS(s.getDiskPath(disk)))
+			})
 		})
 	}
 }

@@ -32,8 +32,8 @@ var mutants = []struct {
 		original: "if len(q.records) == 0 && !q.isWriting {", replacement: "if q != nil {",
 	},
 	{
-		name: "count four copies as enough", file: "repair/plan.go", expected: promiseFiveCopies,
-		original: "CountPlacedCopies(disks) >= topology.ExtentCopies", replacement: "CountPlacedCopies(disks) >= topology.ExtentCopies-1",
+		name: "count four copies as enough", file: "topology/placement.go", expected: promiseFiveCopies,
+		original: "ExtentCopies = 5", replacement: "ExtentCopies = 4",
 	},
 	{
 		name: "ignore deletes", file: "metadata/state_object.go", expected: "stale answer",
@@ -52,8 +52,8 @@ var mutants = []struct {
 		original: "Length: int64(record.Size)}", replacement: "Length: max(0, int64(record.Size)-1)}",
 	},
 	{
-		name: "list keys out of order", file: "object/list.go", expected: "malformed listing",
-		original: "entry := &page.Entries[index]", replacement: "entry := &page.Entries[len(page.Entries)-1-index]",
+		name: "list a key twice", file: "object/list.go", expected: "malformed listing",
+		original: "entry := &page.Entries[index]", replacement: "entry := &page.Entries[index-index%2]",
 	},
 	{
 		name: "ignore conditions, seen only in the history", file: "metadata/state_object.go", expected: promiseOrder, flags: []string{"-history-only"},

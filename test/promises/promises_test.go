@@ -63,10 +63,10 @@ type scenario struct {
 
 	// loads are those of the current round. The first is the main one.
 	loads []*clustertest.Load
-	// Faults that destroy data strike only victimZone and victimDisk during a round, which is what
+	// Faults that destroy data affect only lossZone and lossDisk during a round, which is what
 	// the system promises to survive without any repair.
-	victimZone string
-	victimDisk diskReference
+	lossZone string
+	lossDisk diskReference
 	// backups holds an earlier copy of each disk that may be rolled back.
 	backups map[diskReference]string
 	states  map[string]*nodeState
@@ -141,14 +141,14 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 
 // runRound runs each kind of episode on new keys, then waits for full redundancy.
 func (s *scenario) runRound() {
-	s.victimZone = s.drawNode().Zone
-	s.victimDisk = s.drawDisk(slices.DeleteFunc(slices.Clone(zones), func(zone string) bool { return zone == s.victimZone })...)
-	s.t.Logf("new round: zone %s and %v may lose data", s.victimZone, s.victimDisk)
+	s.lossZone = s.drawNode().Zone
+	s.lossDisk = s.drawDisk(slices.DeleteFunc(slices.Clone(zones), func(zone string) bool { return zone == s.lossZone })...)
+	s.t.Logf("new round: zone %s and %v may lose data", s.lossZone, s.lossDisk)
 	s.startLoads()
 	s.takeBackups()
 	episodes := []func(){
 		s.runZoneOutage, s.runMajorityLoss, s.runSlowDisks, s.runSlowJournals, s.runCorruption, s.runLostReplies,
-		s.runOverlappingFaults, s.runOverlappingFaults, s.runBlackout,
+		s.runOverlappingFaults, s.runOverlappingFaults, s.runClusterCrash,
 	}
 	s.random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
 	for _, episode := range episodes {
@@ -242,7 +242,7 @@ func (s *scenario) keepFaults(minimum, maximum time.Duration) {
 }
 
 // restoreRedundancy makes the cluster find and repair silent damage, so that the next round can
-// choose other victims.
+// choose other disks.
 func (s *scenario) restoreRedundancy() {
 	s.waitForHealth()
 	s.waitFor(promiseRepair, func() error {

@@ -57,6 +57,7 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&clusterFile, "cluster", "", "cluster.json with the endpoints, credentials and server PIDs")
 	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "S3 endpoints; they replace those of --cluster")
+	flags.StringSliceVar(&config.UnmeasuredEndpoints, "unmeasured", nil, "endpoints whose requests are sent and checked, but left out of the figures")
 	flags.StringVar(&config.Bucket, "bucket", "", "bucket to use, created if absent (default: a new one)")
 	flags.StringVar(&config.Workload, "workload", "mixed", "one of "+strings.Join(workload.ListWorkloads(), ", "))
 	flags.StringVar(&config.Sizes, "sizes", "", "small (4 to 16 KiB), full (log-normal, to 64 MiB) or one size such as 1MiB (default by workload)")

@@ -38,6 +38,8 @@ const DefaultTimeout = 10 * time.Second
 type Config struct {
 	Endpoints                    []string
 	AccessKey, SecretKey, Region string
+	// UnmeasuredEndpoints are those of Endpoints whose requests are sent and checked, but left out of the steps' reports.
+	UnmeasuredEndpoints []string
 	// Bucket is created if it is absent. The default is a new bucket.
 	Bucket string
 	// ServerPIDs are the local processes whose CPU time and memory are reported.
@@ -151,6 +153,8 @@ func (c *Config) applyDefaults() (*definition, error) {
 	switch {
 	case len(c.Endpoints) == 0:
 		return nil, errors.New("no S3 endpoint is configured")
+	case slices.ContainsFunc(c.UnmeasuredEndpoints, func(url string) bool { return !slices.Contains(c.Endpoints, url) }):
+		return nil, fmt.Errorf("unmeasured endpoints %q: expected a subset of %q", c.UnmeasuredEndpoints, c.Endpoints)
 	case c.AccessKey == "" || c.SecretKey == "":
 		return nil, errors.New("the access key or the secret key is empty")
 	case !slices.Contains([]Payload{PayloadUnsigned, PayloadSHA256, PayloadTrailer}, c.Payload):

@@ -28,7 +28,9 @@ func (r *Runner) RunStep(ctx context.Context, step Step) (*StepReport, error) {
 	var dials errgroup.Group
 	dials.SetLimit(maxConcurrentDials)
 	for index, w := range workers {
-		w.statistics = r.shards[index%len(r.shards)]
+		if !slices.Contains(r.config.UnmeasuredEndpoints, r.config.Endpoints[w.endpoint.index]) {
+			w.statistics = r.shards[index%len(r.shards)]
+		}
 		dials.Go(w.connect)
 	}
 	if err := dials.Wait(); err != nil {

@@ -116,6 +116,16 @@ func listCaughtUpVoters(status journal.Status) []topology.StoreID {
 	return voters
 }
 
+func listSlowVoters(status journal.Status) []topology.StoreID {
+	var voters []topology.StoreID
+	for _, follower := range status.Followers {
+		if follower.IsSlow {
+			voters = append(voters, follower.Store)
+		}
+	}
+	return voters
+}
+
 // ReportShards describes the shards that the node leads.
 func (a *Agent) ReportShards() []*ShardReport {
 	a.mutex.Lock()
@@ -126,6 +136,7 @@ func (a *Agent) ReportShards() []*ShardReport {
 			reports = append(reports, &ShardReport{
 				Shard: status.Shard, Term: status.Term, SizeBytes: status.SizeBytes,
 				LiveVoters: append(listCaughtUpVoters(status), status.Leader),
+				SlowVoters: listSlowVoters(status),
 				IsBusy:     a.busyShards[status.Shard.Id] || status.IsChangingVoters,
 				IsHot:      a.hotShards[status.Shard.Id],
 			})

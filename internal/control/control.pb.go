@@ -221,7 +221,9 @@ type ShardReport struct {
 	// The leader is executing a ShardAction.
 	IsBusy bool `protobuf:"varint,5,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
 	// The leader has measured a considerable load.
-	IsHot         bool `protobuf:"varint,6,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	IsHot bool `protobuf:"varint,6,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	// The followers that would hand over leadership again, because they are much slower than the others.
+	SlowVoters    []uint64 `protobuf:"varint,15,rep,packed,name=slow_voters,json=slowVoters,proto3" json:"slow_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *ShardReport) GetIsHot() bool {
 		return x.IsHot
 	}
 	return false
+}
+
+func (x *ShardReport) GetSlowVoters() []uint64 {
+	if x != nil {
+		return x.SlowVoters
+	}
+	return nil
 }
 
 // ShardAction is an instruction from the controller to a shard's leader.
@@ -1313,7 +1322,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x18.tyto.topology.DiskStateR\x05state\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\"\xbd\x01\n" +
+	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\"\xde\x01\n" +
 	"\vShardReport\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -1322,7 +1331,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x17\n" +
 	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\x12\x15\n" +
-	"\x06is_hot\x18\x06 \x01(\bR\x05isHot\"\xb3\x01\n" +
+	"\x06is_hot\x18\x06 \x01(\bR\x05isHot\x12\x1f\n" +
+	"\vslow_voters\x18\x0f \x03(\x04R\n" +
+	"slowVoters\"\xb3\x01\n" +
 	"\vShardAction\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +

@@ -189,7 +189,8 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 	var best *topology.Node
 	for _, voter := range shard.Report.LiveVoters {
 		node := p.snapshot.FindNode(topology.GetStoreNode(voter))
-		if node.GetStoreId() != voter || node.Id == shard.Leader || node.Draining || !p.conditions[node.Id].isStable {
+		if node.GetStoreId() != voter || node.Id == shard.Leader || node.Draining || !p.conditions[node.Id].isStable ||
+			slices.Contains(shard.Report.SlowVoters, voter) {
 			continue
 		}
 		if best == nil || p.leaderCounts.hasFewer(node.Id, best.Id, shard) {

@@ -215,3 +215,19 @@ func TestPlannerSeparatesHotShardsAmongManyColdOnes(t *testing.T) {
 	}
 	require.Len(t, leaders, 5)
 }
+
+func TestBalancingGivesNoLeadershipToASlowVoter(t *testing.T) {
+	clusterMap := newPlannedCluster(t, 3, 4).clusterMap
+	voters := clusterMap.Shards[0].Voters
+	plan := &planner{snapshot: topology.NewSnapshot(clusterMap), conditions: map[topology.NodeID]nodeCondition{}}
+	for _, node := range clusterMap.Nodes {
+		plan.conditions[node.Id] = nodeCondition{isStable: true}
+	}
+	leader := topology.GetStoreNode(voters[0])
+	for _, shard := range clusterMap.Shards {
+		plan.shards = append(plan.shards, LedShard{Leader: leader, Report: &ShardReport{Shard: shard, LiveVoters: voters, SlowVoters: voters[1:8]}})
+	}
+	actions := plan.planActions()[leader]
+	require.NotEmpty(t, actions)
+	require.Equal(t, voters[8], actions[0].TargetStore)
+}

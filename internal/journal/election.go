@@ -35,6 +35,7 @@ type election struct {
 	// leaselessTerm is a term such that no lease of it or an earlier term is valid.
 	leaselessTerm uint64
 	successor     topology.StoreID
+	slowHandover  slowHandover
 }
 
 func (e *election) extendDeadlines(pause time.Duration) {
@@ -153,13 +154,16 @@ func (g *group) isTooOld(start clock.Instant) bool {
 }
 
 // handleResignation starts an election without waiting for the timeout.
-func (g *group) handleResignation(message *Message) {
+func (g *group) handleResignation(from topology.StoreID, message *Message) {
 	if !g.recovery.isComplete || message.Term != g.log.term || message.Term <= g.election.resignedTerm {
 		return
 	}
 	g.election.resignedTerm, g.election.successor = message.Term, message.Successor
 	if message.HaveLeasesEnded {
 		g.election.leaselessTerm = message.Term
+	}
+	if message.IsSlow {
+		g.election.slowHandover = slowHandover{from, g.store.now}
 	}
 	delay := g.getRankDelay()
 	if message.Successor != 0 {

@@ -208,7 +208,7 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 	case Kind_KIND_MISSING:
 		g.handleMissing(from)
 	case Kind_KIND_RESIGNATION:
-		g.handleResignation(message)
+		g.handleResignation(from, message)
 	}
 }
 
@@ -318,7 +318,7 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 		converted.Round, converted.ReplicatedIndex = int64(g.leadership.sentRound), g.replicatedIndex
 	case raftpb.MsgHeartbeatResp:
 		converted.Round, converted.IsUnverified = cause.Round, cause.Commit > g.log.commit
-		converted.IsStalled = g.store.isDiskStalled
+		converted.IsStalled, converted.Latencies = g.store.isDiskStalled, g.store.latencyMeter.latencies
 	}
 	g.store.send(message.GetTo(), converted)
 }

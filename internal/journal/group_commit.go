@@ -59,11 +59,13 @@ func (s *Store) runLogWriter(writer *logWriter) error {
 	queue := &s.logQueue
 	var current logQueue
 	var written frameLocation
+	var syncLatency time.Duration
 	for {
 		isRunning := s.update(func() {
 			if len(current.records) > 0 {
 				*current.location = written
 				queue.noteWritten(written)
+				s.latencyMeter.recordSync(syncLatency)
 			}
 			for _, action := range current.actions {
 				action()
@@ -81,7 +83,8 @@ func (s *Store) runLogWriter(writer *logWriter) error {
 			if written, err = writer.appendFrame(&LogFrame{Records: current.records}); err != nil {
 				return err
 			}
-			s.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+			syncLatency = time.Since(start)
+			s.metrics.syncSeconds.Observe(syncLatency.Seconds())
 			s.metrics.logBytes.Add(float64(written.length))
 		case len(current.actions) == 0:
 			select {

@@ -34,6 +34,9 @@ const (
 	Kind_KIND_MISSING Kind = 3
 	// The leader of term has stepped down.
 	Kind_KIND_RESIGNATION Kind = 4
+	// Measure the round trip between two stores. A pong echoes the ping's round, which is its send time.
+	Kind_KIND_PING Kind = 5
+	Kind_KIND_PONG Kind = 6
 )
 
 // Enum value maps for Kind.
@@ -44,6 +47,8 @@ var (
 		2: "KIND_REPORT",
 		3: "KIND_MISSING",
 		4: "KIND_RESIGNATION",
+		5: "KIND_PING",
+		6: "KIND_PONG",
 	}
 	Kind_value = map[string]int32{
 		"KIND_RAFT":        0,
@@ -51,6 +56,8 @@ var (
 		"KIND_REPORT":      2,
 		"KIND_MISSING":     3,
 		"KIND_RESIGNATION": 4,
+		"KIND_PING":        5,
+		"KIND_PONG":        6,
 	}
 )
 
@@ -605,8 +612,12 @@ type Message struct {
 	Successor uint64 `protobuf:"varint,18,opt,name=successor,proto3" json:"successor,omitempty"`
 	// In a resignation: no lease of this or an earlier term is valid.
 	HaveLeasesEnded bool `protobuf:"varint,19,opt,name=have_leases_ended,json=haveLeasesEnded,proto3" json:"have_leases_ended,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a heartbeat response.
+	Latencies *StoreLatencies `protobuf:"bytes,20,opt,name=latencies,proto3" json:"latencies,omitempty"`
+	// In a resignation: the leader is slower than its followers.
+	IsSlow        bool `protobuf:"varint,21,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
@@ -772,6 +783,84 @@ func (x *Message) GetHaveLeasesEnded() bool {
 	return false
 }
 
+func (x *Message) GetLatencies() *StoreLatencies {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
+}
+
+func (x *Message) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+// StoreLatencies is what a store has measured of itself in the last second or so. 0 means unknown.
+type StoreLatencies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// To the slowest of the four nearest voters.
+	RoundTripNanoseconds int64 `protobuf:"varint,1,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
+	// The write and fsync of one group commit.
+	SyncNanoseconds int64 `protobuf:"varint,2,opt,name=sync_nanoseconds,json=syncNanoseconds,proto3" json:"sync_nanoseconds,omitempty"`
+	// The excess of the round trip over its least value of the last minutes.
+	QueueingNanoseconds int64 `protobuf:"varint,3,opt,name=queueing_nanoseconds,json=queueingNanoseconds,proto3" json:"queueing_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *StoreLatencies) Reset() {
+	*x = StoreLatencies{}
+	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLatencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLatencies) ProtoMessage() {}
+
+func (x *StoreLatencies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLatencies.ProtoReflect.Descriptor instead.
+func (*StoreLatencies) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StoreLatencies) GetRoundTripNanoseconds() int64 {
+	if x != nil {
+		return x.RoundTripNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreLatencies) GetSyncNanoseconds() int64 {
+	if x != nil {
+		return x.SyncNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreLatencies) GetQueueingNanoseconds() int64 {
+	if x != nil {
+		return x.QueueingNanoseconds
+	}
+	return 0
+}
+
 // SnapshotRequest is one step of a snapshot: an offer without a file, each file, then the commit.
 type SnapshotRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -789,7 +878,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +890,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +903,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotRequest) GetToStore() uint64 {
@@ -869,7 +958,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +970,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +983,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotResponse) GetIsInstalled() bool {
@@ -915,7 +1004,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1016,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1029,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MergeCommand) GetRight() *ShardState {
@@ -968,7 +1057,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1069,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1082,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1021,7 +1110,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1122,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1135,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeRequest) GetCommand() *MergeCommand {
@@ -1074,7 +1163,7 @@ type MergeResponse struct {
 
 func (x *MergeResponse) Reset() {
 	*x = MergeResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1175,7 @@ func (x *MergeResponse) String() string {
 func (*MergeResponse) ProtoMessage() {}
 
 func (x *MergeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1188,7 @@ func (x *MergeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeResponse.ProtoReflect.Descriptor instead.
 func (*MergeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MergeResponse) GetIsLeader() bool {
@@ -1126,7 +1215,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1227,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1240,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SurveyResponse) GetStore() uint64 {
@@ -1182,7 +1271,7 @@ type ReplicaSurvey struct {
 
 func (x *ReplicaSurvey) Reset() {
 	*x = ReplicaSurvey{}
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1283,7 @@ func (x *ReplicaSurvey) String() string {
 func (*ReplicaSurvey) ProtoMessage() {}
 
 func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1296,7 @@ func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSurvey.ProtoReflect.Descriptor instead.
 func (*ReplicaSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaSurvey) GetState() *ShardState {
@@ -1261,7 +1350,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1362,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1375,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RebuildRequest) GetToStore() uint64 {
@@ -1365,7 +1454,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xf8\x04\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xcd\x05\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1388,7 +1477,13 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x10 \x01(\x03R\x12silenceNanoseconds\x12.\n" +
 	"\x05state\x18\x11 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x1c\n" +
 	"\tsuccessor\x18\x12 \x01(\x04R\tsuccessor\x12*\n" +
-	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\"\xcd\x01\n" +
+	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\x12:\n" +
+	"\tlatencies\x18\x14 \x01(\v2\x1c.tyto.journal.StoreLatenciesR\tlatencies\x12\x17\n" +
+	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\"\xa4\x01\n" +
+	"\x0eStoreLatencies\x124\n" +
+	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x12)\n" +
+	"\x10sync_nanoseconds\x18\x02 \x01(\x03R\x0fsyncNanoseconds\x121\n" +
+	"\x14queueing_nanoseconds\x18\x03 \x01(\x03R\x13queueingNanoseconds\"\xcd\x01\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x04R\n" +
@@ -1427,13 +1522,15 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12,\n" +
 	"\x04next\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\x04next\x120\n" +
-	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newest*]\n" +
+	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newest*{\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
 	"\vKIND_REPORT\x10\x02\x12\x10\n" +
 	"\fKIND_MISSING\x10\x03\x12\x14\n" +
-	"\x10KIND_RESIGNATION\x10\x04B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\x10KIND_RESIGNATION\x10\x04\x12\r\n" +
+	"\tKIND_PING\x10\x05\x12\r\n" +
+	"\tKIND_PONG\x10\x06B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_journal_proto_rawDescOnce sync.Once
@@ -1448,7 +1545,7 @@ func file_internal_journal_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_journal_journal_proto_goTypes = []any{
 	(Kind)(0),                // 0: tyto.journal.Kind
 	(*ShardState)(nil),       // 1: tyto.journal.ShardState
@@ -1459,19 +1556,20 @@ var file_internal_journal_journal_proto_goTypes = []any{
 	(*LogRecord)(nil),        // 6: tyto.journal.LogRecord
 	(*Envelope)(nil),         // 7: tyto.journal.Envelope
 	(*Message)(nil),          // 8: tyto.journal.Message
-	(*SnapshotRequest)(nil),  // 9: tyto.journal.SnapshotRequest
-	(*SnapshotResponse)(nil), // 10: tyto.journal.SnapshotResponse
-	(*MergeCommand)(nil),     // 11: tyto.journal.MergeCommand
-	(*Row)(nil),              // 12: tyto.journal.Row
-	(*MergeRequest)(nil),     // 13: tyto.journal.MergeRequest
-	(*MergeResponse)(nil),    // 14: tyto.journal.MergeResponse
-	(*SurveyResponse)(nil),   // 15: tyto.journal.SurveyResponse
-	(*ReplicaSurvey)(nil),    // 16: tyto.journal.ReplicaSurvey
-	(*RebuildRequest)(nil),   // 17: tyto.journal.RebuildRequest
-	(*topology.Shard)(nil),   // 18: tyto.topology.Shard
+	(*StoreLatencies)(nil),   // 9: tyto.journal.StoreLatencies
+	(*SnapshotRequest)(nil),  // 10: tyto.journal.SnapshotRequest
+	(*SnapshotResponse)(nil), // 11: tyto.journal.SnapshotResponse
+	(*MergeCommand)(nil),     // 12: tyto.journal.MergeCommand
+	(*Row)(nil),              // 13: tyto.journal.Row
+	(*MergeRequest)(nil),     // 14: tyto.journal.MergeRequest
+	(*MergeResponse)(nil),    // 15: tyto.journal.MergeResponse
+	(*SurveyResponse)(nil),   // 16: tyto.journal.SurveyResponse
+	(*ReplicaSurvey)(nil),    // 17: tyto.journal.ReplicaSurvey
+	(*RebuildRequest)(nil),   // 18: tyto.journal.RebuildRequest
+	(*topology.Shard)(nil),   // 19: tyto.topology.Shard
 }
 var file_internal_journal_journal_proto_depIdxs = []int32{
-	18, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
+	19, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
 	2,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
 	6,  // 2: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
 	3,  // 3: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
@@ -1479,20 +1577,21 @@ var file_internal_journal_journal_proto_depIdxs = []int32{
 	0,  // 5: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
 	3,  // 6: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
 	1,  // 7: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
-	1,  // 8: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	1,  // 9: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
-	12, // 10: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
-	11, // 11: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	18, // 12: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	16, // 13: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
-	1,  // 14: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	1,  // 15: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
-	1,  // 16: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 8: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
+	1,  // 9: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
+	1,  // 10: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	13, // 11: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	12, // 12: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	19, // 13: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	17, // 14: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
+	1,  // 15: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
+	1,  // 16: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
+	1,  // 17: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }
@@ -1506,7 +1605,7 @@ func file_internal_journal_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journal_proto_rawDesc), len(file_internal_journal_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

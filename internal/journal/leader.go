@@ -42,6 +42,10 @@ type leadership struct {
 	changeIndex     uint64
 	learnerDeadline clock.Instant
 	isHandingOver   bool
+	// slowTicks rises in each tick in which the store is slower than the followers, and falls in others.
+	slowTicks int
+	// isHandingOverAsSlow is true once that has started a handover.
+	isHandingOverAsSlow bool
 }
 
 type appendTime struct {
@@ -52,6 +56,7 @@ type appendTime struct {
 type follower struct {
 	acknowledgedRound clock.Instant
 	isStalled         bool
+	latencies         *StoreLatencies // May be nil.
 	// hasLostEntries is true if the follower's log is shorter than the library has recorded.
 	hasLostEntries bool
 }
@@ -167,6 +172,9 @@ func (g *group) tickLeader() {
 		g.startHandover("a follower has lost entries", true)
 	} else if g.store.isDiskStalled {
 		g.startHandover("the disk is stalled", false)
+	} else if g.checkSlowness() && !l.isHandingOver {
+		g.startHandover("the store is slower than its followers: "+g.store.latencyMeter.latencies.String(), false)
+		l.isHandingOverAsSlow = l.isHandingOver
 	}
 }
 
@@ -209,6 +217,7 @@ func (g *group) acceptFollowerResponse(from topology.StoreID, response *Message)
 	switch {
 	case response.isRaft(raftpb.MsgHeartbeatResp):
 		f.acknowledgedRound, f.isStalled = max(f.acknowledgedRound, clock.Instant(response.Round)), response.IsStalled
+		f.latencies = response.Latencies
 		if response.IsUnverified {
 			g.sendVerification(from)
 		}
@@ -295,7 +304,7 @@ func (g *group) announceResignation(successor topology.StoreID) {
 	l, now := g.leadership, g.store.now
 	isRevoked := l.suspension != nil && l.suspension.areLeasesRevoked
 	message := &Message{
-		ShardId: g.id, Kind: Kind_KIND_RESIGNATION, Term: l.term, Successor: successor,
+		ShardId: g.id, Kind: Kind_KIND_RESIGNATION, Term: l.term, Successor: successor, IsSlow: l.isHandingOverAsSlow,
 		HaveLeasesEnded: now >= l.serveAfter && (isRevoked || now >= g.getLeasesEnd()),
 	}
 	g.election.successor = successor

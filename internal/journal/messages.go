@@ -94,6 +94,10 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 	}
 	s.update(func() {
 		for _, message := range envelope.Messages {
+			if message.Kind == Kind_KIND_PING || message.Kind == Kind_KIND_PONG {
+				s.handlePing(envelope.FromStore, message)
+				continue
+			}
 			group := s.groups[message.ShardId]
 			if group != nil {
 				group.handleMessage(envelope.FromStore, message)

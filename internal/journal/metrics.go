@@ -10,6 +10,7 @@ type metrics struct {
 	logBytes, elections, snapshots         prometheus.Counter
 	splits, merges                         prometheus.Counter
 	syncSeconds                            prometheus.Histogram
+	roundTripSeconds                       prometheus.Gauge
 	registerer                             prometheus.Registerer
 	collectors                             []prometheus.Collector
 }
@@ -36,7 +37,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Help:    "Duration of a group commit's write and fsync.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 14),
 	})
-	m.collectors = append(m.collectors, m.syncSeconds)
+	m.roundTripSeconds = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "tyto_journal_round_trip_seconds",
+		Help: "Round trip to the slowest of the four nearest voters, with this node's scheduling delay.",
+	})
+	m.collectors = append(m.collectors, m.syncSeconds, m.roundTripSeconds)
 	return m
 }
 

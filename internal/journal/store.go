@@ -62,6 +62,7 @@ type Store struct {
 	outbox            outbox
 	lastTick          clock.Instant
 	isDiskStalled     bool
+	latencyMeter      latencyMeter
 	outgoingSnapshots int
 }
 
@@ -79,6 +80,7 @@ func Open(config Config) (*Store, error) {
 		groups:        make(map[topology.ShardID]*group),
 		removedFloors: make(map[topology.ShardID]position),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
+		latencyMeter:  newLatencyMeter(),
 	}
 	s.snapshotLimiter = newSnapshotLimiter()
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -309,6 +311,7 @@ func (s *Store) tick(isDiskStalled bool) {
 		pause = gap - interval
 	}
 	s.lastTick, s.isDiskStalled = s.now, isDiskStalled
+	s.measureLatencies()
 	for _, group := range s.groups {
 		group.tick(pause)
 	}

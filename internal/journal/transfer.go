@@ -97,7 +97,7 @@ func (r *Replica) TransferLeadership(ctx context.Context, to topology.StoreID) e
 // the shard, so that the shards of one leader go to different nodes.
 func (g *group) listSuccessors(to topology.StoreID) []FollowerStatus {
 	successors := slices.DeleteFunc(g.listFollowers(), func(f FollowerStatus) bool {
-		return to != 0 && f.Store != to || !f.IsCaughtUp || g.leadership.getFollower(f.Store).isStalled ||
+		return to != 0 && f.Store != to || to == 0 && f.IsSlow || !f.IsCaughtUp || g.leadership.getFollower(f.Store).isStalled ||
 			!slices.Contains(g.state.Shard.Voters, f.Store)
 	})
 	if len(successors) == 0 {

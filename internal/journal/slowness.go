@@ -1,0 +1,186 @@
+package journal
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// journal/slow-nodes.md has the measurements behind these values.
+const (
+	// A latency is slow if it exceeds slowFactor times the median of the shard's followers, plus slowMargin.
+	slowFactor = 3
+	slowMargin = 3 * time.Millisecond
+	// On saturated nodes, round trips differ several times over by chance. So the limit also rises by
+	// queueingFactor times the followers' median queueing delay, as far as that exceeds queueingMargin.
+	queueingFactor = 20
+	queueingMargin = time.Millisecond
+	// minimumLifetime is how long the least round trip to a voter counts as the one without queueing.
+	minimumLifetime = 5 * time.Minute
+	// quorumPeerCount is the number of followers that a commit waits for.
+	quorumPeerCount = topology.ZoneCount * topology.VotersPerZone / 2
+	// The sync latency is the median over this many ticks.
+	minSyncSampleCount, maxSyncSampleCount = 2, 7
+	// slowTickCount is the excess of slow ticks over others at which a leader hands over.
+	slowTickCount = 5
+	// sampleLifetime exceeds the time in which a store pings every other voter.
+	sampleLifetime = 3 * time.Second
+	// A leader that is still slow confirmationDelay after its handover was not slowed by the shard's load.
+	// Without that evidence the shard has no further such handover for handoverCooldown.
+	confirmationDelay = 2 * time.Second
+	handoverCooldown  = 10 * time.Minute
+)
+
+// latencyMeter measures a store in the same way whether or not it leads, so that a leader can compare
+// itself with its followers. It is guarded by the store's mutex.
+type latencyMeter struct {
+	pingCount int
+	// roundTrips has the last sample of each voter, and minimums the least one.
+	roundTrips, minimums map[topology.StoreID]latencySample
+	// syncs has one sample for each of the last ticks in which the log was written.
+	syncs []latencySample
+	// syncTotal and syncCount cover the group commits since the last tick.
+	syncTotal time.Duration
+	syncCount int
+	// latencies is as of the last tick. It is replaced, never modified.
+	latencies *StoreLatencies
+}
+
+type latencySample struct {
+	latency time.Duration
+	time    clock.Instant
+}
+
+// slowHandover is a shard's last handover by a slow leader.
+type slowHandover struct {
+	// leader is 0 once its slowness is confirmed.
+	leader topology.StoreID
+	time   clock.Instant
+}
+
+func newLatencyMeter() latencyMeter {
+	return latencyMeter{roundTrips: make(map[topology.StoreID]latencySample), minimums: make(map[topology.StoreID]latencySample)}
+}
+
+func (m *latencyMeter) recordSync(latency time.Duration) {
+	m.syncTotal += latency
+	m.syncCount++
+}
+
+func (m *latencyMeter) recordRoundTrip(voter topology.StoreID, sample latencySample) {
+	m.roundTrips[voter] = sample
+	if minimum, found := m.minimums[voter]; !found || sample.latency <= minimum.latency || sample.time.Sub(minimum.time) > minimumLifetime {
+		m.minimums[voter] = sample
+	}
+}
+
+func (m *latencyMeter) update(now clock.Instant) {
+	if m.syncCount > 0 {
+		m.syncs = append(m.syncs[max(0, len(m.syncs)+1-maxSyncSampleCount):], latencySample{m.syncTotal / time.Duration(m.syncCount), now})
+		m.syncTotal, m.syncCount = 0, 0
+	}
+	isExpired := func(sample latencySample) bool { return now.Sub(sample.time) > sampleLifetime }
+	m.syncs = slices.DeleteFunc(m.syncs, isExpired)
+	maps.DeleteFunc(m.roundTrips, func(_ topology.StoreID, sample latencySample) bool { return isExpired(sample) })
+	maps.DeleteFunc(m.minimums, func(voter topology.StoreID, sample latencySample) bool {
+		return now.Sub(sample.time) > minimumLifetime && m.roundTrips[voter].time == 0
+	})
+	roundTrip := selectLatency(slices.Collect(maps.Values(m.roundTrips)), quorumPeerCount-1)
+	minimum := selectLatency(slices.Collect(maps.Values(m.minimums)), quorumPeerCount-1)
+	m.latencies = &StoreLatencies{RoundTripNanoseconds: roundTrip, QueueingNanoseconds: max(1, roundTrip-minimum)}
+	if len(m.syncs) >= minSyncSampleCount {
+		m.latencies.SyncNanoseconds = selectLatency(m.syncs, (len(m.syncs)-1)/2)
+	}
+}
+
+// selectLatency returns the latency at index in ascending order, at least 1 ns, or 0 if there is none.
+func selectLatency(samples []latencySample, index int) int64 {
+	if index >= len(samples) {
+		return 0
+	}
+	latencies := make([]time.Duration, len(samples))
+	for position, sample := range samples {
+		latencies[position] = sample.latency
+	}
+	slices.Sort(latencies)
+	return int64(max(1, latencies[index]))
+}
+
+// measureLatencies runs in each tick, and schedules one ping. Its round trip counts from the scheduled time,
+// because a process that is starved of CPU sends only while it runs. That time varies within the tick, so
+// that it cannot stay in phase with a CPU quota.
+func (s *Store) measureLatencies() {
+	s.latencyMeter.update(s.now)
+	s.metrics.roundTripSeconds.Set(time.Duration(s.latencyMeter.latencies.RoundTripNanoseconds).Seconds())
+	delay := rand.N(s.config.Timing.HeartbeatInterval)
+	due := time.Now().Add(delay)
+	time.AfterFunc(delay, func() { s.update(func() { s.sendPing(s.now.Add(time.Until(due))) }) })
+}
+
+// sendPing visits the voters of one shard in turn, so its cost does not depend on the size of the cluster.
+func (s *Store) sendPing(scheduledAt clock.Instant) {
+	if len(s.groups) == 0 {
+		return
+	}
+	g := s.groups[slices.Min(slices.Collect(maps.Keys(s.groups)))]
+	if voters := g.state.Shard.Voters; len(voters) > 0 && g.recovery.isComplete {
+		s.latencyMeter.pingCount++
+		s.send(voters[s.latencyMeter.pingCount%len(voters)], &Message{ShardId: g.id, Kind: Kind_KIND_PING, Round: int64(scheduledAt)})
+	}
+}
+
+func (s *Store) handlePing(from topology.StoreID, message *Message) {
+	sentAt := clock.Instant(message.Round)
+	if message.Kind == Kind_KIND_PING {
+		s.send(from, &Message{ShardId: message.ShardId, Kind: Kind_KIND_PONG, Round: message.Round})
+	} else if sentAt >= s.openedAt && sentAt <= s.now {
+		s.latencyMeter.recordRoundTrip(from, latencySample{s.now.Sub(sentAt), s.now})
+	}
+}
+
+// isSlow compares the latencies of a store with those of the leader's live followers. If all are slow, none is.
+func (g *group) isSlow(latencies *StoreLatencies) bool {
+	exceedsLimit := func(getLatency func(*StoreLatencies) int64) bool {
+		latency := time.Duration(getLatency(latencies))
+		if latency <= slowMargin {
+			return false
+		}
+		median, queueing := g.findFollowerMedian(getLatency), g.findFollowerMedian((*StoreLatencies).GetQueueingNanoseconds)
+		return median > 0 && latency > slowFactor*median+slowMargin+queueingFactor*max(0, queueing-queueingMargin)
+	}
+	return exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds) || exceedsLimit((*StoreLatencies).GetSyncNanoseconds)
+}
+
+// findFollowerMedian returns 0 if fewer than quorumPeerCount live followers know their value.
+func (g *group) findFollowerMedian(getLatency func(*StoreLatencies) int64) time.Duration {
+	var values []int64
+	for _, f := range g.leadership.followers {
+		if value := getLatency(f.latencies); value > 0 && g.isLive(f) {
+			values = append(values, value)
+		}
+	}
+	if len(values) < quorumPeerCount {
+		return 0
+	}
+	slices.Sort(values)
+	return time.Duration(values[len(values)/2])
+}
+
+// checkSlowness runs in each tick of a leader, and reports whether it should hand over.
+func (g *group) checkSlowness() bool {
+	l, last, now := g.leadership, &g.election.slowHandover, g.store.now
+	if g.isSlow(g.store.latencyMeter.latencies) {
+		l.slowTicks = min(l.slowTicks+1, slowTickCount)
+	} else {
+		l.slowTicks = max(l.slowTicks-1, 0)
+	}
+	isConfirming := now.Sub(last.time) > confirmationDelay && now.Sub(last.time) < 2*confirmationDelay
+	if previous := l.followers[last.leader]; previous != nil && isConfirming && g.isSlow(previous.latencies) {
+		last.leader = 0
+	}
+	return l.slowTicks == slowTickCount && l.suspension == nil && (last.leader == 0 || now.Sub(last.time) > handoverCooldown)
+}

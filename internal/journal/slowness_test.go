@@ -1,0 +1,92 @@
+package journal_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// delayNode delays everything that slow sends.
+func (c *testCluster) delayNode(slow *node, delay time.Duration) {
+	for _, other := range c.listOthers(slow) {
+		c.Network.SetConditions(slow.Name, other.Name, rpc.Conditions{Delay: delay})
+	}
+}
+
+// writeFor writes to shard 1 for duration, and returns the number of elections in that time.
+func (c *testCluster) writeFor(duration time.Duration) (electionCount int) {
+	firstTerm := c.getLeaderReplica(1).Status().Term
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if _, err := propose(c.getLeaderReplica(1), "key=value"); err != nil {
+			require.ErrorAs(c.test, err, new(*journal.NotLeaderError), "a handover left an outcome unknown")
+		}
+	}
+	return int(c.getLeaderReplica(1).Status().Term - firstTerm)
+}
+
+func TestSlowLeaderHandsOverOnce(t *testing.T) {
+	faults := map[string]func(*testCluster, *node, time.Duration){
+		"network": (*testCluster).delayNode,
+		"disk":    func(_ *testCluster, slow *node, delay time.Duration) { slow.Disk.SetDelay(delay) },
+	}
+	for name, inject := range faults {
+		for _, delay := range []time.Duration{10 * time.Millisecond, 200 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, "/", delay), func(t *testing.T) {
+				runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+					require.Zero(t, c.writeFor(time.Second))
+					// The second fault shows that a confirmed handover starts no cooldown.
+					var slowNodes []*node
+					for range 2 {
+						slowNodes = append(slowNodes, c.WaitForLeader(1))
+						inject(c, slowNodes[len(slowNodes)-1], delay)
+						require.Equal(t, 1, c.writeFor(3*time.Second))
+						require.Zero(t, c.writeFor(3*time.Second))
+						require.NotContains(t, listNames(slowNodes), c.WaitForLeader(1).Name)
+					}
+					for _, follower := range c.getLeaderReplica(1).Status().Followers {
+						require.Equal(t, follower.Store == slowNodes[0].StoreID || follower.Store == slowNodes[1].StoreID, follower.IsSlow)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestLeaderStaysIfAllNodesAreSlow(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 20 * time.Millisecond})
+		for _, slow := range c.Nodes {
+			slow.Disk.SetDelay(20 * time.Millisecond)
+		}
+		require.Zero(t, c.writeFor(5*time.Second))
+	})
+}
+
+func TestLeaderStaysIfTheFollowersAreQueueingToo(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		require.Zero(t, c.writeFor(2*time.Second))
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 5 * time.Millisecond})
+		require.Zero(t, c.writeFor(time.Second))
+		c.delayNode(c.WaitForLeader(1), 80*time.Millisecond)
+		require.Zero(t, c.writeFor(5*time.Second))
+	})
+}
+
+func TestSlownessThatFollowsTheLeadershipCausesOneHandover(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		electionCount := 0
+		for range 40 {
+			leader := c.WaitForLeader(1)
+			c.delayNode(leader, 30*time.Millisecond)
+			electionCount += c.writeFor(300 * time.Millisecond)
+			c.delayNode(leader, 0)
+		}
+		require.Equal(t, 1, electionCount)
+	})
+}

@@ -36,6 +36,7 @@ type leaderSession struct {
 	invalidations []queuedInvalidation
 	// unsentCount is the length of the queue's suffix that takeInvalidations will send.
 	unsentCount int
+	pace        sessionPace
 }
 
 type queuedInvalidation struct {

@@ -3,6 +3,7 @@ package coherence
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -18,6 +19,8 @@ type Leader struct {
 	term  uint64
 	epoch uint64
 	clock clock.Clock
+	// meanCommitLatency is a moving average in nanoseconds, or 0 before the first commit.
+	meanCommitLatency atomic.Int64
 
 	mutex   sync.Mutex // Guards the fields below. Callbacks run without it.
 	writes  *writeSummary
@@ -80,7 +83,8 @@ func (l *Leader) isCurrentLocked(question *Question) bool {
 
 // Renew opens or renews the session of the gateway at address until leaseExpiry, which is the expiry
 // of the leader lease (I6), and grants the requested key leases that it can. It returns the update
-// for the reply (nil if the session table is full) and the invalidations of evicted leases.
+// for the reply (nil if the session table is full) and the invalidations to send: those of evicted
+// leases, or the probe of a slow gateway.
 func (l *Leader) Renew(address string, state *SessionState, questions []Question, leaseExpiry clock.Instant) (*SessionUpdate, []Invalidation) {
 	now := l.clock.Now()
 	l.mutex.Lock()
@@ -93,6 +97,9 @@ func (l *Leader) Renew(address string, state *SessionState, questions []Question
 	// A gateway that does not acknowledge gets nothing more, which bounds its queue.
 	if len(session.invalidations) >= l.holders.limits.InvalidationCount || leaseExpiry <= now {
 		return l.holders.buildUpdate(session, 0), nil
+	}
+	if session.pace.isSlow {
+		return l.holders.buildUpdate(session, 0), l.holders.probeSession(session, now)
 	}
 	session.expiry = max(session.expiry, leaseExpiry)
 	l.holders.evictLeases(now)

@@ -123,8 +123,12 @@ func (g *writeGate) propose(replica *journal.Replica, keyHashes []uint64, comman
 		return
 	}
 	resume := func() {
+		proposedAt := g.clock.Now()
 		// Naming the term keeps the command from bypassing the leases of a later one.
 		replica.Propose(term.Term(), command, func(result any, err error) {
+			if err == nil {
+				term.RecordCommitLatency(g.clock.Now().Sub(proposedAt))
+			}
 			// A command with an unknown outcome may still be applied, so it never finishes.
 			if !errors.Is(err, journal.ErrOutcomeUnknown) {
 				term.FinishWrite(keyHashes)
@@ -165,9 +169,11 @@ func (g *writeGate) revokeLeases(ctx context.Context, replica *journal.Replica) 
 // without such a reply its session lease expires.
 func (t *leaderTerm) sendInvalidations(invalidations []coherence.Invalidation) {
 	t.gate.invalidationCount.Add(float64(len(invalidations)))
+	sentAt := t.gate.clock.Now()
 	for _, invalidation := range invalidations {
 		request := &InvalidateRequest{ShardId: t.shard, Update: invalidation.Update}
 		invalidateMethod.Go(t.gate.transport, invalidation.Address, request, invalidationTimeout, func(state *coherence.SessionState, err error) {
+			t.RecordRoundTrip(invalidation, t.gate.clock.Now().Sub(sentAt))
 			if err == nil {
 				t.Acknowledge(state)
 				t.resumeWaiters()

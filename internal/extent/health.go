@@ -24,8 +24,17 @@ const (
 	// errorPenalty is how long a disk is avoided after an error. If the cause lasts, the transport or
 	// the cluster map reports it by then.
 	errorPenalty = 2 * time.Second
-	// maxLagCount is the number of consecutive late responses that marks a disk as slow.
-	maxLagCount = 3
+	// slowLagScore is the sum of lags that marks a disk as slow. A timely response halves the sum.
+	slowLagScore = 3 * lagSevere
+)
+
+// lag rates one response against those of other disks.
+type lag int
+
+const (
+	lagNone   lag = 0
+	lagMild   lag = 1
+	lagSevere lag = 4
 )
 
 // healthTracker remembers which disks failed or lagged recently, so that requests avoid them
@@ -38,7 +47,7 @@ type healthTracker struct {
 }
 
 type diskHealth struct {
-	lagCount int
+	lagScore lag
 	expiries [conditionCount]time.Time
 }
 
@@ -101,16 +110,16 @@ func (h *healthTracker) recordError(disk topology.DiskID, err error) {
 	}
 }
 
-// recordPace counts the consecutive responses of disk that lagged behind those of other disks.
-func (h *healthTracker) recordPace(disk topology.DiskID, isLagging bool, penalty time.Duration) {
-	if !isLagging && h.getHealth(disk).lagCount == 0 {
+// recordPace avoids disk for penalty if its recent responses lagged behind those of other disks.
+func (h *healthTracker) recordPace(disk topology.DiskID, value lag, penalty time.Duration) {
+	if value == lagNone && h.getHealth(disk).lagScore == 0 {
 		return
 	}
 	h.updateHealth(disk, func(health *diskHealth) {
-		health.lagCount++
-		if !isLagging {
-			health.lagCount = 0
-		} else if health.lagCount >= maxLagCount {
+		health.lagScore = min(health.lagScore+value, slowLagScore)
+		if value == lagNone {
+			health.lagScore /= 2
+		} else if health.lagScore == slowLagScore {
 			health.expiries[conditionSlow] = time.Now().Add(penalty)
 		}
 	})

@@ -49,9 +49,10 @@ const (
 
 	timeoutPenalty = 5 * time.Second
 	lagPenalty     = 20 * time.Second
-	// A response lags if it takes lagFactor times as long as the one before it, plus lagMargin.
-	lagFactor = 2
-	lagMargin = 5 * time.Millisecond
+	// A response lags if it takes lagFactor times as long as the one before it, plus a margin.
+	lagFactor       = 2
+	mildLagMargin   = 2 * time.Millisecond
+	severeLagMargin = 5 * time.Millisecond
 )
 
 // lane sends the requests of a queue in batches to one extent at a time, with one batch in flight.
@@ -318,11 +319,25 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	}
 	if !l.isBackground() {
 		for index, disk := range attempt.acknowledged {
-			isLagging := index == writeReplicaCount-1 && latency > lagFactor*attempt.latencies[index-1]+lagMargin
-			health.recordPace(disk, isLagging, lagPenalty)
+			health.recordPace(disk, attempt.getLag(index), lagPenalty)
 		}
 	}
 	return true, nil
+}
+
+// getLag rates the response at index. Only the last one delays the batch.
+func (a *attempt) getLag(index int) lag {
+	if index < writeReplicaCount-1 {
+		return lagNone
+	}
+	switch excess := a.latencies[index] - lagFactor*a.latencies[index-1]; {
+	case excess > severeLagMargin:
+		return lagSevere
+	case excess > mildLagMargin:
+		return lagMild
+	default:
+		return lagNone
+	}
 }
 
 func (a *attempt) getMissingDisks() []topology.DiskID {

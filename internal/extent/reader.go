@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,10 +49,11 @@ type ReaderConfig struct {
 
 // Reader fetches and verifies blocks. It is safe for concurrent use, and has no goroutine of its own.
 type Reader struct {
-	config ReaderConfig
-	client *Client
-	health *healthTracker
-	budget *semaphore.Weighted
+	config    ReaderConfig
+	client    *Client
+	health    *healthTracker
+	budget    *semaphore.Weighted
+	latencies readLatencies
 	// Moving averages in nanoseconds.
 	smallLatency, bulkLatency atomic.Int64
 
@@ -107,7 +109,8 @@ func NewReader(config ReaderConfig) *Reader {
 	client := NewClient(config.Transport, config.View)
 	return &Reader{
 		config: config, client: client, health: newHealthTracker(client), budget: semaphore.NewWeighted(readBudgetBytes),
-		flights: make(map[cacheKey]*flight), locations: newLocationCache(),
+		latencies: readLatencies{origin: time.Now()},
+		flights:   make(map[cacheKey]*flight), locations: newLocationCache(),
 		fetches:      newCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
 		fetchedBytes: newCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
 		hedges:       newCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
@@ -213,21 +216,38 @@ func (r *Reader) readRecentBlock(blocks blockRange) (block []byte) {
 	return block
 }
 
-// rankReplicas orders disks by health, then by distance. Ties depend on the frame, so that one
-// replica in each zone caches it.
-func (r *Reader) rankReplicas(disks []topology.DiskID, segment *Segment, now time.Time) []topology.DiskID {
+// rankReplicas orders disks by health, then by latency, then by distance. Ties depend on the frame, so
+// that one replica in each zone caches it. bypassed is a disk that would be first but for its latency, or 0.
+func (r *Reader) rankReplicas(disks []topology.DiskID, segment *Segment, now time.Time) (ranked []topology.DiskID, bypassed topology.DiskID) {
 	snapshot, self := r.config.View.Snapshot(), r.config.View.Self()
-	ranks := make([]uint64, 0, 8)
+	ranks, bestPlainRank := make([]uint64, 0, 8), uint64(math.MaxUint64)
 	for _, disk := range disks {
-		rank := uint64(r.health.getCondition(disk, now))<<2 | uint64(getDistance(snapshot, self, disk))
-		ranks = append(ranks, rank<<56|uint64(mixSeed(segment.ExtentId, segment.Offset, uint64(disk))>>8)<<32|uint64(disk))
+		rank := uint64(r.health.getCondition(disk, now))<<4 | uint64(getDistance(snapshot, self, disk))
+		rank = rank<<56 | uint64(mixSeed(segment.ExtentId, segment.Offset, uint64(disk))>>8)<<32 | uint64(disk)
+		ranks, bestPlainRank = append(ranks, rank|uint64(r.latencies.getSlowness(disk, now))<<58), min(bestPlainRank, rank)
 	}
 	slices.Sort(ranks)
-	ranked := make([]topology.DiskID, len(ranks))
+	ranked = make([]topology.DiskID, len(ranks))
 	for index, rank := range ranks {
 		ranked[index] = topology.DiskID(rank)
 	}
-	return ranked
+	if len(ranked) > 0 && ranked[0] != topology.DiskID(bestPlainRank) {
+		bypassed = topology.DiskID(bestPlainRank)
+	}
+	return ranked, bypassed
+}
+
+// probeReplica repeats a small read at a slow disk, if that is due, only to measure its latency.
+func (r *Reader) probeReplica(disk topology.DiskID, request *ReadRequest, now time.Time) {
+	if !r.latencies.startProbe(disk, now) {
+		return
+	}
+	request.Disk = disk
+	readMethod.Go(r.config.Transport, r.client.findAddress(disk), request, readTimeout, func(_ *ReplicaResponse, err error) {
+		if err == nil {
+			r.latencies.recordRead(disk, now)
+		}
+	})
 }
 
 type readResult struct {
@@ -248,12 +268,16 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		request.WriteId, request.BlockIndex = blocks.writeID[:], uint64(blocks.getSequenceIndex(0))
 	}
 	method, meanLatency, margin := readMethod, &r.smallLatency, smallHedgeMargin
-	if blocks.count > maxSmallSize/BlockSize {
+	isSmall := blocks.count <= maxSmallSize/BlockSize
+	if !isSmall {
 		method, meanLatency, margin = readMethod.WithClass(rpc.ClassBulk), &r.bulkLatency, bulkHedgeMargin
 	}
 	hedgeDelay := min(hedgeFactor*time.Duration(meanLatency.Load())+margin, maxHedgeDelay)
 	startedAt := time.Now()
-	disks = r.rankReplicas(disks, blocks.segment, startedAt)
+	disks, bypassed := r.rankReplicas(disks, blocks.segment, startedAt)
+	if bypassed != 0 && isSmall {
+		r.probeReplica(bypassed, request, startedAt)
+	}
 	results := make(chan readResult, len(disks))
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
@@ -262,9 +286,12 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 	var missing []topology.DiskID
 	for sentCount, receivedCount := 0, 0; receivedCount < len(disks) && len(missing) < maxMissingCount; {
 		if sentCount < len(disks) {
-			disk := disks[sentCount]
+			disk, sentAt := disks[sentCount], time.Now()
 			request.Disk = disk
 			method.GoWithBuffer(r.config.Transport, r.client.findAddress(disk), request, readTimeout, func(response *ReplicaResponse, buffer rpc.ResponseBuffer, err error) {
+				if isSmall && err == nil {
+					r.latencies.recordRead(disk, sentAt)
+				}
 				results <- readResult{disk, response.GetData(), buffer, checkStatus(disk, response.GetStatus(), err)}
 			})
 			if sentCount++; sentCount > 1 {
@@ -287,10 +314,14 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 			verified.buffer = result.buffer
 			latency := time.Since(startedAt)
 			meanLatency.Add((int64(min(latency, hedgeDelay)) - meanLatency.Load()) / 16)
-			if margin == smallHedgeMargin {
+			if isSmall {
 				r.config.Throttle.observe(signalFetch, latency)
 			}
-			r.health.recordPace(disks[0], receivedCount == 1 && result.disk != disks[0], slowReadPenalty)
+			firstLag := lagNone
+			if receivedCount == 1 && result.disk != disks[0] {
+				firstLag = lagSevere
+			}
+			r.health.recordPace(disks[0], firstLag, slowReadPenalty)
 			r.reportMissing(blocks.segment, missing)
 			return nil
 		case result.err == nil:

@@ -2,6 +2,7 @@ package extent_test
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -209,5 +210,32 @@ func TestReadOfARecentLocalAppendIsVerifiedAndNeedsNoRPC(t *testing.T) {
 		object.Owner.WriteID = extent.NewWriteID()
 		_, err := node.Read(object)
 		require.Error(t, err)
+	})
+}
+
+func TestReaderAvoidsAReplicaThatIsTooMildlySlowForHedges(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object, node := writeFiveCopies(gateway, 5000), cluster.Nodes[1]
+		// readFor returns the latencies of uncached reads.
+		readFor := func(duration time.Duration) (latencies []time.Duration) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+				startedAt := time.Now()
+				node.RequireReadable(object)
+				latencies = append(latencies, time.Since(startedAt))
+			}
+			return latencies
+		}
+		const remoteDelay = 200 * time.Microsecond
+		for _, remote := range cluster.Nodes[3:] {
+			cluster.Network.SetConditions(remote.Name, node.Name, rpc.Conditions{Delay: remoteDelay})
+		}
+		cluster.Network.SetConditions(gateway.Name, node.Name, rpc.Conditions{Delay: 3500 * time.Microsecond})
+		readFor(time.Second)
+		// The probes of the slow replica delay no read.
+		require.Less(t, slices.Max(readFor(3*time.Second)), time.Millisecond)
+
+		cluster.Network.SetConditions(gateway.Name, node.Name, rpc.Conditions{})
+		readFor(time.Second)
+		require.Less(t, slices.Max(readFor(time.Second)), remoteDelay)
 	})
 }

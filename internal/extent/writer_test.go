@@ -370,3 +370,19 @@ func TestFifthCopyIsIntactWhenTheFirstExtentWinsAHedge(t *testing.T) {
 		require.True(t, bytes.Equal(cluster.ReadReplica(disks[0], first.GetExtent()), cluster.ReadReplica(disks[4], first.GetExtent())))
 	})
 }
+
+func TestWriterAvoidsMildlySlowAndIntermittentlySlowDisks(t *testing.T) {
+	patterns := map[string][]time.Duration{"mild": {2 * time.Millisecond}, "intermittent": {20 * time.Millisecond, 20 * time.Millisecond, 0}}
+	for name, delays := range patterns {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+				slowDisk := gateway.Write(100).Segments[0].Disks[0]
+				for index := range 12 {
+					cluster.GetDisk(slowDisk).SetDelay(delays[index%len(delays)])
+					gateway.Write(100)
+				}
+				require.NotContains(t, gateway.Write(100).Segments[0].Disks, slowDisk)
+			})
+		})
+	}
+}

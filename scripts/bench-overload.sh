@@ -1,32 +1,75 @@
 #!/usr/bin/env bash
-# Measures the peak rate of a running `tyto dev` cluster, and then offers three times that rate. The
-# overload needs many connections, because a connection carries one request at a time.
+# Measures the peak rate of `mixed` on one cluster, and offers three times that rate to another. The overload
+# needs many connections, because a connection carries one request at a time. The script runs bench.sh with
+# itself as the GENERATOR, to add each node's peak memory and the number of elections to the report.
 #
-# Environment:
-#   PEAK_CONNECTIONS=2048 OVERLOAD_CONNECTIONS=18000 TYTO=bin/tyto
+#   scripts/bench-overload.sh [TARGET...] [-- flags of tyto bench]
+#
+# Environment, besides that of bench.sh:
+#   PEAK_CONNECTIONS=2048 OVERLOAD_CONNECTIONS=18000
+#   TYTO=bin/tyto   executable that generates the load
 set -euo pipefail
 
-[[ -f ${1:-} ]] || { echo "usage: $0 CLUSTER_JSON [flags of tyto bench]" >&2; exit 2; }
-cluster_file=$1
-bench_flags=(--cluster "$cluster_file" --json --quiet --read-back=false "${@:2}")
+tyto=${TYTO:-bin/tyto}
 
-# run_step CONNECTIONS RATE
-run_step() {
-  "${TYTO:-bin/tyto}" bench "${bench_flags[@]}" --connections "$1" --rate "$2" |
-    jq --compact-output '{wrong_answers} + (.steps[0] | {
-      offered: (.target_rate | round), served: (.requests_per_second | round), served_puts: (.latencies.PUT.count / .seconds | round),
-      unsent, error_counts,
-      server_us: (.server_cpu_us_per_request | round), resident_mib: (.server_memory_bytes / 1048576 | round), longest_gap_ms})'
-}
-
+# count_elections CLUSTER_JSON prints the terms that were won, except the first of a shard that a split made.
 count_elections() {
-  jq --raw-output '.nodes[].admin_endpoint + "/metrics"' "$cluster_file" | xargs curl --silent |
-    awk '/^tyto_journal_elections_won_total/ { sum += $2 } END { print sum }'
+  jq --raw-output '.nodes[].admin_endpoint + "/metrics"' "$1" | xargs curl --silent | awk '
+    $1 == "tyto_journal_elections_won_total" { won += $2 }
+    $1 == "tyto_journal_applied_splits_total" && $2 > splits { splits = $2 }
+    END { print won - splits }'
 }
 
-peak=$(run_step "${PEAK_CONNECTIONS:-2048}" max)
-echo "peak: $peak"
-elections_before=$(count_elections)
-overload=$(run_step "${OVERLOAD_CONNECTIONS:-18000}" "$(jq '.served * 3' <<<"$peak")")
-echo "overload: $overload"
-echo "leader changes: $(($(count_elections) - elections_before))"
+if [[ ${1:-} == bench ]]; then
+  # The controller balances the leaders of a new cluster, and those transfers are not caused by load.
+  elections_before=-1
+  until elections=$(count_elections "$3") && ((elections == elections_before)); do
+    elections_before=$elections
+    sleep "$SETTLE_SECONDS"
+  done
+  report=$("$tyto" "$@") || exit_code=$?
+  resident_kib=$(jq '.nodes[].pid' "$3" | xargs -I{} awk '$1 == "VmHWM:" { print $2 }' /proc/{}/status | sort --numeric-sort | tail -1)
+  jq --argjson elections $(($(count_elections "$3") - elections_before)) --argjson resident_mib $((resident_kib / 1024)) \
+    '. + {$elections, $resident_mib}' <<<"$report"
+  exit "${exit_code:-0}"
+fi
+
+targets=()
+while (($# > 0)) && [[ $1 != -- ]]; do
+  targets+=("$1")
+  shift
+done
+((${#targets[@]} > 0)) || targets=("$tyto")
+bench_flags=(--objects 20000 --read-back=false --duration 5s ${2+"${@:2}"})
+output_directory=${OUTPUT_DIRECTORY:-bin/bench-overload}
+exit_code=0
+
+# run_step NAME TARGET FLAGS...
+run_step() {
+  RUNS=1 GENERATOR=$0 OUTPUT_DIRECTORY=$output_directory/$1 "$(dirname "$0")/bench.sh" "$2" -- "${@:3}" "${bench_flags[@]}" >/dev/null || exit_code=1
+}
+
+results=()
+for ((run = 1; run <= ${RUNS:-3}; run++)); do
+  for index in "${!targets[@]}"; do
+    name=target$index-run$run
+    reports=("$output_directory/$name"-{peak,overload}/target0-run1.json)
+    SETTLE_SECONDS=0 run_step "$name-peak" "${targets[index]}" --rate max --connections "${PEAK_CONNECTIONS:-2048}" --warmup 2s
+    # A node enforces its slots after two seconds of excess demand.
+    SETTLE_SECONDS=4 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \
+      --connections "${OVERLOAD_CONNECTIONS:-18000}" --warmup 3s
+    results+=("$(jq --raw-output --slurp '
+      def get_rate($class): .latencies[$class].count / .requests * .requests_per_second;
+      .[0].steps[0] as $peak | .[1].steps[0] as $overload | ($overload.error_counts["503 SlowDown"] // 0) as $refused |
+      [.[0].target, ($peak.requests_per_second | round), ($overload.requests_per_second | round),
+       "\(100 * $overload.requests_per_second / $peak.requests_per_second | round)%",
+       "\(100 * ($overload | get_rate("PUT")) / ($peak | get_rate("PUT")) | round)%",
+       $refused, $overload.errors - $refused, .[0].resident_mib, .[1].resident_mib, .[1].elections, (map(.wrong_answers) | add)]
+      | join(" | ")' "${reports[@]}")")
+  done
+done
+
+echo "Requests/s at the peak and at three times that rate, one line for each run. MiB is the highest resident size of any node."
+echo "target | peak | served | of peak | PUTs of peak | SlowDown | other errors | MiB at peak | MiB | elections | wrong"
+printf '%s\n' "${results[@]}" | sort --stable --field-separator '|' --key 1,1
+exit "$exit_code"

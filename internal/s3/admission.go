@@ -13,20 +13,16 @@ const (
 	maxActiveRequests = 16384
 	// slotsPerThread is several times the concurrency at which a scheduler thread is saturated.
 	slotsPerThread = 128
-	// overloadDelay is how long demand may exceed the slots before they are enforced. It is longer than
-	// a failover, so the requests that pile up behind one are delayed but not refused.
-	overloadDelay = 2 * time.Second
 	// A request holds its slot for one or two periods at most. After that it is waiting for a slow
 	// client or a failed shard rather than using the node, and must not keep others out. A period must
 	// exceed the latency with every slot in use, or the slots limit nothing.
 	readSlotPeriod  = 125 * time.Millisecond
 	writeSlotPeriod = time.Second
-	// queueTimeout also paces refusals, each of which costs a fifth of a request's CPU. Together with
-	// the timeout of package object, it is under five seconds.
+	// queueTimeout and the timeout of package object are together under five seconds.
 	queueTimeout = 400 * time.Millisecond
 	// Once the oldest waiter has waited for maxFairWait, the newest goes first, so that the requests that
 	// do get served are served quickly.
-	maxFairWait = 50 * time.Millisecond
+	maxFairWait = 10 * time.Millisecond
 )
 
 // limit counts a resource that requests hold.
@@ -45,11 +41,9 @@ func (l *limit) release(amount int64) { l.used.Add(-amount) }
 type gate struct {
 	slotCount  int
 	slotPeriod time.Duration
-	origin     time.Time
-	// demand counts the requests that are admitted or waiting.
-	demand limit
-	// relaxedAt is about the last time, since origin, at which demand fitted into the slots.
-	relaxedAt atomic.Int64
+	// demand counts the requests that are admitted, or wait for a slot or for their refusal.
+	demand   limit
+	overload *overloadDetector
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -74,39 +68,42 @@ type ticket struct {
 	period int64
 }
 
-func newGate(slotCount int, slotPeriod time.Duration) *gate {
-	return &gate{slotCount: slotCount, slotPeriod: slotPeriod, origin: time.Now()}
+// newGates returns two gates with slotCount slots each, which share one overloadDetector.
+func newGates(slotCount int) (readGate, writeGate *gate) {
+	overload := &overloadDetector{origin: time.Now(), maxDemand: int64(slotCount)}
+	readGate = &gate{slotCount: slotCount, slotPeriod: readSlotPeriod, overload: overload}
+	writeGate = &gate{slotCount: slotCount, slotPeriod: writeSlotPeriod, overload: overload}
+	overload.demands = [2]*limit{&readGate.demand, &writeGate.demand}
+	return readGate, writeGate
 }
 
-// enter admits a request that arrived at now, or refuses it within queueTimeout.
+// enter admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.
 func (g *gate) enter(now time.Time) (_ ticket, isAdmitted bool) {
-	demand, isAdmitted := g.demand.tryAcquire(1, maxActiveRequests)
-	if !isAdmitted {
+	if _, isAdmitted = g.demand.tryAcquire(1, maxActiveRequests); !isAdmitted {
 		return ticket{}, false
 	}
-	elapsed := now.Sub(g.origin)
-	sinceRelaxed := elapsed - time.Duration(g.relaxedAt.Load())
-	if demand <= int64(g.slotCount) {
-		if sinceRelaxed > overloadDelay/100 {
-			g.relaxedAt.Store(int64(elapsed))
-		}
-	} else if sinceRelaxed > overloadDelay {
-		period := g.waitForSlot(now)
-		if period == 0 {
-			g.demand.release(1)
-			return ticket{}, false
-		}
+	if !g.overload.checkOverload(now) {
+		return ticket{gate: g}, true
+	}
+	if period := g.waitForSlot(now); period != 0 {
+		g.overload.countAdmission()
 		return ticket{g, period}, true
 	}
-	return ticket{gate: g}, true
+	time.Sleep(time.Until(now.Add(g.overload.getRefusalDelay())))
+	g.demand.release(1)
+	return ticket{}, false
 }
 
 // waitForSlot returns the period of the slot, or 0 after queueTimeout.
 func (g *gate) waitForSlot(now time.Time) (period int64) {
-	self := &waiter{arrival: now, granted: make(chan int64, 1)}
 	g.mutex.Lock()
+	if g.grantSlotsLocked(); g.current+g.previous < g.slotCount {
+		defer g.mutex.Unlock()
+		g.current++
+		return g.period
+	}
+	self := &waiter{arrival: now, granted: make(chan int64, 1)}
 	element := g.waiters.PushBack(self)
-	g.grantSlotsLocked()
 	g.mutex.Unlock()
 	select {
 	case period = <-self.granted:
@@ -125,7 +122,7 @@ func (g *gate) waitForSlot(now time.Time) (period int64) {
 
 func (g *gate) grantSlotsLocked() {
 	now := time.Now()
-	period := int64(now.Sub(g.origin)/g.slotPeriod) + 1
+	period := int64(now.Sub(g.overload.origin)/g.slotPeriod) + 1
 	for range min(period-g.period, 2) {
 		g.current, g.previous = 0, g.current
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +25,8 @@ type gateResults struct {
 // offerLoad sends one request each interval for duration, and records those of the last second. The
 // load continues for queueTimeout, so that no recorded request sees it end.
 func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index int)) *gateResults {
-	g, results, end := newGate(testSlotCount, readSlotPeriod), &gateResults{}, time.Now().Add(duration)
+	g, _ := newGates(testSlotCount)
+	results, end := &gateResults{}, time.Now().Add(duration)
 	var requests sync.WaitGroup
 	for index := 0; time.Now().Before(end.Add(queueTimeout)); index++ {
 		requests.Go(func() {
@@ -67,8 +69,57 @@ func TestGateShedsSustainedOverload(t *testing.T) {
 		require.InDelta(t, 1000, len(actual.served), 100)
 		require.InDelta(t, 2000, len(actual.refused), 100)
 		require.Less(t, actual.served[len(actual.served)*9/10], 2*testSlotCount*time.Millisecond)
-		require.Equal(t, queueTimeout, slices.Max(actual.refused))
+		require.GreaterOrEqual(t, slices.Min(actual.refused), queueTimeout)
+		require.LessOrEqual(t, slices.Max(actual.refused), maxRefusalDelay)
 	})
+}
+
+func TestClientsWithoutBackoffGetFewRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _ := newGates(testSlotCount)
+		serve, start := startBackend(), time.Now()
+		var servedCount, refusedCount atomic.Int64
+		var clients sync.WaitGroup
+		for range 300 {
+			clients.Go(func() {
+				for time.Since(start) < 20*time.Second {
+					admission, isAdmitted := g.enter(time.Now())
+					counter := &refusedCount
+					if isAdmitted {
+						serve(0)
+						admission.leave()
+						counter = &servedCount
+					}
+					if elapsed := time.Since(start); elapsed > 10*time.Second && elapsed < 20*time.Second {
+						counter.Add(1)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		require.InDelta(t, 10000, servedCount.Load(), 100)
+		// Refusals after queueTimeout would number 7,000.
+		require.InEpsilon(t, 10000/admissionsPerRefusal, refusedCount.Load(), 0.25)
+	})
+}
+
+func TestOverloadOutlastsDipsInDemandAndThenEnds(t *testing.T) {
+	readGate, writeGate := newGates(testSlotCount)
+	now := readGate.overload.origin
+	sampleDemand := func(demand int64, duration time.Duration) (isOverloaded bool) {
+		readGate.demand.used.Store(demand / 2)
+		writeGate.demand.used.Store(demand / 2)
+		for end := now.Add(duration); now.Before(end); {
+			now = now.Add(sampleInterval)
+			isOverloaded = readGate.overload.checkOverload(now)
+		}
+		return isOverloaded
+	}
+	require.False(t, sampleDemand(2*testSlotCount, 1500*time.Millisecond))
+	require.False(t, sampleDemand(0, 100*time.Millisecond))
+	require.True(t, sampleDemand(2*testSlotCount, time.Second))
+	require.True(t, sampleDemand(0, time.Second))
+	require.False(t, sampleDemand(testSlotCount, time.Second))
 }
 
 func TestGateRefusesNothingDuringFailover(t *testing.T) {

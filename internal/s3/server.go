@@ -76,8 +76,7 @@ func NewServer(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
-	slotCount := slotsPerThread * runtime.GOMAXPROCS(0)
-	s.readGate, s.writeGate = newGate(slotCount, readSlotPeriod), newGate(slotCount, writeSlotPeriod)
+	s.readGate, s.writeGate = newGates(slotsPerThread * runtime.GOMAXPROCS(0))
 	s.calls.New = func() any { return new(call) }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{

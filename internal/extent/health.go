@@ -26,6 +26,12 @@ const (
 	errorPenalty = 2 * time.Second
 	// slowLagScore is the sum of lags that marks a disk as slow. A timely response halves the sum.
 	slowLagScore = 3 * lagSevere
+	// Each retry of a slow disk delays requests. So its penalty grows by penaltyGrowth if it is slow again
+	// within probationCount timely responses, up to maxPenaltyFactor times the first and maxSlowPenalty.
+	penaltyGrowth    = 4
+	maxPenaltyFactor = 16
+	maxSlowPenalty   = 2 * time.Minute
+	probationCount   = 32
 )
 
 // lag rates one response against those of other disks.
@@ -49,6 +55,22 @@ type healthTracker struct {
 type diskHealth struct {
 	lagScore lag
 	expiries [conditionCount]time.Time
+	// probation is the number of timely responses after which penaltyFactor no longer applies.
+	probation     int
+	penaltyFactor time.Duration
+}
+
+func (d *diskHealth) markSlow(penalty time.Duration) {
+	now, expiry := time.Now(), &d.expiries[conditionSlow]
+	if d.probation == 0 {
+		d.penaltyFactor = 1
+	} else if now.After(*expiry) {
+		d.penaltyFactor = min(d.penaltyFactor*penaltyGrowth, maxPenaltyFactor)
+	}
+	d.probation = probationCount
+	if end := now.Add(min(penalty*d.penaltyFactor, maxSlowPenalty)); end.After(*expiry) {
+		*expiry = end
+	}
 }
 
 func newHealthTracker(client *Client) *healthTracker {
@@ -92,6 +114,13 @@ func (h *healthTracker) markNode(node *topology.Node, value condition, duration 
 	}
 }
 
+// recordSilence avoids the disks of a node that has not answered in time.
+func (h *healthTracker) recordSilence(node *topology.Node, penalty time.Duration) {
+	for _, disk := range node.GetDisks() {
+		h.updateHealth(disk.Id, func(health *diskHealth) { health.markSlow(penalty) })
+	}
+}
+
 // recordError marks the disk or the node that err shows to be at fault.
 func (h *healthTracker) recordError(disk topology.DiskID, err error) {
 	switch {
@@ -112,15 +141,15 @@ func (h *healthTracker) recordError(disk topology.DiskID, err error) {
 
 // recordPace avoids disk for penalty if its recent responses lagged behind those of other disks.
 func (h *healthTracker) recordPace(disk topology.DiskID, value lag, penalty time.Duration) {
-	if value == lagNone && h.getHealth(disk).lagScore == 0 {
+	if health := h.getHealth(disk); value == lagNone && health.lagScore == 0 && health.probation == 0 {
 		return
 	}
 	h.updateHealth(disk, func(health *diskHealth) {
 		health.lagScore = min(health.lagScore+value, slowLagScore)
 		if value == lagNone {
-			health.lagScore /= 2
+			health.lagScore, health.probation = health.lagScore/2, max(health.probation-1, 0)
 		} else if health.lagScore == slowLagScore {
-			health.expiries[conditionSlow] = time.Now().Add(penalty)
+			health.markSlow(penalty)
 		}
 	})
 }

@@ -17,6 +17,8 @@ type laneProfile struct {
 	maxBatchBytes int
 	// minHedgeDelay is the least time for which an append waits for a lagging replica.
 	minHedgeDelay time.Duration
+	// earlyHedgeDelay, if not 0, shortens that time to this plus earlyHedgeFactor times the lane's mean latency.
+	earlyHedgeDelay time.Duration
 	// After a batch of n frames, the next starts no earlier than (n-1) * lingerPerFrame after it did.
 	// A lone writer never waits, and a busy lane amortizes its fsyncs; see journal/append-batching.md.
 	lingerPerFrame time.Duration
@@ -25,8 +27,11 @@ type laneProfile struct {
 }
 
 var (
-	smallProfile = laneProfile{class: rpc.ClassData, maxBatchBytes: 2 << 20, minHedgeDelay: 150 * time.Millisecond, lingerPerFrame: time.Millisecond}
-	bulkProfile  = laneProfile{
+	smallProfile = laneProfile{
+		class: rpc.ClassData, maxBatchBytes: 2 << 20, minHedgeDelay: 150 * time.Millisecond,
+		earlyHedgeDelay: 30 * time.Millisecond, lingerPerFrame: time.Millisecond,
+	}
+	bulkProfile = laneProfile{
 		class: rpc.ClassBulk, maxBatchBytes: MaxSegmentSize + BlockSize, minHedgeDelay: 400 * time.Millisecond, fifthCopyTimeout: 500 * time.Millisecond,
 	}
 	// Compaction does not hedge: its delays come from the throttle, and each piece has a timeout.
@@ -43,6 +48,7 @@ const (
 	allocationTimeout = 3500 * time.Millisecond
 	// silentHedgeDelay applies while no replica has answered, when overload is as likely as a failure.
 	silentHedgeDelay = time.Second
+	earlyHedgeFactor = 8
 	// maxAttempts bounds the extents that one batch is sent to.
 	maxAttempts   = 12
 	retryInterval = 10 * time.Millisecond
@@ -66,6 +72,8 @@ type lane struct {
 	requests []*appendRequest
 	batch    []byte
 	timer    *time.Timer
+	// meanLatency is a moving average over the durable attempts.
+	meanLatency time.Duration
 	// results has room for every response of one batch. It is replaced if any may still arrive.
 	results chan appendResult
 }
@@ -88,7 +96,7 @@ type appendResult struct {
 }
 
 func newLane(writer *Writer, queue *appendQueue, profile *laneProfile) *lane {
-	return &lane{writer: writer, queue: queue, profile: profile, timer: time.NewTimer(0)}
+	return &lane{writer: writer, queue: queue, profile: profile, timer: time.NewTimer(0), meanLatency: profile.minHedgeDelay / earlyHedgeFactor}
 }
 
 func (l *lane) isBackground() bool { return l.profile.class == rpc.ClassBackground }
@@ -308,12 +316,13 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	attempt.latencies = append(attempt.latencies, latency)
 	if len(attempt.acknowledged) < writeReplicaCount {
 		// The replicas that have answered show what the current load allows.
-		attempt.hedgeAt = attempt.startedAt.Add(max(l.profile.minHedgeDelay, 4*latency))
+		attempt.hedgeAt = attempt.startedAt.Add(max(l.getMinHedgeDelay(), 4*latency))
 		return false, nil
 	}
 	if attempt.extent.hasOutlivedLease() {
 		return false, fmt.Errorf("extent %v is older than %v", ID(attempt.extent.row.Id), extentLease)
 	}
+	l.meanLatency += (latency - l.meanLatency) / 32
 	if l.profile.class == rpc.ClassData {
 		l.writer.config.Throttle.observe(signalAppend, latency)
 	}
@@ -323,6 +332,13 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 		}
 	}
 	return true, nil
+}
+
+func (l *lane) getMinHedgeDelay() time.Duration {
+	if l.profile.earlyHedgeDelay == 0 {
+		return l.profile.minHedgeDelay
+	}
+	return min(l.profile.earlyHedgeDelay+earlyHedgeFactor*l.meanLatency, l.profile.minHedgeDelay)
 }
 
 // getLag rates the response at index. Only the last one delays the batch.
@@ -357,12 +373,12 @@ func (l *lane) markLate(late *attempt) {
 	missingByZone := make(map[string]int)
 	for _, disk := range late.getMissingDisks() {
 		_, node := snapshot.FindDisk(disk)
-		l.writer.health.markNode(node, conditionSlow, timeoutPenalty)
+		l.writer.health.recordSilence(node, timeoutPenalty)
 		missingByZone[node.GetZone()]++
 	}
 	for _, node := range snapshot.Nodes {
 		if len(missingByZone) == 1 && missingByZone[node.Zone] == topology.CopiesPerWriteZone {
-			l.writer.health.markNode(node, conditionSlow, timeoutPenalty)
+			l.writer.health.recordSilence(node, timeoutPenalty)
 		}
 	}
 }

@@ -386,3 +386,27 @@ func TestWriterAvoidsMildlySlowAndIntermittentlySlowDisks(t *testing.T) {
 		})
 	}
 }
+
+func TestWriterHedgesEarlyAndRarelyRetriesASlowNode(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		// Short extents give the writer many occasions to choose the node again.
+		gateway.Writer.Close()
+		gateway.Writer = gateway.StartWriter(extent.WriterConfig{MaxExtentAge: time.Second})
+		for range 100 {
+			gateway.Write(100)
+		}
+		slow := cluster.GetOwner(gateway.Write(100).Segments[0].Disks[0])
+		cluster.Network.SetConditions(slow.Name, gateway.Name, rpc.Conditions{Delay: 200 * time.Millisecond})
+		delayedCount := 0
+		for end := time.Now().Add(90 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+			startedAt := time.Now()
+			gateway.Write(100)
+			require.Less(t, time.Since(startedAt), 50*time.Millisecond)
+			if time.Since(startedAt) > 10*time.Millisecond {
+				delayedCount++
+			}
+		}
+		// The penalties last 5, 20 and 80 s. With 5 s each, about 13 writes are delayed.
+		require.LessOrEqual(t, delayedCount, 3)
+	})
+}

@@ -41,9 +41,21 @@ type services struct {
 
 func (n *Node) startServices(view *topology.View) *services {
 	s := &services{node: n, view: view}
+	s.startStorage()
+	s.startGateway()
+	s.startControl()
+	s.startDiskTasks()
+	if listener := n.config.S3Listener; listener != nil {
+		n.startTask(func(context.Context) error { return s.s3Server.Serve(listener) })
+	}
+	return s
+}
+
+// startStorage starts the layers of metadata and extents, with repair and compaction.
+func (s *services) startStorage() {
+	n, view := s.node, s.view
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
 	byteCache := extent.NewCache(config.CacheBytes - config.CacheBytes/journalCacheDivisor - config.CacheBytes/recordCacheDivisor)
-
 	s.metadataServer = metadata.NewServer(metadata.ServerConfig{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, Logger: logger, Registerer: registerer,
 	})
@@ -77,6 +89,17 @@ func (n *Node) startServices(view *topology.View) *services {
 		Store: s.extentStore, OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	n.startLoop(s.extentReader.RefreshLocations)
+	if len(n.disks) > 0 {
+		n.startLoop(compaction.NewService(tune(n, compaction.Config{
+			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
+			Throttle: throttle, GetStore: s.store.Load, Logger: logger, Registerer: registerer,
+		})).Run)
+	}
+}
+
+func (s *services) startGateway() {
+	config, view := s.node.config, s.view
+	logger, registerer := s.node.logger, config.Registerer
 	s.objects = object.NewService(object.Config{
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock,
 	})
@@ -85,7 +108,11 @@ func (n *Node) startServices(view *topology.View) *services {
 		Credentials: func(id string) (*topology.AccessKey, bool) { return view.Snapshot().FindAccessKey(id) },
 		Clock:       config.Clock, Logger: logger, Registerer: registerer,
 	})
+}
 
+func (s *services) startControl() {
+	n, view := s.node, s.view
+	config, logger, registerer := n.config, n.logger, n.config.Registerer
 	controlConfig := control.Config{
 		Transport: n.transport, View: view, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
 		GetStore: s.store.Load, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
@@ -103,23 +130,19 @@ func (n *Node) startServices(view *topology.View) *services {
 		n.startLoop(control.NewController(controlConfig).Run)
 		n.startLoop(s.keepStoreOpen)
 		n.startLoop(func(ctx context.Context) { s.agent.RunResizer(ctx, tune(n, config.ShardResizing)) })
-		n.startLoop(compaction.NewService(tune(n, compaction.Config{
-			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
-			Throttle: throttle, GetStore: s.store.Load, Logger: logger, Registerer: registerer,
-		})).Run)
 	}
+}
+
+func (s *services) startDiskTasks() {
+	n := s.node
 	for _, watched := range n.listWorkingDisks() {
-		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, view, watched) })
+		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, s.view, watched) })
 		n.startLoop(func(ctx context.Context) { n.watchDisk(ctx, watched) })
 		n.startLoop(func(ctx context.Context) { n.keepLabelIntact(ctx, watched) })
 	}
 	for _, dataDisk := range n.dataDisks {
 		n.startLoop(func(ctx context.Context) { s.attachDisk(ctx, dataDisk) })
 	}
-	if config.S3Listener != nil {
-		n.startTask(func(context.Context) error { return s.s3Server.Serve(config.S3Listener) })
-	}
-	return s
 }
 
 func (s *services) setStore(store *journal.Store) {

@@ -390,8 +390,7 @@ func TestWriterAvoidsMildlySlowAndIntermittentlySlowDisks(t *testing.T) {
 func TestWriterHedgesEarlyAndRarelyRetriesASlowNode(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		// Short extents give the writer many occasions to choose the node again.
-		gateway.Writer.Close()
-		gateway.Writer = gateway.StartWriter(extent.WriterConfig{MaxExtentAge: time.Second})
+		gateway.StartWriter(extent.WriterConfig{MaxExtentAge: time.Second})
 		for range 100 {
 			gateway.Write(100)
 		}

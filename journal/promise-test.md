@@ -42,6 +42,24 @@ proxy or a firewall, and also delivers old messages late.
   partition catches only the commits of a few milliseconds. With journal disks slowed by 40 ms before a zone
   stops receiving, the same build returned a false 412 within four seconds.
 
+## A second comparison with the promises
+
+Another model compared the test with the brief and the manual, and wrote a broken build for every check.
+
+| finding | outcome |
+|---|---|
+| The journal majority at acknowledgment was only inferred from survival. | The pause now also searches each journal for the key. A build that acknowledges before its log write had the key on three nodes. |
+| The fifth copy and its repair rested on the server's own status and scrub. | Each round ends with a search of the disks. |
+| A build that refuses writes while any node is down passed for three minutes. | The 200 requests, and the rest of the episode, could finish before the 2.5 s of failure detection. The check is repeated after 5 s. |
+| No broken build reached Porcupine, because the online checker is faster. | `-history-only` turns that checker off. With ignored invalidations the bucket check then fired first, so the build ignores conditions. |
+| A backup failed once, when a running system call deleted a file after the SIGSTOP. | The copy is repeated. |
+| A speed change had altered the line of one mutant, and nothing noticed. | `TestMutantsMatchTheSource` runs without the build tag. |
+| `-power-loss` filled the host's disk in 12 minutes. | ext4 spreads new files over its 8 GB, and an image kept every block that it had ever written. The mounts now discard, and are trimmed after each crash. |
+
+Wrong guess: a repair that stops at four copies would fail the search for five. It passed a round, probably
+because the restart seals every open extent and compaction then rewrites it with five copies. The build that
+is kept lowers the constant, so repair also drops the fifth.
+
 ## Runs during development
 
 All were on one shared 32-core machine, with load averages of 50 to 130, and on different commits.

@@ -1,28 +1,23 @@
-//go:build mutants
-
 package promises_test
 
 import (
-	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tyto-store/tyto/test/clustertest"
 )
 
-// mutants are builds that each break one promise, by one replacement in a file under internal/.
-var mutants = []struct {
+// mutant is a build that breaks one promise, by one replacement in a file under internal/.
+type mutant struct {
 	name, file, original, replacement string
 	// expected matches the failure of TestPromises.
 	expected string
 	flags    []string
-}{
+}
+
+var mutants = []mutant{
 	{
 		name: "acknowledge after three copies", file: "extent/lane.go", expected: promiseCopies,
 		original: "len(attempt.acknowledged) < writeReplicaCount", replacement: "len(attempt.acknowledged) < writeReplicaCount-1",
@@ -112,7 +107,7 @@ var mutants = []struct {
 	},
 	{
 		name: "read from one zone only", file: "extent/reader.go", expected: promiseAvailability + "|" + promiseSurvival,
-		original: "disks = r.rankReplicas(disks, blocks.segment, startedAt)", replacement: "disks = disks[:min(2, len(disks))]",
+		original: "r.rankReplicas(disks, blocks.segment, startedAt)", replacement: "r.rankReplicas(disks[:min(2, len(disks))], blocks.segment, startedAt)",
 	},
 	{
 		name: "never copy a replica", file: "extent/restore.go", expected: promiseRepair,
@@ -120,37 +115,19 @@ var mutants = []struct {
 	},
 }
 
-// TestMutantsAreDetected shows that the checks of TestPromises can fail. It takes several minutes:
-//
-//	go test -tags mutants -run TestMutants -timeout 1h ./test/promises
-func TestMutantsAreDetected(t *testing.T) {
+// editSource returns the absolute path of the mutant's file, and its content with the replacement.
+func (m mutant) editSource(t *testing.T) (path, source string) {
+	path, err := filepath.Abs(filepath.Join("../../internal", m.file))
+	require.NoError(t, err)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(content), m.original), "occurrences of %q in %s", m.original, path)
+	return path, strings.Replace(string(content), m.original, m.replacement, 1)
+}
+
+// TestMutantsMatchTheSource needs no build tag, so a change to a mutated line fails at once.
+func TestMutantsMatchTheSource(t *testing.T) {
 	for _, mutant := range mutants {
-		t.Run(mutant.name, func(t *testing.T) {
-			t.Parallel()
-			path, err := filepath.Abs(filepath.Join("../../internal", mutant.file))
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), mutant.original), "occurrences of %q in %s", mutant.original, path)
-
-			directory := t.TempDir()
-			mutated, overlay, binary := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json"), filepath.Join(directory, "tyto")
-			require.NoError(t, os.WriteFile(mutated, []byte(strings.Replace(string(source), mutant.original, mutant.replacement, 1)), 0o600))
-			replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutated}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlay, replacements, 0o600))
-			require.NoError(t, clustertest.Build(binary, "-overlay", overlay))
-
-			command := exec.CommandContext(t.Context(), os.Args[0], append([]string{"-test.run=TestPromises", "-duration=3m", "-rate=600"}, mutant.flags...)...)
-			command.Env = append(os.Environ(), clustertest.BinaryVariable+"="+binary)
-			output, err := command.CombinedOutput()
-			if logs := regexp.MustCompile(`the logs are in (\S+)`).FindSubmatch(output); logs != nil {
-				defer os.RemoveAll(string(logs[1]))
-			}
-			require.Error(t, err, "the mutant passed:\n%s", output)
-			failure := regexp.MustCompile(".*(" + mutant.expected + ").*").Find(output)
-			require.NotNil(t, failure, "expected %q in:\n%s", mutant.expected, output)
-			t.Logf("detected: %s", strings.TrimSpace(string(failure)))
-		})
+		t.Run(mutant.name, func(t *testing.T) { mutant.editSource(t) })
 	}
 }

@@ -28,9 +28,9 @@ release:
 test:
 	go test ./...
 
-# See scripts/bench.sh. Example: make bench PEERS="path/to/ceph.sh" BENCH_FLAGS="--sizes full"
+# See scripts/bench-table.sh --help. Example: make bench ROWS="mixed large" PEERS=path/to/ceph.sh
 bench: build
-	scripts/bench.sh bin/tyto $(PEERS) -- $(BENCH_FLAGS)
+	scripts/bench-table.sh $(ROWS) -- $(BENCH_FLAGS)
 
 lint: bin/golangci-lint
 	go vet ./...

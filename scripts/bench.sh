@@ -5,12 +5,15 @@ set -euo pipefail
 
 print_usage() {
   cat <<'USAGE'
-usage: scripts/bench.sh TARGET... [-- flags of tyto bench]
+usage: scripts/bench.sh TARGET... [-- LOAD]...
 
 A TARGET is one word list: "[VARIABLE=VALUE...] PATH [server flags]". PATH is a tyto executable, or a
 script whose name ends in .sh and that implements
   PATH start DIR BASE_PORT    returns once S3 works, and writes DIR/cluster.json
   PATH stop DIR
+
+A LOAD is "[VARIABLE=VALUE...] flags of tyto bench", as separate arguments. The variables go to the
+generator, and LABEL names the load in the table. Several loads run in turn on the same cluster.
 
 Environment:
   RUNS=3                      runs of each target
@@ -30,8 +33,7 @@ if ((${#targets[@]} == 0)) || [[ ${targets[0]} == -* ]]; then
   print_usage >&2
   exit 2
 fi
-bench_flags=(${2+"${@:2}"})
-[[ " ${bench_flags[*]}" == *" --rate"* ]] || bench_flags+=(--rate max,70%)
+load_arguments=("${@:2}" --)
 
 run_count=${RUNS:-3}
 generator=${GENERATOR:-bin/tyto}
@@ -86,6 +88,22 @@ stop_cluster() {
   sync --file-system "$work_directory"
 }
 
+# run_load LOAD
+# A wrong answer appears in the table and in the exit code, and the comparison continues.
+run_load() {
+  local variables=() label="" report=$output_directory/target$index-load$load_index-run$run.json
+  while [[ ${1:-} == [A-Z]*=* ]]; do
+    variables+=("$1")
+    [[ $1 != LABEL=* ]] || label=${1#*=}
+    shift
+  done
+  [[ " $*" == *" --rate"* ]] || set -- "$@" --rate max,70%
+  taskset --cpu-list "$generator_cores" env "${variables[@]}" "$generator" bench --cluster "$cluster_directory/cluster.json" --json "$@" |
+    jq --arg name "$label" --arg target "$(sed -E 's#[^ =]*/##g; s#\.sh##' <<<"$target")" --argjson index "$index" --argjson load "$load_index" \
+      '{$name, $load, $index, $target} + .' >"$report" || exit_code=1
+  reports+=("$report")
+}
+
 trap 'stop_cluster; rm -rf "$work_directory"' EXIT
 mkdir -p "$output_directory"
 reports=()
@@ -93,29 +111,23 @@ exit_code=0
 for ((run = 1; run <= run_count; run++)); do
   for index in "${!targets[@]}"; do
     target=${targets[index]}
-    report=$output_directory/target$index-run$run.json
     echo "==> run $run of $run_count: $target" >&2
     start_cluster "$target"
-    # A wrong answer appears in the table and in the exit code, and the comparison continues.
-    taskset --cpu-list "$generator_cores" "$generator" bench --cluster "$cluster_directory/cluster.json" --json "${bench_flags[@]}" |
-      jq --arg target "$(sed -E 's#[^ ]*/##g' <<<"$target")" --argjson index "$index" '{$index, $target} + .' >"$report" || exit_code=1
-    reports+=("$report")
+    load=()
+    load_index=0
+    for argument in "${load_arguments[@]}"; do
+      if [[ $argument != -- ]]; then
+        load+=("$argument")
+        continue
+      fi
+      run_load "${load[@]}"
+      load=()
+      load_index=$((load_index + 1))
+    done
     stop_cluster
   done
 done
 
 echo "Median [range] of $run_count runs; servers on $server_core_count cores, generator on $((${#cores[@]} - server_core_count))."
-jq --raw-output --slurp '
-  def round_value: if . >= 100 then round else (. * 10 | round) / 10 end;
-  def summarize(value): map(value // 0) | sort | map(round_value) |
-    if .[0] == .[-1] then "\(.[0])" else "\(.[length / 2 | floor]) [\(.[0])-\(.[-1])]" end;
-  ["target", "step", "requests/s", "server us/request", "read MB/s", "write MB/s",
-   "GET p99 ms", "PUT p99 ms", "LIST p99 ms", "in limits", "errors", "wrong"],
-  ([.[] | . as $run | .steps | to_entries[] | .value + {step: .key} + ($run | {index, target, wrong_answers})]
-   | group_by([.index, .step])[]
-   | [.[0].target, (if .[0].target_rate == 0 then "max" else "open" end), summarize(.requests_per_second),
-      summarize(.server_cpu_us_per_request), summarize(.read_mb_per_second), summarize(.write_mb_per_second),
-      summarize(.latencies.GET.p99_ms), summarize(.latencies.PUT.p99_ms), summarize(.latencies.LIST.p99_ms),
-      "\(map(select(.within_limits)) | length)/\(length)", summarize(.errors), summarize(.wrong_answers)])
-  | join(" | ")' "${reports[@]}"
+jq --raw-output --slurp --from-file "$(dirname "$0")/bench-summary.jq" "${reports[@]}"
 exit "$exit_code"

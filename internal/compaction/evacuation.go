@@ -25,6 +25,11 @@ func (s *Service) serveEvacuate(ctx context.Context, _ rpc.Peer, request *Evacua
 		return nil, err
 	}
 	defer s.workerSlots.Release(1)
+	// A sealed extent is evacuated without an estimate of its garbage, and usually during a repair.
+	if request.Row.GetState() == extent.State_STATE_CLOSED {
+		s.config.Throttle.BeginReclamation()
+		defer s.config.Throttle.EndReclamation()
+	}
 	return &rpc.Empty{}, s.evacuateExtent(ctx, request.Row)
 }
 

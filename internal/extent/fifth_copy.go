@@ -96,6 +96,7 @@ func (f *fifthCopy) send(isBackground bool) {
 			continue
 		}
 		request := &AppendRequest{Disk: f.disk, ExtentId: uint64(f.id), Offset: offset, Data: *buffer, Background: isBackground}
+		request.SkipThrottle = isBackground && f.writer.config.Throttle.isReclaiming()
 		_, err := callDisk(f.writer.finishContext, f.writer.client, method, f.disk, request, appendTimeout)
 		offset += uint64(len(*buffer))
 		bufferPool.Put(buffer)

@@ -104,6 +104,8 @@ type AppendRequest struct {
 	Background bool `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	// The bytes are small objects, which are likely to be read soon.
 	KeepInMemory bool `protobuf:"varint,6,opt,name=keep_in_memory,json=keepInMemory,proto3" json:"keep_in_memory,omitempty"`
+	// These background bytes must keep pace with client writes, so only the sender's throttle delays them.
+	SkipThrottle bool `protobuf:"varint,7,opt,name=skip_throttle,json=skipThrottle,proto3" json:"skip_throttle,omitempty"`
 	// The last field on the wire, which the transport receives at an address that suits direct I/O.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -171,6 +173,13 @@ func (x *AppendRequest) GetBackground() bool {
 func (x *AppendRequest) GetKeepInMemory() bool {
 	if x != nil {
 		return x.KeepInMemory
+	}
+	return false
+}
+
+func (x *AppendRequest) GetSkipThrottle() bool {
+	if x != nil {
+		return x.SkipThrottle
 	}
 	return false
 }
@@ -606,7 +615,7 @@ var File_internal_extent_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\"\xb2\x01\n" +
+	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\"\xd7\x01\n" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -614,7 +623,8 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12$\n" +
-	"\x0ekeep_in_memory\x18\x06 \x01(\bR\fkeepInMemory\x12\x12\n" +
+	"\x0ekeep_in_memory\x18\x06 \x01(\bR\fkeepInMemory\x12#\n" +
+	"\rskip_throttle\x18\a \x01(\bR\fskipThrottle\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"\xca\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +

@@ -30,6 +30,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Offset = m.Offset
 	r.Background = m.Background
 	r.KeepInMemory = m.KeepInMemory
+	r.SkipThrottle = m.SkipThrottle
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -205,6 +206,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if this.KeepInMemory != that.KeepInMemory {
+		return false
+	}
+	if this.SkipThrottle != that.SkipThrottle {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
@@ -442,6 +446,16 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Data)))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.SkipThrottle {
+		i--
+		if m.SkipThrottle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.KeepInMemory {
 		i--
@@ -867,6 +881,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.KeepInMemory {
 		n += 2
 	}
+	if m.SkipThrottle {
+		n += 2
+	}
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1134,6 +1151,26 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepInMemory = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipThrottle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipThrottle = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
@@ -2220,6 +2257,26 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepInMemory = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipThrottle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipThrottle = bool(v != 0)
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)

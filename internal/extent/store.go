@@ -183,6 +183,10 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *Append
 	queue := target.writeQueue
 	if request.Background {
 		queue = target.backgroundQueue
+	} else {
+		s.config.Throttle.addClientBytes(len(request.Data))
+	}
+	if request.Background && !request.SkipThrottle {
 		if err := s.config.Throttle.wait(ctx, directionIn, len(request.Data)); err != nil {
 			return err
 		}

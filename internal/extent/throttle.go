@@ -47,6 +47,12 @@ const (
 	// timerSlack is the unused time that later transfers may make up for.
 	timerSlack = 2 * time.Millisecond
 
+	// Evacuating extents that are 60% dead moves 0.87 bytes out of a node for each byte of client
+	// writes that it stores. The rest of reclaimRateFactor works off a backlog; see journal/disk-limit.md.
+	reclaimRateFactor = 1.5
+	// writeRateWindow is the time constant of the moving average of client writes.
+	writeRateWindow = 5 * time.Second
+
 	adjustInterval = 250 * time.Millisecond
 	// Every node suspends background traffic for probeDuration at the same wall times. Operations that
 	// start at least probeMargin inside that time give the baseline. Skewed clocks only blur it.
@@ -68,9 +74,14 @@ const (
 type Throttle struct {
 	clock   clock.Clock
 	signals [signalCount]struct{ probe, loaded latencyMean }
+	// clientBytes counts the client writes that the node has stored since adjustedAt.
+	clientBytes atomic.Int64
+	// reclamationCount is the number of calls of BeginReclamation without EndReclamation.
+	reclamationCount atomic.Int64
 
 	mutex      sync.Mutex // Guards the fields below.
-	rate       float64
+	rate       float64 // What foreground latency allows.
+	writeRate  float64 // Of clientBytes.
 	nextStarts [directionCount]time.Time
 	baselines  [signalCount]time.Duration
 	adjustedAt time.Time
@@ -104,7 +115,38 @@ func NewThrottle(source clock.Clock, registerer prometheus.Registerer) *Throttle
 func (t *Throttle) getRate() float64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.rate
+	return t.getRateLocked()
+}
+
+func (t *Throttle) getRateLocked() float64 {
+	if !t.isReclaiming() {
+		return t.rate
+	}
+	return max(t.rate, minBackgroundRate+reclaimRateFactor*t.writeRate)
+}
+
+// BeginReclamation keeps the limit in proportion to the rate of client writes until EndReclamation,
+// whatever that does to their latency. Otherwise sustained overwrites would fill the disks with garbage.
+func (t *Throttle) BeginReclamation() {
+	if t != nil {
+		t.reclamationCount.Add(1)
+	}
+}
+
+// EndReclamation undoes one call of BeginReclamation.
+func (t *Throttle) EndReclamation() {
+	if t != nil {
+		t.reclamationCount.Add(-1)
+	}
+}
+
+func (t *Throttle) isReclaiming() bool { return t != nil && t.reclamationCount.Load() > 0 }
+
+// addClientBytes records a foreground append to a local disk.
+func (t *Throttle) addClientBytes(byteCount int) {
+	if t != nil {
+		t.clientBytes.Add(int64(byteCount))
+	}
 }
 
 // getTransferSize returns the bytes that one background message should carry; a multiple of alignment.
@@ -161,7 +203,7 @@ func (t *Throttle) reserve(stream direction, byteCount int) time.Duration {
 	if phase := t.getProbePhase(max(delay, 0)); phase < probeDuration && now.Sub(t.foregroundAt) < probePeriod {
 		delay = max(delay, 0) + probeDuration - phase
 	}
-	t.nextStarts[stream] = now.Add(delay + time.Duration(float64(byteCount)/t.rate*float64(time.Second)))
+	t.nextStarts[stream] = now.Add(delay + time.Duration(float64(byteCount)/t.getRateLocked()*float64(time.Second)))
 	return delay
 }
 
@@ -182,7 +224,9 @@ func (t *Throttle) adjustLocked(now time.Time) {
 			}
 		}
 	}
-	usedRate := float64(max(t.usedBytes[directionOut], t.usedBytes[directionIn])) / now.Sub(t.adjustedAt).Seconds()
+	elapsedSeconds := now.Sub(t.adjustedAt).Seconds()
+	t.writeRate += (float64(t.clientBytes.Swap(0))/elapsedSeconds - t.writeRate) * min(elapsedSeconds/writeRateWindow.Seconds(), 1)
+	usedRate := float64(max(t.usedBytes[directionOut], t.usedBytes[directionIn])) / elapsedSeconds
 	hasForeground := now.Sub(t.foregroundAt) < probePeriod
 	if hasForeground {
 		// A rate that was reached without foreground load can be far above what the link carries.

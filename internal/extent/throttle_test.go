@@ -54,3 +54,24 @@ func TestThrottleFollowsForegroundLatency(t *testing.T) {
 		require.InDelta(t, minBackgroundRate, actual, 0.2*minBackgroundRate, "without idle capacity")
 	})
 }
+
+func TestReclamationKeepsPaceWithClientWrites(t *testing.T) {
+	const writeRate = 20 << 20
+	synctest.Test(t, func(t *testing.T) {
+		throttle := NewThrottle(clock.NewSimulated(), nil)
+		previousTime := time.Now()
+		writeToSaturatedDisk := func(backgroundRate float64) time.Duration {
+			throttle.addClientBytes(int(writeRate * time.Since(previousTime).Seconds()))
+			previousTime = time.Now()
+			if backgroundRate > 0 {
+				return 20 * time.Millisecond
+			}
+			return 5 * time.Millisecond
+		}
+
+		throttle.BeginReclamation()
+		require.InEpsilon(t, reclaimRateFactor*writeRate, runLink(throttle, time.Minute, writeToSaturatedDisk), 0.1, "during a reclamation")
+		throttle.EndReclamation()
+		require.InEpsilon(t, minBackgroundRate, runLink(throttle, time.Minute, writeToSaturatedDisk), 0.2, "after it")
+	})
+}

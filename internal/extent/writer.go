@@ -246,6 +246,7 @@ func (w *Writer) appendPaced(ctx context.Context, disk topology.DiskID, batch *A
 		if err := w.config.Throttle.wait(ctx, directionOut, len(piece.Data)); err != nil {
 			return err
 		}
+		piece.SkipThrottle = w.config.Throttle.isReclaiming()
 		if _, err := callDisk(ctx, w.client, appendMethod.WithClass(rpc.ClassBackground), disk, piece, appendTimeout); err != nil {
 			return err
 		}

@@ -80,8 +80,8 @@ type Throttle struct {
 	reclamationCount atomic.Int64
 
 	mutex      sync.Mutex // Guards the fields below.
-	rate       float64 // What foreground latency allows.
-	writeRate  float64 // Of clientBytes.
+	rate       float64    // What foreground latency allows.
+	writeRate  float64    // Of clientBytes.
 	nextStarts [directionCount]time.Time
 	baselines  [signalCount]time.Duration
 	adjustedAt time.Time

@@ -107,6 +107,11 @@ function describeRepair({ repair_pending_bytes: pending, repair_bytes_per_second
   return `Repairing ${formatBytes(pending)}${estimate}.`;
 }
 
+function describeRebalancing({ rebalance_pending_bytes: pending, rebalance_bytes_per_second: rate }) {
+  if (!pending) return "";
+  return ` Moving ${formatBytes(pending)} to emptier disks${rate > 0 ? ` at ${formatByteRate(rate)}` : ""}.`;
+}
+
 function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated }) {
   const sizes = redundancy.bytes_by_copy_count ?? [];
   const total = sizes.reduce((sum, size) => sum + size, 0);
@@ -117,7 +122,7 @@ function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated 
   )));
   fillElement("redundancy", [
     createElement("table", {}, ...rows.reverse()),
-    createElement("p", { className: "muted" }, `${formatBytes(underReplicated)} of ${formatBytes(total)} in closed extents under-replicated. ${describeRepair(redundancy)}`),
+    createElement("p", { className: "muted" }, `${formatBytes(underReplicated)} of ${formatBytes(total)} in closed extents under-replicated. ${describeRepair(redundancy)}${describeRebalancing(redundancy)}`),
   ]);
 }
 

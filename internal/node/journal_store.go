@@ -93,6 +93,7 @@ func (n *Node) createStoreDirectory(avoidedDisk *nodeDisk) *storeDirectory {
 
 // keepStoreOpen runs the node's journal store, and replaces it when it fails for good.
 func (s *services) keepStoreOpen(ctx context.Context) {
+	s.node.moveStoreToJournalDisk(ctx)
 	var failures []time.Time
 	for {
 		directory := s.node.storeDirectory.Load()
@@ -177,10 +178,11 @@ func (s *services) removeOldStores(current topology.StoreID) (remain bool) {
 	}
 	for _, directory := range s.node.listStoreDirectories() {
 		storeID := topology.MakeStoreID(s.view.SelfID(), directory.nonce)
-		if storeID == current {
+		if *directory == *s.node.storeDirectory.Load() {
 			continue
 		}
-		isListed := slices.ContainsFunc(snapshot.Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, storeID) })
+		// A second directory of the current store is the source of an interrupted move.
+		isListed := storeID != current && slices.ContainsFunc(snapshot.Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, storeID) })
 		if isListed || directory.disk.FS().RemoveAll(directory.disk.Join(directory.getName())) != nil {
 			remain = true
 		}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,6 +33,51 @@ func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
 		cluster.waitUntilHealthy()
 		require.Equal(t, expected, restarted.storeDirectory.Load().nonce)
 		require.Len(t, restarted.listStoreDirectories(), 1, "the replaced store is deleted")
+		require.Same(t, restarted.disks[0], restarted.storeDirectory.Load().disk, "the store returns to the journal disk")
+	})
+}
+
+func TestStoresOfAllNodesMoveToNewJournalDisksDespitePowerLoss(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		names := []string{"a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"}
+		for _, name := range names {
+			config := cluster.newConfig(name)
+			config.JournalDisk = nil
+			cluster.startNode(config)
+		}
+		cluster.waitUntilHealthy()
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		require.NoError(t, cluster.putObject("a1", "bucket", "key", "content"))
+		var configs []Config
+		for _, name := range names {
+			cluster.nodes[name].Close()
+			configs = append(configs, cluster.configs[name])
+		}
+		// Each node loses power at another step of its move.
+		for index, config := range configs {
+			config.JournalDisk = disk.NewMemory()
+			// Only the copy is slow: virtual time cannot advance while Pebble waits for a disk.
+			config.JournalDisk.SetWaitExemption(func(path string) bool { return !strings.Contains(path, incomingStoreName) })
+			config.JournalDisk.SetDelay(time.Millisecond)
+			cluster.startNode(config)
+			time.Sleep(time.Duration(index*index) * time.Millisecond)
+			synctest.Wait()
+			configs[index].JournalDisk, configs[index].Disks = config.JournalDisk.CloneAfterPowerLoss(nil), nil
+			for _, dataDisk := range config.Disks {
+				configs[index].Disks = append(configs[index].Disks, dataDisk.CloneAfterPowerLoss(nil))
+			}
+			cluster.stopNode(config.Name)
+		}
+		for _, config := range configs {
+			cluster.startNode(config)
+		}
+		cluster.waitUntilHealthy()
+		_, actual := cluster.readObject("b1", "bucket", "key")
+		require.Equal(t, "content", string(actual))
+		for _, running := range cluster.nodes {
+			require.Equal(t, []*storeDirectory{running.storeDirectory.Load()}, running.listStoreDirectories())
+			require.Same(t, running.disks[0], running.storeDirectory.Load().disk)
+		}
 	})
 }
 

@@ -77,7 +77,7 @@ func TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk(t *testing.T) {
 }
 
 func TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Config{})
+	cluster := clustertest.Start(t, devcluster.Config{Nodes: 9}) // Only then is the lost disk a voter of every shard.
 	load := cluster.StartLoad(clustertest.WriteHeavy)
 	leader := cluster.GetNodes(cluster.GetObjectLeaders()...)[0]
 	zone := cluster.GetOtherNodes(leader.Zone)[0].Zone

@@ -26,7 +26,7 @@ func requireNoFailure(t *testing.T, load *clustertest.Load, since time.Time, exc
 }
 
 func TestClusterGrowsAndShrinksUnderLoad(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Config{})
+	cluster := clustertest.Start(t, devcluster.Config{Nodes: 9})
 	original := cluster.GetNodes(devcluster.AllNodes)
 	load := cluster.StartLoad(workload.Config{})
 	start := time.Now()
@@ -90,7 +90,7 @@ func TestRollingRestartFailsNoRequestOnOtherNodes(t *testing.T) {
 }
 
 func TestLostZoneIsReplacedByNewNodes(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Config{})
+	cluster := clustertest.Start(t, devcluster.Config{Nodes: 9})
 	lost, survivors := cluster.GetNodes("c"), cluster.GetOtherNodes("c")
 	load := cluster.StartLoad(workload.Config{})
 	cluster.Apply(cluster.Kill, "c")

@@ -34,7 +34,7 @@ func TestShardsSplitUnderLoadAndMergeWhenIdle(t *testing.T) {
 }
 
 func TestRecoverRebuildsShardsThatLostTheirMajority(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Config{})
+	cluster := clustertest.Start(t, devcluster.Config{Nodes: 9}) // Only then are the killed nodes voters of every shard.
 	load := cluster.StartLoad(clustertest.WriteHeavy)
 	load.Stop()
 	shardCount := len(cluster.WaitUntilHealthy().Shards)

@@ -34,3 +34,22 @@ longest conditional PUT followed by a LIST:
 
 The lease is 800 ms, so discovery is hidden in the wait that the new leader must make anyway. With three
 splits, each followed by a transfer, and no update of the shard directory, the longest step took 140 ms.
+
+## Probes fed an overload at 120 nodes
+
+"Two small probes per interval" was the wrong unit. On nine nodes, hundreds of calls share a route's probes. On
+120, most routes have one waiting call, which then costs 50 probes a second, and a read costs 100 retries a
+second more while its shard has no leader. In a slow cluster of 120 processes, a node without voters made about
+400 socket writes a second for metadata, for 8 client requests a second.
+
+| option | why not |
+|---|---|
+| Exponential backoff | The election ends after 700 ms, when the interval would be longest. |
+| A voter holds the probe until it knows a new leader | A held call costs a keepalive every 200 ms, and a paused voter holds it too. |
+| A voter replies with the time until the earliest election | One in the old leader's partition would keep postponing it. |
+| **Every 200 ms, but every 40 ms from 0.6 to 1 s, or while the leader is unreachable** | |
+
+Only the last was built. A call that takes 160 ms now causes no probe instead of eight, and one that waits 4 s
+causes 56 instead of 200. The backoff of reads grows from 10 to 100 ms, so 4 s of refusals cost 49 retries
+instead of 400. In the test above, a killed and a silent leader take 826 and 825 ms. A leader that only the
+gateways reach takes 1,023 ms instead of 866, probably because its last replies restart the schedule.

@@ -21,7 +21,7 @@ import (
 const (
 	defaultDiskCount = 2
 	defaultBasePort  = 9000
-	// AnyBasePort selects free ports for up to 30 nodes.
+	// AnyBasePort selects free ports.
 	AnyBasePort = -1
 
 	startTimeout = 2 * time.Minute
@@ -117,14 +117,14 @@ func prepareDirectory(config Config) (*Cluster, error) {
 
 func (c *Cluster) createDescription(config Config) error {
 	description := &Description{Region: "us-east-1", BasePort: cmp.Or(config.BasePort, defaultBasePort), ServerArguments: config.ServerArguments}
+	nodeCount := cmp.Or(config.Nodes, minNodes)
 	if config.BasePort == AnyBasePort {
-		basePort, lock, err := reservePorts()
+		basePort, locks, err := reservePorts(nodeCount)
 		if err != nil {
 			return err
 		}
-		description.BasePort, c.locks = basePort, append(c.locks, lock)
+		description.BasePort, c.locks = basePort, append(c.locks, locks...)
 	}
-	nodeCount := cmp.Or(config.Nodes, minNodes)
 	if !arePortsFree(description.BasePort, nodeCount) {
 		return fmt.Errorf("--base-port=%d: a port from %[1]d to %d is in use", description.BasePort, description.BasePort+2*MaxNodes+nodeCount-1)
 	}

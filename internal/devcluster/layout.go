@@ -16,6 +16,8 @@ const (
 	// plus N for S3, and MaxNodes and 2×MaxNodes above that for RPC and the admin API.
 	MaxNodes = 300
 	minNodes = 9
+	// spareNodeCount is the number of nodes that a cluster on AnyBasePort can add without a conflict.
+	spareNodeCount = 18
 
 	loopbackHost = "127.0.0.1"
 )
@@ -55,23 +57,31 @@ func (c *Cluster) appendNode(description *Description, zone string, diskCount in
 	return &description.Nodes[index], nil
 }
 
-// reservePorts returns a base port for up to 30 nodes that no other caller holds, and the lock that
-// reserves it. The ports are below the ephemeral range, so they stay free while a node is down.
-func reservePorts() (int, *os.File, error) {
+// reservePorts returns a base port that no other caller holds, for nodeCount nodes and at least
+// spareNodeCount later ones, and the locks that reserve it. The ports are below the ephemeral range,
+// so they stay free while a node is down.
+func reservePorts(nodeCount int) (int, []*os.File, error) {
 	const firstPort, lastPort, blockSize, slotSize = 20000, 32000, 1000, 30
+	portCount := min(MaxNodes, (nodeCount+spareNodeCount+slotSize-1)/slotSize*slotSize)
 	for block := firstPort; block < lastPort; block += blockSize {
-		for basePort := block; basePort < block+MaxNodes; basePort += slotSize {
-			lock, err := lockFile(filepath.Join(os.TempDir(), fmt.Sprintf("tyto-ports-%d.lock", basePort)), syscall.LOCK_EX|syscall.LOCK_NB)
-			if err != nil {
-				continue
+		for basePort := block; basePort+portCount <= block+MaxNodes; basePort += slotSize {
+			var locks []*os.File
+			for port := basePort; port < basePort+portCount; port += slotSize {
+				lock, err := lockFile(filepath.Join(os.TempDir(), fmt.Sprintf("tyto-ports-%d.lock", port)), syscall.LOCK_EX|syscall.LOCK_NB)
+				if err != nil {
+					break
+				}
+				locks = append(locks, lock)
 			}
-			if arePortsFree(basePort, slotSize) {
-				return basePort, lock, nil
+			if len(locks)*slotSize == portCount && arePortsFree(basePort, portCount) {
+				return basePort, locks, nil
 			}
-			lock.Close()
+			for _, lock := range locks {
+				lock.Close()
+			}
 		}
 	}
-	return 0, nil, fmt.Errorf("no free ports from %d to %d", firstPort, lastPort)
+	return 0, nil, fmt.Errorf("no free ports for %d nodes from %d to %d", nodeCount, firstPort, lastPort)
 }
 
 func arePortsFree(basePort, nodeCount int) bool {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -52,6 +53,11 @@ func TestLargeClusterFormsAndServes(t *testing.T) {
 			config := cluster.newConfig(name)
 			registries[name] = prometheus.NewRegistry()
 			config.Registerer = registries[name]
+			config.Tune = func(componentConfig any) {
+				if store, isStore := componentConfig.(*extent.StoreConfig); isStore {
+					store.RecentBytes = 64 << 10 // The default would allocate 64 GiB for 1,000 nodes.
+				}
+			}
 			cluster.startNode(config)
 		}
 		for _, running := range cluster.nodes {

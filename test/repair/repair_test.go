@@ -181,7 +181,7 @@ func findJournalFiles(t *testing.T, node devcluster.Node, suffix string) (paths 
 func TestDamagedJournalFilesAreFoundByScrubAndRebuilt(t *testing.T) {
 	for _, suffix := range []string{".log", ".sst"} {
 		t.Run(suffix, func(t *testing.T) {
-			cluster := clustertest.Start(t, devcluster.Config{})
+			cluster := clustertest.Start(t, devcluster.Config{Nodes: 9}) // Zone b has one node for each kind of damage.
 			load := cluster.StartLoad(clustertest.WriteHeavy)
 			// A clean stop flushes the state into tables. Three voters fail, one in each way.
 			cluster.Apply(cluster.Terminate, "b")

@@ -53,7 +53,7 @@ results=()
 for ((run = 1; run <= ${RUNS:-3}; run++)); do
   for index in "${!targets[@]}"; do
     name=target$index-run$run
-    reports=("$output_directory/$name"-{peak,overload}/target0-run1.json)
+    reports=("$output_directory/$name"-{peak,overload}/target0-load0-run1.json)
     SETTLE_SECONDS=0 run_step "$name-peak" "${targets[index]}" --rate max --connections "${PEAK_CONNECTIONS:-2048}" --warmup 2s
     # A node enforces its slots after two seconds of excess demand.
     SETTLE_SECONDS=4 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \

@@ -29,7 +29,7 @@ type laneProfile struct {
 var (
 	smallProfile = laneProfile{
 		class: rpc.ClassData, maxBatchBytes: 2 << 20, minHedgeDelay: 150 * time.Millisecond,
-		earlyHedgeDelay: 30 * time.Millisecond, lingerPerFrame: time.Millisecond,
+		earlyHedgeDelay: 20 * time.Millisecond, lingerPerFrame: time.Millisecond,
 	}
 	bulkProfile = laneProfile{
 		class: rpc.ClassBulk, maxBatchBytes: MaxSegmentSize + BlockSize, minHedgeDelay: 400 * time.Millisecond, fifthCopyTimeout: 500 * time.Millisecond,
@@ -48,7 +48,7 @@ const (
 	allocationTimeout = 3500 * time.Millisecond
 	// silentHedgeDelay applies while no replica has answered, when overload is as likely as a failure.
 	silentHedgeDelay = time.Second
-	earlyHedgeFactor = 8
+	earlyHedgeFactor = 3
 	// maxAttempts bounds the extents that one batch is sent to.
 	maxAttempts   = 12
 	retryInterval = 10 * time.Millisecond

@@ -77,7 +77,7 @@ Nodes held 3.5 to 7.2 GB after one load, and a new disk got no more than a nearl
 each disk's available bytes, updated at most every 30 s and only after a change of a sixteenth. Ties in the
 ranking are drawn in proportion to them, and the fifth copy leaves the gateway's own disk if that has under
 half of the mean. A unit test checks the proportions; the effect on a real cluster was not measured. With
-three nodes in a zone it is weak, because standbys must avoid each node in turn. Nothing moves old extents.
+three nodes in a zone it is weak, because standbys must avoid each node in turn. [rebalancing.md](rebalancing.md) moves old extents.
 
 ## Idle cost at 1,000 nodes
 
@@ -90,8 +90,30 @@ The runs were on different machines: 120 nodes took 3.5 ms/s on the first and 2.
 had 24% of the first profile, because it ranked every disk on each change of the map. It now skips a pair
 of zones whose standbys are complete and healthy. The first run was probably also still balancing.
 
+The pings that find a slow leader later added 20 to 30 messages a second to each node: on 120 nodes, 35 became 63,
+and 2.5 ms/s of CPU became 5.0, in two side-by-side runs. That cost does not grow with the cluster.
+
 ## 120 processes on one machine
 
 The first attempt failed with "address already in use": that machine's ephemeral ports start at 16,384, inside
 the range that the tests choose from. A network namespace with the default range avoids it. `test/promises`
 then needed over 260 MiB for each of 121 processes, on a machine with 32 GiB.
+
+The next attempts had 22 vCPUs and 125 GiB:
+
+| Run | Disks | Code | Result |
+|---|---|---|---|
+| 1 | One virtual disk; the host took 15 to 50% of the CPU | Unchanged | Collapsed in the first episode: load average 1,500, a mean log sync of 170 ms, 806 elections, and a request to inject a fault timed out |
+| 2 | In memory; the host took none | Fewer probes and retries | Passed in 221 s, with up to 57 GiB |
+| 3 | The same | Also smaller delayed writes, and a test with one more episode | Passed in 171 s, with up to 31 GiB |
+
+I had expected the idle cost or the 50,000 connections. In run 2's slowest phase, TLS handshakes were 11% of the
+profile. Run 1 lacked CPU and disk, and it showed two faults of Tyto's own:
+
+- **Probes and retries grew with the slowness.** [leader-discovery.md](leader-discovery.md) has the figures. Runs 1
+  and 2 differ in three ways, so they do not show how much this fix contributed.
+- **An injected delay kept a pooled buffer of at least 136 KiB for each write,** which was 80% of the heap during a
+  one-way partition. That probably caused the earlier lack of memory.
+
+Three other tests failed at 120 nodes because their scenarios need nine, such as a node that votes in every shard.
+They now set that size. One start failed because a cluster locked only its first 30 ports.

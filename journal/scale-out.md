@@ -104,7 +104,7 @@ The next attempts had 22 vCPUs and 125 GiB:
 | Run | Disks | Code | Result |
 |---|---|---|---|
 | 1 | One virtual disk; the host took 15 to 50% of the CPU | Unchanged | Collapsed in the first episode: load average 1,500, a mean log sync of 170 ms, 806 elections, and a request to inject a fault timed out |
-| 2 | In memory; the host took none | Fewer probes and retries | Passed in 221 s, with up to 57 GiB |
+| 2 | In memory; the host took none | Fewer probes and retries | Passed in 221 s, with up to 56 GiB |
 | 3 | The same | Also smaller delayed writes, and a test with one more episode | Passed in 171 s, with up to 31 GiB |
 
 I had expected the idle cost or the 50,000 connections. In run 2's slowest phase, TLS handshakes were 11% of the

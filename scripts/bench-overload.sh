@@ -7,6 +7,7 @@
 #
 # Environment, besides that of bench.sh:
 #   PEAK_CONNECTIONS=2048 OVERLOAD_CONNECTIONS=18000
+#   CACHE_MIB=1024  the targets' --cache-size, for the memory budget of docs/deployment.md
 #   TYTO=bin/tyto   executable that generates the load
 set -euo pipefail
 
@@ -21,11 +22,12 @@ count_elections() {
 }
 
 if [[ ${1:-} == bench ]]; then
-  # The controller balances the leaders of a new cluster, and those transfers are not caused by load.
+  # The controller balances the leaders from five seconds after its election. Those transfers are not caused by load.
+  sleep "$SETTLE_SECONDS"
   elections_before=-1
   until elections=$(count_elections "$3") && ((elections == elections_before)); do
     elections_before=$elections
-    sleep "$SETTLE_SECONDS"
+    sleep $((SETTLE_SECONDS / 2))
   done
   report=$("$tyto" "$@") || exit_code=$?
   resident_kib=$(jq '.nodes[].pid' "$3" | xargs -I{} awk '$1 == "VmHWM:" { print $2 }' /proc/{}/status | sort --numeric-sort | tail -1)
@@ -56,20 +58,21 @@ for ((run = 1; run <= ${RUNS:-3}; run++)); do
     reports=("$output_directory/$name"-{peak,overload}/target0-load0-run1.json)
     SETTLE_SECONDS=0 run_step "$name-peak" "${targets[index]}" --rate max --connections "${PEAK_CONNECTIONS:-2048}" --warmup 2s
     # A node enforces its slots after two seconds of excess demand.
-    SETTLE_SECONDS=4 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \
+    SETTLE_SECONDS=6 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \
       --connections "${OVERLOAD_CONNECTIONS:-18000}" --warmup 3s
-    results+=("$(jq --raw-output --slurp '
+    results+=("$(jq --raw-output --slurp --argjson cache_mib "${CACHE_MIB:-1024}" '
       def get_rate($class): .latencies[$class].count / .requests * .requests_per_second;
       .[0].steps[0] as $peak | .[1].steps[0] as $overload | ($overload.error_counts["503 SlowDown"] // 0) as $refused |
       [.[0].target, ($peak.requests_per_second | round), ($overload.requests_per_second | round),
        "\(100 * $overload.requests_per_second / $peak.requests_per_second | round)%",
        "\(100 * ($overload | get_rate("PUT")) / ($peak | get_rate("PUT")) | round)%",
-       $refused, $overload.errors - $refused, .[0].resident_mib, .[1].resident_mib, .[1].elections, (map(.wrong_answers) | add)]
+       $refused, $overload.errors - $refused, .[0].resident_mib, .[1].resident_mib,
+       (1.25 * $cache_mib + 512 + .[1].connections / ($overload.endpoints | length) / 8 | round), .[1].elections, (map(.wrong_answers) | add)]
       | join(" | ")' "${reports[@]}")")
   done
 done
 
 echo "Requests/s at the peak and at three times that rate, one line for each run. MiB is the highest resident size of any node."
-echo "target | peak | served | of peak | PUTs of peak | SlowDown | other errors | MiB at peak | MiB | elections | wrong"
+echo "target | peak | served | of peak | PUTs of peak | SlowDown | other errors | MiB at peak | MiB | budget | elections | wrong"
 printf '%s\n' "${results[@]}" | sort --stable --field-separator '|' --key 1,1
 exit "$exit_code"

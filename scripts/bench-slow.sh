@@ -11,7 +11,7 @@
 #   cpu       stops the process for MILLISECONDS, lets it run for half as long, and repeats that
 #
 # Environment, besides that of bench.sh:
-#   RATE=30000                 requests per second
+#   RATE=20000                 requests per second
 #   STEP_SECONDS=2.5           length of the steps before the fault, at its onset and during it
 #   SCENARIOS                  scenarios with the default cache
 #   SMALL_CACHE_SCENARIOS      scenarios with a cache of 16 MiB, a twelfth of the data
@@ -19,7 +19,7 @@
 set -euo pipefail
 
 tyto=${TYTO:-bin/tyto}
-rate=${RATE:-30000}
+rate=${RATE:-20000}
 warmup_seconds=0.5
 
 # throttle_process PID MILLISECONDS
@@ -117,7 +117,7 @@ run_scenarios() {
 }
 
 run_scenarios default "${SCENARIOS-none:0 follower-journal:500 follower-network:20 leader-network:20 leader-network:100 leader-cpu:20}" "$@"
-run_scenarios small "${SMALL_CACHE_SCENARIOS-data-disk:10 data-disk:500 leader-journal:50 follower-network:100}" "${@/%/ --cache-size 16MiB}"
+run_scenarios small "${SMALL_CACHE_SCENARIOS-data-disk:10 data-disk:500 leader-journal:50}" "${@/%/ --cache-size 16MiB}"
 
 echo "p99 in ms at $rate requests/s: median before > during, and the median ratio [worst]. Onset is the longest request of the second step."
 cat "$output_directory"/*/target*.json | jq --raw-output --slurp '

@@ -25,6 +25,9 @@ const (
 	quorumPeerCount = topology.ZoneCount * topology.VotersPerZone / 2
 	// The sync latency is the median over this many ticks.
 	minSyncSampleCount, maxSyncSampleCount = 2, 7
+	// A round trip counts as no shorter than the wakeDelayRank-th longest of the last wakeSampleCount
+	// scheduling delays. The median would miss a process that runs for half of the time.
+	wakeSampleCount, wakeDelayRank = 8, 3
 	// slowTickCount is the excess of slow ticks over others at which a leader hands over.
 	slowTickCount = 5
 	// sampleLifetime exceeds the time in which a store pings every other voter.
@@ -41,6 +44,8 @@ type latencyMeter struct {
 	pingCount int
 	// roundTrips has the last sample of each voter, and minimums the least one.
 	roundTrips, minimums map[topology.StoreID]latencySample
+	// wakeDelays has the scheduling delays of the last pings.
+	wakeDelays [wakeSampleCount]latencySample
 	// syncs has one sample for each of the last ticks in which the log was written.
 	syncs []latencySample
 	// syncTotal and syncCount cover the group commits since the last tick.
@@ -90,6 +95,9 @@ func (m *latencyMeter) update(now clock.Instant) {
 		return now.Sub(sample.time) > minimumLifetime && m.roundTrips[voter].time == 0
 	})
 	roundTrip := selectLatency(slices.Collect(maps.Values(m.roundTrips)), quorumPeerCount-1)
+	if roundTrip > 0 {
+		roundTrip = max(roundTrip, selectLatency(m.wakeDelays[:], wakeSampleCount-wakeDelayRank))
+	}
 	minimum := selectLatency(slices.Collect(maps.Values(m.minimums)), quorumPeerCount-1)
 	m.latencies = &StoreLatencies{RoundTripNanoseconds: roundTrip, QueueingNanoseconds: max(1, roundTrip-minimum)}
 	if len(m.syncs) >= minSyncSampleCount {
@@ -129,6 +137,7 @@ func (s *Store) sendPing(scheduledAt clock.Instant) {
 	g := s.groups[slices.Min(slices.Collect(maps.Keys(s.groups)))]
 	if voters := g.state.Shard.Voters; len(voters) > 0 && g.recovery.isComplete {
 		s.latencyMeter.pingCount++
+		s.latencyMeter.wakeDelays[s.latencyMeter.pingCount%wakeSampleCount] = latencySample{s.now.Sub(scheduledAt), s.now}
 		s.send(voters[s.latencyMeter.pingCount%len(voters)], &Message{ShardId: g.id, Kind: Kind_KIND_PING, Round: int64(scheduledAt)})
 	}
 }

@@ -1,5 +1,5 @@
 # Summarizes the reports of bench.sh: one line for each load, target and step, with the median and
-# range over the runs. After a fault, the errors are those at the other endpoints.
+# range over the runs. A run with a fault shows its last step, and the errors at the other endpoints.
 def round_value: if . >= 100 then round else (. * 10 | round) / 10 end;
 
 def summarize(value):
@@ -15,7 +15,8 @@ def count_errors:
 
 ["load", "target", "step", "requests/s", "server us/request", "read MB/s", "write MB/s",
  "GET p99 ms", "PUT p99 ms", "LIST p99 ms", "gap ms", "in limits", "errors", "wrong"],
-([.[] | . as $run | .steps | to_entries[] | .value + {step: .key} + ($run | {name, load, index, target, wrong_answers, faulted_endpoints})]
+([.[] | . as $run | (if has_fault then .steps[-1:] else .steps end) | to_entries[] |
+  .value + {step: .key} + ($run | {name, load, index, target, wrong_answers, faulted_endpoints})]
  | group_by([.load, .index, .step])[]
  | [.[0].name, .[0].target, (if .[0].target_rate == 0 then "max" else "open" end), summarize(.requests_per_second),
     summarize(.server_cpu_us_per_request | round), summarize(.read_mb_per_second | round), summarize(.write_mb_per_second | round),

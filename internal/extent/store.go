@@ -180,13 +180,15 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *Append
 	if err := checkAligned(request.Offset, uint64(len(request.Data))); err != nil {
 		return err
 	}
-	queue := target.writeQueue
+	queue := target.bulkQueue
 	if request.Background {
 		queue = target.backgroundQueue
-	} else {
-		s.config.Throttle.addClientBytes(len(request.Data))
+	} else if request.KeepInMemory {
+		queue = target.writeQueue
 	}
-	if request.Background && !request.SkipThrottle {
+	if !request.Background {
+		s.config.Throttle.addClientBytes(len(request.Data))
+	} else if !request.SkipThrottle {
 		if err := s.config.Throttle.wait(ctx, directionIn, len(request.Data)); err != nil {
 			return err
 		}

@@ -180,15 +180,13 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *Append
 	if err := checkAligned(request.Offset, uint64(len(request.Data))); err != nil {
 		return err
 	}
-	queue := target.bulkQueue
+	queue := target.writeQueue
 	if request.Background {
 		queue = target.backgroundQueue
-	} else if request.KeepInMemory {
-		queue = target.writeQueue
-	}
-	if !request.Background {
+	} else {
 		s.config.Throttle.addClientBytes(len(request.Data))
-	} else if !request.SkipThrottle {
+	}
+	if request.Background && !request.SkipThrottle {
 		if err := s.config.Throttle.wait(ctx, directionIn, len(request.Data)); err != nil {
 			return err
 		}

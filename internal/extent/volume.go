@@ -27,9 +27,6 @@ const (
 	maxStall = 5 * time.Second
 	// maxQueueLength bounds the requests that wait for one disk in each queue.
 	maxQueueLength = 2048
-	// maxWriteSize bounds one write call, and so the bytes that a small read or append waits behind on
-	// the device; see journal/disk-limit.md.
-	maxWriteSize = 1 << 20
 )
 
 // volume is the replicas of one disk. It keeps no state about them, and opens a file for each
@@ -39,8 +36,7 @@ type volume struct {
 	device    *disk.Disk
 	directory string
 	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
-	// bulkQueue runs one append of large bodies or of a fifth copy at a time.
-	writeQueue, bulkQueue, readQueue, backgroundQueue *diskQueue
+	writeQueue, readQueue, backgroundQueue *diskQueue
 
 	mutex sync.Mutex
 	// busy has the replicas that an operation is changing. The channel is closed when it ends.
@@ -74,7 +70,7 @@ func (q *diskQueue) run(ctx context.Context, operation func() error) error {
 func openVolume(device *disk.Disk) (*volume, error) {
 	v := &volume{
 		device: device, directory: device.Join(DirectoryName), busy: make(map[ID]chan struct{}),
-		writeQueue: newDiskQueue(32), bulkQueue: newDiskQueue(1), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
+		writeQueue: newDiskQueue(32), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
 	}
 	return v, device.MakeDirectory(v.directory)
 }
@@ -171,9 +167,7 @@ func (v *volume) write(id ID, offset int64, data []byte, level syncLevel) error 
 			defer putAlignedBuffer(buffer)
 			data = append((*buffer)[:0], data...)
 		}
-		for start := 0; start < len(data) && err == nil; start += maxWriteSize {
-			_, err = file.WriteAt(data[start:min(start+maxWriteSize, len(data))], offset+int64(start))
-		}
+		_, err = file.WriteAt(data, offset)
 	}
 	if err == nil && level.data {
 		err = file.SyncData()

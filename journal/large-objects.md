@@ -32,13 +32,11 @@ eight, and the hedging delays and fault tests have not been checked against that
 **Not built.** Encoding a batch once for its four replicas would save about 2% of the CPU, by the profile. Multi-buffer MD5
 would save at most 8%. Neither moves a limit while the disk is the bottleneck.
 
-## Unexplained: the open-loop step collapses
+## The open-loop step collapses
 
 In eight of these nine runs, the step at 70% that followed `max` had a GET p99 of 1.2 to 4.4 s, and in six it served under
-9,000 requests/s, without errors. GET and LIST had the same tail, which suggests that they waited for connections that slow
-PUTs held. The ninth run, with pieces, served 13,217 requests/s with a GET p99 of 7.9 ms and a PUT p99 of 99 ms. The step
-begins after about 12 GB of disk writes. A burst allowance of the virtual disk and background work are both candidates;
-neither was tested. A run at a fixed rate on a new cluster, with the disk's throughput recorded, would separate them.
+9,000 requests/s, without errors. The virtual disk had lost three quarters of its bandwidth; see
+[disk-limit.md](disk-limit.md), which also has the later measurements of pieces.
 
 ## Gaps that timing every operation found
 

@@ -94,8 +94,8 @@ For four seconds, with the data in the caches and before compaction starts, `ste
 [110,152-146,035], 19 times Ceph. On 16 cores of another machine it served 89,109 [88,186-101,289], and SeaweedFS without
 sync 8,761 and 10,080 (two runs), a ratio of 9 to 10.
 
-**No such ratio has been shown for a sustained run.** The ten-minute run wrote 7.2 KB to the disk for each request,
-compaction included and the journal excluded, and kept about 13 GB allocated. At 450 MB/s that allows about 60,000
+**No such ratio has been shown for a sustained run.** The ten-minute run wrote 7.0 KB to the disk for each request,
+compaction included and the journal excluded, and kept about 13 GB allocated. At 450 MB/s that allows about 64,000
 requests/s. With the default 500,000 objects, the disk was in its slow state: `max` served 43,671 requests/s, and an offer
 of 70,000 served 60,065 with a p99 of 1.8 s (one run). No attempt was made to reduce these bytes. Five copies are 4.1 KB
 of them; a higher garbage threshold would trade space for the rest.

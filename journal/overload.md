@@ -56,8 +56,30 @@ That version has been measured only on a machine that other work was saturating,
 | 18,000 | 97k | 86k | 114,692 | 0 | 0 | 4.1 to 6.1 GiB |
 | 18,000 | 102k | 102k | 105,119 | 0 | 0 | 4.3 to 6.2 GiB |
 
+## Second version
+
+On machines of 8 cores (servers on 6) the version above kept 64 to 99% of the peak in 12 runs, and three of them had no SlowDown.
+With the servers on 4 cores it collapsed: 28 to 78% of the peak, thousands of 503 ServiceUnavailable, and leaders that lost
+their majority. Round trips between nodes took 100 to 600 ms, so leases lapsed and almost every read was validated.
+
+| change | reason | result |
+|---|---|---|
+| Time above the slots, less time below, decides; reads and writes count together | One dip in demand ended the control for two seconds. Demand dips often, because requests also wait in sockets. | On 4 cores, 88% instead of 59% (one pair). Last-in, first-out after 10 ms instead of 50 came with it. |
+| 64 or 32 slots a thread (rejected) | Shorter queues inside the node. | 30 to 57% on 4 cores. The refusals, about 30,000 a second, took the CPU. |
+| Refusals are delayed until there is one for eight admissions | Option 2 guessed a fifth of a request's cost for a refusal. Its system calls make it up to half. | About 2,000 refusals a second on 4 cores, and 68 to 79% of the peak. On 6 cores, 82 to 105% in four runs. |
+
+On nine machines with 54,000 connections, the previous release kept 84 to 129%, refused 487 to 23,371 requests, and let 43
+time out. This version kept 94 to 111%, refused 48,250 to 99,211, and let none time out. Its PUT rate was lower under
+overload: 84 to 92% of the peak's, against 88 to 115%. Both peaked at about 2.1 GiB a node. On 22 cores the previous
+release kept 107 and 110%, but refused nothing. [docs/performance-faults.md](../docs/performance-faults.md) has the current runs.
+
+The script at first counted an election in some runs of both versions. The likely cause is the controller, which balances leaders from five seconds after
+its own election. The script now waits for that, and 17 further runs had none.
+
 ## Limits
 
+- The slots follow `GOMAXPROCS`. Where a node gets a fraction of those threads' time, they admit too much, and nine nodes on
+  4 cores still answer some requests with 503 ServiceUnavailable.
 - A cache hit never waits, so a load of nothing but hits queues in Go's scheduler, ahead of the slots. It
   is slowed down, not refused.
 - Writes to a shard without a majority would fill 512 slots at about 340 a second, so the metadata client

@@ -74,7 +74,7 @@ overload: 84 to 92% of the peak's, against 88 to 115%. Both peaked at about 2.1 
 release kept 107 and 110%, but refused nothing. [docs/performance-faults.md](../docs/performance-faults.md) has the current runs.
 
 The script at first counted an election in some runs of both versions. The likely cause is the controller, which balances leaders from five seconds after
-its own election. The script now waits for that, and 17 further runs had none.
+its own election. The script now waits for that, and 17 further runs had none. The three runs just before that change, on 6 cores, kept 90, 79 and 69%.
 
 ## Limits
 

@@ -75,7 +75,7 @@ latency, compared with a running median. The mean of all reads would not do: it 
 ## Cost
 
 With the changes for leases, reads and appends switched off, the closed-loop rate was higher in 11 of 15 pairs when that
-build ran second, and in 4 of 15 when it ran first. Together that is about 3% in its favor, with single pairs from
+build ran second, and in 4 of 15 when it ran first. Together that is about 2% in its favor, with single pairs from
 -42% to +53%. Two pairs on 22 cores against the previous release, which ran second, gave 112,000 and 120,000 against
 126,000 and 138,000; they include unrelated changes. A cost of a few percent is possible and not established.
 

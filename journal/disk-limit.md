@@ -1,4 +1,4 @@
-# The disk as the limit: T2 and T3
+# The disk as the limit
 
 Unless stated otherwise, figures are the median and range of three alternating runs, with nine nodes on 24 of 32 vCPUs
 and one virtual disk.
@@ -24,7 +24,7 @@ has allocated. It is not certain to occur: one of two runs of `dd` wrote 21 GB w
 near 1,000 MB/s. The host's mechanism is unknown. `scripts/bench-table.sh` therefore measures the disk itself, keeps its
 ordinary rows short, and has `sustained` rows that warm up past that point.
 
-## T2
+## Write bandwidth of `mixed` full and `large`
 
 | | requests/s | MB/s written | times five | the disk alone |
 |---|---|---|---|---|
@@ -58,7 +58,7 @@ on `large` would need 3,600 MB/s. These attempts could only change how the devic
   longer than an upload may go without progress. The commit is "extent: run one bulk append per disk, in writes of 1 MiB".
   The queue without the smaller writes has not been timed, and is the next thing to try.
 
-## T3: compaction must keep pace
+## `steady`: compaction must keep pace
 
 Compaction shared a limit that yields to foreground latency, down to 2 MiB/s per node, and scrub alone uses about that
 much. On a saturated cluster the limit stayed at that floor, so the garbage could grow without bound.
@@ -88,7 +88,7 @@ No fifth copy fell behind, and there was no error or wrong answer. The GET p99 w
 its limit, although the median second had 25 to 49 ms. The limit was far above the new floor in most samples of this
 run, so the run shows that the space is flat, and not what the floor gains.
 
-## T3: the rate
+## `steady`: the rate
 
 For four seconds, with the data in the caches and before compaction starts, `steady` serves 116,920 requests/s
 [110,152-146,035], 19 times Ceph. On 16 cores of another machine it served 89,109 [88,186-101,289], and SeaweedFS without

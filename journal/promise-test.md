@@ -44,7 +44,7 @@ proxy or a firewall, and also delivers old messages late.
 
 ## A second comparison with the promises
 
-Another model compared the test with the brief and the manual, and wrote a broken build for every check.
+Another model compared the test with the requirements and the manual, and wrote a broken build for every check.
 
 | finding | outcome |
 |---|---|

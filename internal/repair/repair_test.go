@@ -163,6 +163,9 @@ func (f *fixture) countCopies(id extent.ID, expected []byte) int {
 	for _, disk := range f.GetRow(id).Disks {
 		if _, isDown := f.downSince[f.GetOwner(disk)]; !isDown && bytes.Equal(expected, f.ReadReplica(disk, id)) {
 			count++
+		} else if !slices.Contains(f.GetRow(id).Disks, disk) {
+			// Repair dropped the replica after the row was read, so that row may lack its replacement.
+			return f.countCopies(id, expected)
 		}
 	}
 	return count

@@ -117,3 +117,23 @@ profile. Run 1 lacked CPU and disk, and it showed two faults of Tyto's own:
 
 Three other tests failed at 120 nodes because their scenarios need nine, such as a node that votes in every shard.
 They now set that size. One start failed because a cluster locked only its first 30 ports.
+
+## The five tests that set nine nodes
+
+Each was rewritten for any size, with its targets chosen from the voters of one shard, and run on 30 nodes. The
+variants were not kept, because on nine nodes they check less than the originals.
+
+| Test | What needs nine nodes | The variant |
+|---|---|---|
+| Crash with the loss of a zone and a journal disk | Every request gets 503, and `tyto status` fails, only if every shard is lost. | Passed: one shard was lost and rebuilt. |
+| Recovery of lost majorities | `b1` and `c1` vote in every shard. | Passed: two shards were lost and rebuilt. |
+| Damaged journal files | Three kinds of damage, indexed by the nodes of a zone. | Passed. |
+| A lost zone is replaced | Only the expected node count. | Passed. |
+| Growing and shrinking | `a1` cannot be removed, and every added node gets a voter. | Passed, but in 757 s. |
+
+The last variant removed all nine voters of a shard at once. Three nodes then stayed at "0 voters and 1 extents",
+without any extent file. They were removed when the first epoch ended: 10 minutes after the root shard's election,
+plus the 3 minutes for which a standby extent lives. The likely cause is the row of a retired standby. Its writer
+tries to delete it only once, the extent table's voters were moving, and repair leaves the open row of a live writer
+alone until its epoch ends. The row itself was not inspected. Nothing in this depends on the cluster's size, and no
+request through another node failed. It is not fixed; the candidate is to retry that deletion as `finish` retries a close.

@@ -74,3 +74,14 @@ All were on one shared 32-core machine, with load averages of 50 to 130, and on 
 
 Two more runs ended in a timeout of Porcupine; see `checking-answers.md`. Each of the eleven mutants was
 detected once, nine of them before the lost-replies episode was added.
+
+## Runs on commit `075e7b1`
+
+`docs/guarantees.md` has the counts. No run showed a violation. The faults on 12 machines were drawn in three
+consecutive schedules, with seeds 9101 to 9103. The longest availability gap of a probed key was 10.9 s, under
+faults that included the loss of a majority. Slow leaders logged 35 hand-overs.
+
+| observation | cause | outcome |
+|---|---|---|
+| Three of the 22 mutant runs ended with `address already in use` when a node restarted, before their check fired. | Those machines take ephemeral ports from 16384 to 32767, which includes the ports of the test's nodes. | All three were detected in a network namespace with Linux's default range. The manual states the requirement. |
+| Compaction warned 41 times that an extent `has no verified copy ...: checksum mismatch`, although no corruption was injected. | Inferred, not reproduced: a second evacuation, such as a former leader's, scanned an extent that had just been deleted. A background read treats an absent replica as empty, and the scanner reports that as `ErrCorrupt`. | No file of those 40 extents remained, so each had been reclaimed, and the read-back and the scrub found nothing. The misleading warning is not fixed. |

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,9 +23,29 @@ func waitForShardCount(cluster *clustertest.Cluster, isExpected func(int) bool) 
 	})
 }
 
+// waitForExtentSplits returns the number of shards once the extent table has stopped splitting. It
+// doubles while that leaves eight nodes for each of its shards, whatever the load.
+func waitForExtentSplits(cluster *clustertest.Cluster) int {
+	const extentKeyPrefix, nodesPerExtentShard = "01", 8
+	status := cluster.WaitForStatus(func(status *admin.Status) error {
+		extentShards := slices.DeleteFunc(slices.Clone(status.Shards), func(shard admin.ShardStatus) bool {
+			return !strings.HasPrefix(shard.StartKey, extentKeyPrefix)
+		})
+		expectedCount := 2
+		for 2*expectedCount*nodesPerExtentShard <= len(status.Nodes) {
+			expectedCount *= 2
+		}
+		if !status.Healthy || len(extentShards) != expectedCount {
+			return fmt.Errorf("the extent table has %d shards, expected %d; the problems are %q", len(extentShards), expectedCount, status.Problems)
+		}
+		return nil
+	})
+	return len(status.Shards)
+}
+
 func TestShardsSplitUnderLoadAndMergeWhenIdle(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{ServerArguments: []string{"--shard-split-load", "20", "--shard-merge-delay", "3s"}})
-	initialCount := len(cluster.WaitUntilHealthy().Shards)
+	initialCount := waitForExtentSplits(cluster)
 	load := cluster.StartLoad(workload.Config{Mix: "4:4:1"})
 	waitForShardCount(cluster, func(count int) bool { return count > initialCount })
 	load.WaitForProgress(cluster.GetNodes(devcluster.AllNodes))

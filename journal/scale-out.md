@@ -125,8 +125,8 @@ variants were not kept, because on nine nodes they check less than the originals
 
 | Test | What needs nine nodes | The variant |
 |---|---|---|
-| Crash with the loss of a zone and a journal disk | Every request gets 503, and `tyto status` fails, only if every shard is lost. | Passed: one shard was lost and rebuilt. |
-| Recovery of lost majorities | `b1` and `c1` vote in every shard. | Passed: two shards were lost and rebuilt. |
+| Crash with the loss of a zone and a journal disk | Every request gets 503, and `tyto status` fails, only if every shard is lost. | Passed, also on 120 nodes. |
+| Recovery of lost majorities | `b1` and `c1` vote in every shard. | Passed, also on 120 nodes. Its first version failed once: it confirmed before a second lost shard was listed. |
 | Damaged journal files | Three kinds of damage, indexed by the nodes of a zone. | Passed. |
 | A lost zone is replaced | Only the expected node count. | Passed. |
 | Growing and shrinking | `a1` cannot be removed, and every added node gets a voter. | Passed, but in 757 s. |
@@ -137,3 +137,6 @@ plus the 3 minutes for which a standby extent lives. The likely cause is the row
 tries to delete it only once, the extent table's voters were moving, and repair leaves the open row of a live writer
 alone until its epoch ends. The row itself was not inspected. Nothing in this depends on the cluster's size, and no
 request through another node failed. It is not fixed; the candidate is to retry that deletion as `finish` retries a close.
+
+The test of splits and merges failed on 120 nodes with 12 shards instead of 6. The extent table had split into eight
+after the test's first count, as it should, and the test took that for a split by load. It now waits for those splits first.

@@ -64,7 +64,7 @@ since its own calls bypass the network. One run each, 1,024 connections:
 - **Yielding before the RPC writer writes**, to form larger batches: 144,807, 133,611 and 166,227/s against
   146,820 and 136,650/s. That is within the noise, so it was not kept.
 
-## Not tried
+## Not tried in that round
 
 - **A lease at the first read.** Lease hits are 57% before and after. Just-written keys and manifests, a fifth
   of the reads, cannot be leased, and a short run is full of each gateway's first reads. The second reads that
@@ -81,3 +81,49 @@ for the HTTP read and write, and 8 for RPC sockets, at about one write for every
 was 8% and allocation 7%. A quarter of the GETs miss the byte cache, because nine gateways each fill their
 own. With 512 connections the closed loop is also limited by the latency of PUT; see
 [write-path-speed.md](write-path-speed.md).
+
+## A second round: four attempts, and no gain in the peak
+
+`perf` of the 16 server cores of a machine at 100,000 requests/s, with each sample assigned to one stage:
+
+| stage | share of the CPU |
+|---|---|
+| A cache hit's path: the socket calls, parsing, SigV4 and both caches | about 31% |
+| Allocation, collection, page faults and stack growth | 15% |
+| The RPC transport | about 15% |
+| Storing, the journal and Pebble | 15% |
+| Fetches and validations, without their RPCs | 13% |
+| The scheduler and its monitor thread | 6% |
+
+No function had more than 3.4%. A request allocated 10.7 KB in 25 objects, and half of those bytes were RPC payloads. I
+expected 15% from the first and second rows below together. These are three alternating runs on a quiet machine, with
+24 server cores, 50,000 objects and 2,048 connections; the first run of "before" was disturbed.
+
+| | `max` for 6 s, requests/s | CPU, µs | GET p99 at 140,000/s, ms | CPU there, µs |
+|---|---|---|---|---|
+| Before (`d4ea077`) | 110,457; 186,588; 185,343 | 168, 116, 118 | 217, 17, 17 | 148, 144, 144 |
+| Fewer allocations (`f91a36f`, kept) | 171,864; 182,309; 179,604 | 124, 118, 120 | | |
+| Also profile-guided optimization | 171,607; 190,386; 181,817 | 124, 115, 119 | 18, 12, 17 | 143, 142, 143 |
+| That, and a scheduler slice of 0.4 ms | | | 19, 17, 20 | 145, 144, 144 |
+| That, with `GOMAXPROCS=4` instead | | | 28, 44, 67 | 129, 129, 127 |
+| That, with `--shard-split-load 20000` instead | | | 15, 86, 79 | 143, 147, 146 |
+
+- **Fewer allocations** is three changes. Recent appends are copied to a ring, so their receive buffers can be pooled. A range
+  inside one block needs no stream, context or timer. And a read of an object under 400 ms old skips the fifth copy, which
+  cannot have it yet. A request now allocates 7.1 KB. The peak did not move, presumably because a run of 8 s has few
+  collections. With 256 MiB of cache, at 60,000 requests/s on 16 cores, four alternating runs had the same CPU per
+  request, 231 µs [222-231] against 232 [217-235], and a lower GET p99: 15.2 ms [12.7-16.8] against 19.6 [18.0-20.1]. That
+  tail is why they stay; I did not time the three apart. The cost is that a storage node allocates the whole ring, 64 MiB, at
+  its first write.
+- **Profile-guided optimization** gains 0 to 4%, inside the noise, and recompiles every dependency. It is not adopted.
+- **A shorter slice** (`sched_setattr`) should have cut the wait for a core at each hop. It did nothing.
+- **Fewer threads** save a tenth of the CPU, which shows what wake-ups and spinning cost, and double or triple the tail.
+- **Earlier splits** gave a worse tail in two runs of three, probably because a split ends every lease.
+
+One idea was rejected on paper. The leader could keep each record that it writes, and save about 2% in reads of Pebble. But a
+write that finishes after a split has ended all stamps would get a new stamp for a key that is about to leave the shard,
+and a current stamp is taken as proof that the key is in the range.
+
+The CPU per request falls from about 490 µs at 23,000 requests/s to 130 at 160,000: below saturation most of it is
+wake-ups, and they compete for cores with the next hop of other requests. That, more than any one stage, sets the highest
+rate within the latency limits. The event loop of [http-server.md](http-server.md) is the remaining design that attacks it.

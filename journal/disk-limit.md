@@ -97,8 +97,41 @@ sync 8,761 and 10,080 (two runs), a ratio of 9 to 10.
 **No such ratio has been shown for a sustained run.** The ten-minute run wrote 7.0 KB to the disk for each request,
 compaction included and the journal excluded, and kept about 13 GB allocated. At 450 MB/s that allows about 64,000
 requests/s. With the default 500,000 objects, the disk was in its slow state: `max` served 43,671 requests/s, and an offer
-of 70,000 served 60,065 with a p99 of 1.8 s (one run). No attempt was made to reduce these bytes. Five copies are 4.1 KB
-of them; a higher garbage threshold would trade space for the rest.
+of 70,000 served 60,065 with a p99 of 1.8 s (one run). Five copies of the payload are 4.1 KB of the 7.0, so removing
+every other byte would raise that limit 1.7 times at most.
+
+### Three attempts to write fewer bytes
+
+Each variant had **two runs, at different loads**, and each cell gives run A / run B. The four clusters ran concurrently on
+12 vCPUs of a busy machine, with `--cache-size 96MiB` and `--warmup 140s --duration 150s`. Few gateways took the load, to keep
+the rate per gateway near that of the ten-minute run. The data turned over about every 40 s.
+
+- Run A: `--objects 20000 --rate 6000` through two gateways. It was overloaded: it served 5,516 to 5,819 requests/s with a
+  PUT p99 of 7 to 16 s, so only its byte counts are shown.
+- Run B: `--objects 7500 --rate 2250` through one gateway, which every variant served.
+
+| variant | extent writes, KB/request | of which moved by compaction | all writes, KB/request | mean extent files ÷ live bytes | PUT p99 in B, ms |
+|---|---|---|---|---|---|
+| Unchanged | 6.3 / 7.9 | 1.7 / 2.4 | 7.1 / 10.7 | 14.1 / 12.7 | 121 |
+| Evacuate at 80% dead instead of 60% | 5.3 / 6.5 | 0.8 / 1.1 | 6.1 / 9.2 | 16.8 / 15.5 | 126 |
+| Evacuate at least 60 s after the extent closes | 5.2 / 6.2 | 0.6 / 0.7 | 5.9 / 8.9 | 15.9 / 17.1 | 126 |
+| At least 20 ms between batches, for less padding | 6.6 / 7.7 | 2.0 / 2.5 | 7.4 / 10.0 | 12.8 / 12.7 | 133 |
+
+Extent writes are `tyto_extent_stored_bytes_total`, moved bytes are five times `tyto_compaction_moved_bytes_total`, and all
+writes are the servers' `write_bytes` in `/proc/PID/io`, which includes the journal. The space includes all five copies. No run
+had an error or a wrong answer. The window spans few compaction cycles: the bytes freed were 83% to 127% of those written,
+and with the 60 s delay the space was still growing in B.
+
+- The threshold of 80% saved 16 to 18% of the extent writes for 19 to 22% more space. It also doubles the bound on the space
+  of closed extents, from 2.5 to 5 times the live bytes per copy.
+- The delay saved 18 to 22% for 13 to 35% more space. It keeps that bound for older extents, but it can help only if objects
+  are deleted within minutes. With 500,000 objects it should save less; that was not measured.
+- The linger halved the batches in B and saved 3% of the extent writes, and the median PUT rose from 40 to 44 ms. In A the
+  batches were already more than 20 ms apart on average, so its difference of 4% indicates the noise.
+
+**None is adopted, and the recommendation is to keep the defaults.** Saving a fifth of the bytes would raise a disk-bound
+rate about 1.25 times; that is computed, and no variant was run at `max`. Where write bandwidth is scarcer than space, a
+configurable threshold is the change to make, because its saving should not depend on the lifetime of objects.
 
 ## `list`
 

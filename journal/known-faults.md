@@ -1,6 +1,7 @@
 # Four faults that the first reviews left open
 
-A model that wrote none of the affected code fixed them. Each test fails without its fix.
+A model that wrote none of the affected code fixed them. Each test fails without its fix, except that this was not checked
+for the bucket markers.
 
 ## A rebuild of the root shard moved the cluster map back
 

@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -98,6 +99,45 @@ func TestExtentDeletedDuringAPassIsNotEvacuatedAgain(t *testing.T) {
 		deadShare, err := service.estimateDeadShare(row)
 		require.NoError(t, err)
 		require.Zero(t, deadShare)
+	})
+}
+
+// A former and a new leader can reclaim one extent at once. The later scan then finds no replica.
+func TestExtentDeletedDuringItsEvacuationIsNoFailure(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		row := f.extents.GetRow(f.fillExtent(15))
+		f.startCompaction()
+		f.waitUntilReclaimed(extent.ID(row.Id))
+		f.stopCompaction()
+		services := f.newServices()
+		require.NoError(t, services[0].reclaimExtent(row, func() {}))
+		f.requireContent()
+
+		// Without the row, nothing tells a deleted extent from a damaged one.
+		f.extents.Table.IsUnavailable.Store(true)
+		err := services[0].reclaimExtent(row, func() {})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NotContains(t, err.Error(), extent.ErrCorrupt.Error())
+	})
+}
+
+func TestLostReplicasOfAnExistingExtentAreAFailure(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.fillExtent(15)
+		row := f.extents.GetRow(id)
+		for _, disk := range row.Disks {
+			f.extents.TruncateReplica(disk, id, 0)
+		}
+		reclaimer := f.newServices()[0]
+		require.ErrorContains(t, reclaimer.reclaimExtent(row, func() {}), "no verified copy")
+		require.True(t, f.hasRow(id))
+
+		// The same scan proves nothing once the replicas have moved.
+		require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), id, func(moved *extent.Row) (*extent.Row, error) {
+			moved.Disks = []topology.DiskID{0}
+			return moved, nil
+		}))
+		require.ErrorIs(t, reclaimer.reclaimExtent(row, func() {}), errRowChanged)
 	})
 }
 

@@ -124,11 +124,18 @@ func (f *fixture) getConfig(index int) Config {
 	}
 }
 
+// newServices makes every node a worker, and starts no pass.
+func (f *fixture) newServices() (services []*Service) {
+	for index := range f.extents.Nodes {
+		services = append(services, NewService(f.getConfig(index)))
+	}
+	return services
+}
+
 func (f *fixture) startCompaction() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var services sync.WaitGroup
-	for index := range f.extents.Nodes {
-		service := NewService(f.getConfig(index))
+	for _, service := range f.newServices() {
 		services.Go(func() { service.Run(ctx) })
 	}
 	f.stopCompaction = func() {

@@ -26,7 +26,7 @@ const (
 	evacuationTimeout       = 15 * time.Minute
 )
 
-var errRowChanged = errors.New("the extent's length or state changed during its evacuation")
+var errRowChanged = errors.New("the extent's length, state or disks changed during its evacuation")
 
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
 func (s *Service) runPass() {
@@ -113,12 +113,29 @@ func (s *Service) reclaimExtent(row *extent.Row, onEvacuationEnd func()) error {
 	err := s.requestEvacuation(row)
 	onEvacuationEnd()
 	if err != nil {
-		return err
+		return s.checkFailedEvacuation(row, err)
 	}
 	if !clock.Sleep(s.ctx, max(s.config.Interval, row.GetDeletionDelay())) {
 		return s.ctx.Err()
 	}
 	return s.deleteExtent(row)
+}
+
+// checkFailedEvacuation returns cause only if the extent still has the disks of evacuated. A scan cannot
+// tell lost replicas from those that a former leader has deleted, or that repair has moved, meanwhile.
+func (s *Service) checkFailedEvacuation(evacuated *extent.Row, cause error) error {
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
+	switch row, err := s.config.Metadata.GetExtent(ctx, extent.ID(evacuated.Id)); {
+	case errors.Is(err, extent.ErrNotFound):
+		return nil
+	case err != nil:
+		return fmt.Errorf("read the row after a failed evacuation: %w", err)
+	case !slices.Equal(row.Disks, evacuated.Disks):
+		return errRowChanged
+	default:
+		return cause
+	}
 }
 
 // requestEvacuation prefers a node with a replica, which then reads the extent without the network.

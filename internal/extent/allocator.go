@@ -299,7 +299,7 @@ func (a *allocator) createStandby(extent *openExtent) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.creating = slices.DeleteFunc(a.creating, func(other *openExtent) bool { return other == extent })
-	if err != nil || a.writer.ctx.Err() != nil {
+	if extent.isCreated = err == nil; !extent.isCreated || a.writer.ctx.Err() != nil {
 		extent.retire() // The row may exist although the call failed.
 		return
 	}

@@ -20,8 +20,8 @@ const (
 	releaseTimeout = 2 * time.Second
 
 	tableRetryInterval = time.Second
-	// maxTableAttempts bounds the retries of closing a row. Repair seals a row that stays open, once
-	// its epoch is no longer active.
+	// maxTableAttempts bounds the retries of closing or deleting a row. Repair seals a row that stays open
+	// once its epoch is no longer active, and stops it earlier if it has a failed or draining disk.
 	maxTableAttempts = 20
 )
 
@@ -45,6 +45,7 @@ type openExtent struct {
 	zones       [2]string
 	allocatedAt clock.Instant
 	fifth       fifthCopy
+	isCreated   bool // The table has acknowledged the row.
 
 	firstAppendAt time.Time
 	rotationCount uint64 // The writer's at firstAppendAt.
@@ -113,7 +114,11 @@ func (e *openExtent) retire() {
 
 func (e *openExtent) finish(ctx context.Context) error {
 	if e.firstAppendAt.IsZero() {
-		return e.updateRow(ctx, 1, func(*Row) *Row { return nil })
+		maxAttempts := maxTableAttempts
+		if !e.isCreated {
+			maxAttempts = 1 // Creations fail without bound during an outage, and most leave no row.
+		}
+		return e.updateRow(ctx, maxAttempts, func(*Row) *Row { return nil })
 	}
 	hasFifthCopy := e.fifth.finish()
 	stop := func(row *Row) *Row {

@@ -409,3 +409,20 @@ func TestWriterHedgesEarlyAndRarelyRetriesASlowNode(t *testing.T) {
 		require.LessOrEqual(t, delayedCount, 3)
 	})
 }
+
+func TestRowsOfRetiredStandbysAreDeletedAfterAnOutageOfTheTable(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		gateway.StartWriter(extent.WriterConfig{})
+		drainingDisk := cluster.Table.ListRows()[0].Disks[0]
+		cluster.Table.IsUnavailable.Store(true)
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) {
+			_, node := snapshot.FindDisk(drainingDisk)
+			node.Draining = true
+		})
+		time.Sleep(10 * time.Second)
+		cluster.Table.IsUnavailable.Store(false)
+		cluster.WaitUntil(5*time.Second, func() bool {
+			return !slices.ContainsFunc(cluster.Table.ListRows(), func(row *extent.Row) bool { return slices.Contains(row.Disks, drainingDisk) })
+		})
+	})
+}

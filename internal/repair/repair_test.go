@@ -264,6 +264,22 @@ func TestDrainingNodeIsEmptied(t *testing.T) {
 	})
 }
 
+// A creation that times out can take effect after the writer has tried to delete the row.
+func TestDrainingNodeIsEmptiedOfAnExtentThatItsLiveWriterHasAbandoned(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		row := f.GetRow(f.gateway.Write(5000).GetExtent())
+		row.Id = uint64(extent.NewID(1))
+		require.NoError(t, f.Table.CreateExtent(t.Context(), row))
+		f.UpdateMap(func(snapshot *topology.Snapshot) {
+			_, node := snapshot.FindDisk(row.Disks[0])
+			node.Draining = true
+		})
+		f.advance(closeTimeout - 5*time.Second)
+		require.False(t, f.GetRow(extent.ID(row.Id)).HasFinalLength(), "the writer has closeTimeout to close the extent")
+		f.WaitUntil(10*time.Second, func() bool { return len(f.getSummary().DrainingReplicaCounts) == 0 })
+	})
+}
+
 func TestDamageIsRepairedWithoutARead(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, expected := f.describe(f.writeClosed(200 << 10))

@@ -16,8 +16,8 @@ const (
 	// the node's extents are only stopped, so that a pause fails no upload.
 	deadWriterDowntime = time.Minute
 	incarnationTimeout = time.Second
-	// closeTimeout is how long a live writer has to close an extent that has lost a copy. It may have
-	// forgotten the extent, if a call that created or closed the row failed.
+	// closeTimeout is how long a live writer has to close an extent that has lost a copy or has one on a
+	// draining node. It may have abandoned the extent, if a call that created or closed the row failed.
 	closeTimeout = 45 * time.Second
 )
 
@@ -34,8 +34,8 @@ func (s *Service) newWriterChecker() *writerChecker {
 }
 
 func (w *writerChecker) getStatus(ctx context.Context, row *extent.Row) writerStatus {
-	status := w.getProcessStatus(ctx, row)
-	if status == writerAlive && !row.HasFinalLength() && hasLostCopy(w.service.config.View.Snapshot(), row) &&
+	status, snapshot := w.getProcessStatus(ctx, row), w.service.config.View.Snapshot()
+	if status == writerAlive && !row.HasFinalLength() && (hasLostCopy(snapshot, row) || hasDrainingCopy(snapshot, row)) &&
 		w.service.awaitedCloses.isOverdue(extent.ID(row.Id)) {
 		return writerSilent
 	}
@@ -47,12 +47,19 @@ func hasLostCopy(snapshot *topology.Snapshot, row *extent.Row) bool {
 	return len(row.IncompleteDisks) > 0 || slices.ContainsFunc(row.Disks, func(id topology.DiskID) bool { return isDiskFailed(snapshot, id) })
 }
 
+func hasDrainingCopy(snapshot *topology.Snapshot, row *extent.Row) bool {
+	return slices.ContainsFunc(row.Disks, func(id topology.DiskID) bool {
+		_, node := snapshot.FindDisk(id)
+		return node.GetDraining()
+	})
+}
+
 func isDiskFailed(snapshot *topology.Snapshot, id topology.DiskID) bool {
 	disk, _ := snapshot.FindDisk(id)
 	return disk.GetState() == topology.DiskState_DISK_STATE_FAILED
 }
 
-// awaitedCloses remembers when each open extent was first seen with a lost copy.
+// awaitedCloses remembers when each open extent was first seen with a lost or draining copy.
 type awaitedCloses struct {
 	mutex     sync.Mutex
 	firstSeen map[extent.ID]time.Time

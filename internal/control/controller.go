@@ -85,9 +85,15 @@ func NewController(config Config) *Controller {
 // Run does the controller's periodic work until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
 	isMapCurrent := false
+	// Followers time the epoch too, or a change of the controller would start its interval again.
+	var epoch uint32
+	var epochSeenAt clock.Instant
 	for clock.Sleep(ctx, roundInterval) {
 		term := c.getRootStatus().Term
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
+		if snapshot.Epoch != epoch {
+			epoch, epochSeenAt = snapshot.Epoch, now
+		}
 		var changes mapChanges
 		c.mutex.Lock()
 		if term == 0 {
@@ -99,7 +105,7 @@ func (c *Controller) Run(ctx context.Context) {
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)
 			c.observations.planActions(snapshot, now, c.config.VoterGracePeriod)
-			changes = c.observations.collectChanges(snapshot, now, c.config.EpochInterval)
+			changes = c.observations.collectChanges(snapshot, now, now.Sub(epochSeenAt), c.config.EpochInterval)
 		}
 		c.mutex.Unlock()
 		if term != 0 && (!isMapCurrent || !changes.isEmpty()) {

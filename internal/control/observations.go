@@ -46,7 +46,6 @@ type observations struct {
 	livenessVersion uint64
 
 	lastPlan       clock.Instant
-	lastEpoch      clock.Instant
 	lastSpaceCheck clock.Instant
 }
 
@@ -54,7 +53,7 @@ type observations struct {
 // failover does not restart grace periods.
 func newObservations(term uint64, view *topology.View, now clock.Instant) *observations {
 	observed := &observations{
-		term: term, start: now, lastPlan: now, lastEpoch: now, lastSpaceCheck: now,
+		term: term, start: now, lastPlan: now, lastSpaceCheck: now,
 		nodes: map[topology.NodeID]observedNode{}, registrations: map[string]*Registration{},
 		lastHot: map[topology.ShardID]clock.Instant{},
 	}
@@ -162,7 +161,7 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 	o.actions, o.lastPlan = plan.planActions(), now
 }
 
-func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Instant, epochInterval time.Duration) mapChanges {
+func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Instant, epochAge, epochInterval time.Duration) mapChanges {
 	changes := mapChanges{registrations: slices.Collect(maps.Values(o.registrations))}
 	clear(o.registrations)
 	heartbeats := o.getHeartbeats(now)
@@ -175,8 +174,8 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	if now.Sub(o.lastSpaceCheck) > spaceInterval {
 		changes.diskSpace, o.lastSpaceCheck = findSpaceChanges(snapshot, heartbeats), now
 	}
-	if now.Sub(o.lastEpoch) > epochInterval {
-		changes.epoch, o.lastEpoch = snapshot.Epoch+1, now
+	if epochAge > epochInterval {
+		changes.epoch = snapshot.Epoch + 1
 	}
 	// A node that is down for less than an epoch still holds the watermark back, so that a short
 	// pause fails none of its uploads. Safety does not depend on this: shards enforce the fence (I12).

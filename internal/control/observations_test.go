@@ -19,7 +19,7 @@ func TestMapFollowsOnlyLargeChangesOfAvailableBytes(t *testing.T) {
 		now = now.Add(2 * spaceInterval)
 		registration.Disks[0].AvailableBytes = step.reported
 		observed.recordHeartbeat(1, &HeartbeatRequest{Registration: registration}, now)
-		changes := observed.collectChanges(topology.NewSnapshot(clusterMap), now, DefaultEpochInterval)
+		changes := observed.collectChanges(topology.NewSnapshot(clusterMap), now, 0, DefaultEpochInterval)
 		require.Equal(t, step.reported != step.expected, changes.isEmpty())
 		require.NoError(t, changes.apply(clusterMap))
 		require.Equal(t, step.expected, clusterMap.Nodes[0].Disks[0].AvailableBytes)
@@ -28,6 +28,6 @@ func TestMapFollowsOnlyLargeChangesOfAvailableBytes(t *testing.T) {
 	registration.Disks[0].TotalBytes = 4000
 	now = now.Add(2 * spaceInterval)
 	observed.recordHeartbeat(1, &HeartbeatRequest{Registration: registration}, now)
-	require.NoError(t, observed.collectChanges(topology.NewSnapshot(clusterMap), now, DefaultEpochInterval).apply(clusterMap))
+	require.NoError(t, observed.collectChanges(topology.NewSnapshot(clusterMap), now, 0, DefaultEpochInterval).apply(clusterMap))
 	require.EqualValues(t, 4000, clusterMap.Nodes[0].Disks[0].TotalBytes)
 }

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func TestEpochAdvancesWhileTheControllerKeepsChanging(t *testing.T) {
+	const epochInterval, handoverInterval, epochCount = 15 * time.Second, 5 * time.Second, 3
+	t.Parallel()
+	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		for _, name := range nineNodes {
+			config := cluster.newConfig(name)
+			config.EpochInterval = epochInterval
+			cluster.startNode(config)
+		}
+		cluster.waitUntilHealthy()
+		getEpoch := func() uint32 { return cluster.nodes["c3"].services.Load().view.Snapshot().Epoch }
+		firstEpoch := getEpoch()
+		for deadline := time.Now().Add(epochCount * epochInterval); time.Now().Before(deadline); time.Sleep(handoverInterval) {
+			for _, running := range cluster.nodes {
+				if root := running.GetStore().Replica(topology.RootShardID); root.LeaderTerm() != 0 {
+					require.NoError(t, root.TransferLeadership(t.Context(), 0))
+					break
+				}
+			}
+		}
+		require.InDelta(t, firstEpoch+epochCount, getEpoch(), 1)
+	})
+}
+
+func (c *testCluster) countFenceFiles() (count int) {
+	for _, config := range c.configs {
+		for _, device := range config.Disks {
+			names, err := device.FS().List(device.Join(extent.DirectoryName))
+			require.NoError(c.t, err)
+			for _, name := range names {
+				if strings.HasSuffix(name, ".fence") {
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
+
+func TestFenceFilesOutlastTheLeaseOfTheirWriterAndAreThenRemoved(t *testing.T) {
+	const writerLease = 5 * time.Minute
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		isolate := func(name string) {
+			cluster.network.Partition([]string{name}, slices.DeleteFunc(slices.Clone(nineNodes), func(other string) bool { return other == name }))
+			time.Sleep(10 * time.Second)
+			require.NotZero(t, cluster.countFenceFiles())
+		}
+		requireRemoved := func(timeout time.Duration) {
+			time.Sleep(timeout)
+			require.Zero(t, cluster.countFenceFiles())
+		}
+		// A writer that returns deletes the rows of its standbys, which makes their fences orphans.
+		isolate("a2")
+		cluster.network.Heal()
+		cluster.waitUntilHealthy()
+		require.NoError(t, cluster.getObjects("a2").CreateBucket(t.Context(), "bucket"))
+		require.NoError(t, cluster.putObject("a2", "bucket", "key", "content"))
+		requireRemoved(time.Minute)
+
+		// The standbys of a writer that has restarted are sealed, and compaction deletes them.
+		isolate("b2")
+		config := cluster.stopNode("b2")
+		cluster.network.Heal()
+		cluster.startNode(config)
+		cluster.waitUntilHealthy()
+		fenceCount := cluster.countFenceFiles()
+		time.Sleep(writerLease)
+		require.Equal(t, fenceCount, cluster.countFenceFiles())
+		requireRemoved(time.Minute)
+	})
+}

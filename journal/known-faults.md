@@ -1,7 +1,6 @@
 # Four faults that the first reviews left open
 
-A model that wrote none of the affected code fixed them. Each test fails without its fix, except that this was not checked
-for the bucket markers.
+A model that wrote none of the affected code fixed them. Each test fails without its fix.
 
 ## A rebuild of the root shard moved the cluster map back
 
@@ -74,3 +73,6 @@ which a deleted bucket cannot do. The cost is one root read for each gateway and
 deletions in a shard. A replica of the first release would not prune, and would then accept commands that
 the others refuse, so nodes report a protocol version and a command allows pruning only when all have it.
 Tests: `TestI13PrunedMarkersStillRefuseTheirBuckets`, `TestI13OnlyExistingBucketsAreServedAfterMarkersArePruned`.
+
+Both were later run without pruning, and both fail. The second also hangs if a refused bucket is not reopened. Six
+mutation rules now remove the pruning, its version check, and each use of the floor; the first test detects all six.

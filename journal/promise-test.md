@@ -29,7 +29,7 @@ proxy or a firewall, and also delivers old messages late.
 |---|---|---|
 | With a zone down, a journal disk was replaced. The six survivors were killed 0.4 s after the voter change, and four of six shards never elected a leader again (2 of 2 runs). | The commit of the membership change was not durable, so recovery polled the old voter set, of which only four others existed. | Fixed: the journal stores that commit index. `TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk` is the regression test. |
 | All nodes crash, a zone stays down and a journal disk is empty: 503 until the zone returns. | A restarted voter needs five others (I3). Counting itself would let one rolled-back disk and a partition lose an acknowledged write. | A documented limit. The first version of the cluster test expected unattended recovery here. The promise test now runs `tyto recover --confirm`, never with `--accept-data-loss`, and reads everything back. |
-| The same after the loss of a *data* disk, in the eighth round of a long run. | That node's journal disk had failed in an earlier round, and its journal had moved to a data disk. It does not move back. | The same limit. The test looks at what the disk holds. |
+| The same after the loss of a *data* disk, in the eighth round of a long run. | That node's journal disk had failed in an earlier round, and its journal had moved to a data disk. It did not move back; see `journal-store-return.md`. | The same limit. The test looks at what the disk holds. |
 | After seven rounds with power losses, 12 KiB stayed under-replicated for good, and compaction could not reclaim them (once). | The logs fit a seal at the length of an unacknowledged batch that only one disk had, which was then emptied. The simulation found that defect at the same time. | The seal now copies that batch first; see `internal/repair/seal.go`. |
 | An admin POST failed with EOF after a node was resumed (once). | Probably a pooled connection of a cancelled request, which the server had timed out. | The admin client shares no connections. |
 
@@ -84,4 +84,4 @@ faults that included the loss of a majority. Slow leaders logged 35 hand-overs.
 | observation | cause | outcome |
 |---|---|---|
 | Three of the 22 mutant runs ended with `address already in use` when a node restarted, before their check fired. | Those machines take ephemeral ports from 16384 to 32767, which includes the ports of the test's nodes. | All three were detected in a network namespace with Linux's default range. The manual states the requirement. |
-| Compaction warned 41 times that an extent `has no verified copy ...: checksum mismatch`, although no corruption was injected. | Inferred, not reproduced: a second evacuation, such as a former leader's, scanned an extent that had just been deleted. A background read treats an absent replica as empty, and the scanner reports that as `ErrCorrupt`. | No file of those 40 extents remained, so each had been reclaimed, and the read-back and the scrub found nothing. The misleading warning is not fixed. |
+| Compaction warned 41 times that an extent `has no verified copy ...: checksum mismatch`, although no corruption was injected. | Inferred, not reproduced: a second evacuation, such as a former leader's, scanned an extent that had just been deleted. A background read treats an absent replica as empty, and the scanner reports that as `ErrCorrupt`. | No file of those 40 extents remained, so each had been reclaimed, and the read-back and the scrub found nothing. Reproduced and fixed later; see `reclamation-faults.md`. |

@@ -136,7 +136,7 @@ without any extent file. They were removed when the first epoch ended: 10 minute
 plus the 3 minutes for which a standby extent lives. The likely cause is the row of a retired standby. Its writer
 tries to delete it only once, the extent table's voters were moving, and repair leaves the open row of a live writer
 alone until its epoch ends. The row itself was not inspected. Nothing in this depends on the cluster's size, and no
-request through another node failed. It is not fixed; the candidate is to retry that deletion as `finish` retries a close.
+request through another node failed. It was reproduced and fixed later; see `reclamation-faults.md`.
 
 The test of splits and merges failed on 120 nodes with 12 shards instead of 6. The extent table had split into eight
 after the test's first count, as it should, and the test took that for a split by load. It now waits for those splits first.

@@ -2,7 +2,8 @@
 
 package mutation
 
-// rules lists every check that enforces one of the invariants I2 to I8 of docs/architecture.md.
+// rules lists every check that enforces one of the invariants I2 to I8 of docs/architecture.md, and the
+// pruning of bucket markers (I13).
 var rules = []rule{
 	{"I2 a repeated command returns its first result", "metadata/state.go", []edit{
 		{"entry.Find(command.Sequence); found {", "entry.Find(command.Sequence); found && false {"},
@@ -84,5 +85,24 @@ var rules = []rule{
 	}},
 	{"I8 an overtaken grant is ignored", "coherence/holder.go", []edit{
 		{"current.newest > update.Sequence", "false"},
+	}},
+
+	{"I13 a shard prunes its bucket markers", "metadata/state.go", []edit{
+		{"command.MayPruneMarkers && ", "false && "},
+	}},
+	{"I13 pruning waits for the protocol version", "metadata/state.go", []edit{
+		{"command.MayPruneMarkers && ", ""},
+	}},
+	{"I13 the floor is above every pruned marker", "metadata/state_bucket.go", []edit{
+		{"max(floor, generation+1)", "max(floor, generation)"},
+	}},
+	{"I13 the floor refuses lower generations", "metadata/state_bucket.go", []edit{
+		{" || generation < c.floor", ""},
+	}},
+	{"I13 the floor is stored", "metadata/state_bucket.go", []edit{
+		{"return setLocalNumber(batch, counterPrefix, bucketFloorCounter, floor)", "return nil"},
+	}},
+	{"I13 a merge keeps the higher floor", "metadata/state_merge.go", []edit{
+		{"absorbed.closedBuckets.floor", "0"},
 	}},
 }

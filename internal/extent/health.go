@@ -32,6 +32,11 @@ const (
 	maxPenaltyFactor = 16
 	maxSlowPenalty   = 2 * time.Minute
 	probationCount   = 32
+	// A node that stalls intermittently answers most appends in time, because a lane sends none during a stall.
+	// So the time that a lane waits for one disk is summed too, and marks the disk as slow at slowWaitTime.
+	// One append adds at most maxWaitSample, so that one or two outliers mark no disk.
+	slowWaitTime  = 40 * time.Millisecond
+	maxWaitSample = 15 * time.Millisecond
 )
 
 // lag rates one response against those of other disks.
@@ -54,6 +59,7 @@ type healthTracker struct {
 
 type diskHealth struct {
 	lagScore lag
+	waitTime time.Duration
 	expiries [conditionCount]time.Time
 	// probation is the number of timely responses after which penaltyFactor no longer applies.
 	probation     int
@@ -149,6 +155,19 @@ func (h *healthTracker) recordPace(disk topology.DiskID, value lag, penalty time
 		if value == lagNone {
 			health.lagScore, health.probation = health.lagScore/2, max(health.probation-1, 0)
 		} else if health.lagScore == slowLagScore {
+			health.markSlow(penalty)
+		}
+	})
+}
+
+// addWaitTime adds change, which may be negative, to the time that appends have waited for disk alone, and
+// avoids disk for penalty if the sum reaches slowWaitTime.
+func (h *healthTracker) addWaitTime(disk topology.DiskID, change, penalty time.Duration) {
+	if change <= 0 && h.getHealth(disk).waitTime == 0 {
+		return
+	}
+	h.updateHealth(disk, func(health *diskHealth) {
+		if health.waitTime = min(max(health.waitTime+change, 0), slowWaitTime); health.waitTime == slowWaitTime {
 			health.markSlow(penalty)
 		}
 	})

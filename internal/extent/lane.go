@@ -59,6 +59,8 @@ const (
 	lagFactor       = 2
 	mildLagMargin   = 2 * time.Millisecond
 	severeLagMargin = 5 * time.Millisecond
+	// A disk may delay a lane by 1/toleratedWaitDivisor of the appends' time without becoming slow.
+	toleratedWaitDivisor = 32
 )
 
 // lane sends the requests of a queue in batches to one extent at a time, with one batch in flight.
@@ -325,6 +327,9 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	l.meanLatency += (latency - l.meanLatency) / 32
 	if l.profile.class == rpc.ClassData {
 		l.writer.config.Throttle.observe(signalAppend, latency)
+		for index, disk := range attempt.acknowledged {
+			health.addWaitTime(disk, attempt.getWaitTimeChange(index), lagPenalty)
+		}
 	}
 	if !l.isBackground() {
 		for index, disk := range attempt.acknowledged {
@@ -341,12 +346,27 @@ func (l *lane) getMinHedgeDelay() time.Duration {
 	return min(l.profile.earlyHedgeDelay+earlyHedgeFactor*l.meanLatency, l.profile.minHedgeDelay)
 }
 
+// getExcessLatency returns the latency of the last response, less lagFactor times that of the one before.
+func (a *attempt) getExcessLatency() time.Duration {
+	return a.latencies[writeReplicaCount-1] - lagFactor*a.latencies[writeReplicaCount-2]
+}
+
+// getWaitTimeChange charges the wait for the last response to its disk and credits it to the others, so
+// that stalls which affect all disks equally mark none.
+func (a *attempt) getWaitTimeChange(index int) time.Duration {
+	change := min(max(a.getExcessLatency()-mildLagMargin, 0), maxWaitSample)
+	if index < writeReplicaCount-1 {
+		change = -change
+	}
+	return change - a.latencies[writeReplicaCount-2]/toleratedWaitDivisor
+}
+
 // getLag rates the response at index. Only the last one delays the batch.
 func (a *attempt) getLag(index int) lag {
 	if index < writeReplicaCount-1 {
 		return lagNone
 	}
-	switch excess := a.latencies[index] - lagFactor*a.latencies[index-1]; {
+	switch excess := a.getExcessLatency(); {
 	case excess > severeLagMargin:
 		return lagSevere
 	case excess > mildLagMargin:

@@ -387,6 +387,45 @@ func TestWriterAvoidsMildlySlowAndIntermittentlySlowDisks(t *testing.T) {
 	}
 }
 
+// writeWithStalls makes one append of each period wait 20 ms for a disk of stalledDisks in turn, which is
+// too short for a hedge, and returns the segment of the last append.
+func writeWithStalls(cluster *extenttest.Cluster, gateway *extenttest.Node, stalledDisks []topology.DiskID, stallCount, period int) (last *extent.Segment) {
+	for index := range stallCount {
+		stalled := cluster.GetOwner(stalledDisks[index%len(stalledDisks)])
+		cluster.Network.SetConditions(stalled.Name, gateway.Name, rpc.Conditions{Delay: 20 * time.Millisecond})
+		gateway.Write(100)
+		cluster.Network.SetConditions(stalled.Name, gateway.Name, rpc.Conditions{Delay: time.Millisecond})
+		for range period - 1 {
+			last = gateway.Write(100).Segments[0]
+		}
+	}
+	return last
+}
+
+func TestWriterAvoidsANodeThatStallsBetweenTimelyAppends(t *testing.T) {
+	cases := map[string]struct {
+		diskCount, stallCount, period int
+		isAvoided                     bool
+	}{
+		"every third append":  {diskCount: 1, stallCount: 3, period: 3, isAvoided: true},
+		"every 30th append":   {diskCount: 1, stallCount: 4, period: 30, isAvoided: true},
+		"two stalls":          {diskCount: 1, stallCount: 2, period: 3},
+		"every 300th append":  {diskCount: 1, stallCount: 8, period: 300},
+		"every disk in turns": {diskCount: 4, stallCount: 40, period: 3},
+	}
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+				cluster.Network.SetDefaultConditions(rpc.Conditions{Delay: time.Millisecond})
+				first := gateway.Write(100).Segments[0]
+				last := writeWithStalls(cluster, gateway, first.Disks[:test.diskCount], test.stallCount, test.period)
+				require.Equal(t, test.isAvoided, last.ExtentId != first.ExtentId)
+				require.Equal(t, test.isAvoided, !slices.Contains(last.Disks[:4], first.Disks[0]))
+			})
+		})
+	}
+}
+
 func TestWriterHedgesEarlyAndRarelyRetriesASlowNode(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		// Short extents give the writer many occasions to choose the node again.

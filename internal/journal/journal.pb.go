@@ -806,8 +806,10 @@ type StoreLatencies struct {
 	SyncNanoseconds int64 `protobuf:"varint,2,opt,name=sync_nanoseconds,json=syncNanoseconds,proto3" json:"sync_nanoseconds,omitempty"`
 	// The excess of the round trip over its least value of the last minutes.
 	QueueingNanoseconds int64 `protobuf:"varint,3,opt,name=queueing_nanoseconds,json=queueingNanoseconds,proto3" json:"queueing_nanoseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The third longest recent time for which the process did not run. Unknown while the log is idle.
+	StallNanoseconds int64 `protobuf:"varint,4,opt,name=stall_nanoseconds,json=stallNanoseconds,proto3" json:"stall_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreLatencies) Reset() {
@@ -857,6 +859,13 @@ func (x *StoreLatencies) GetSyncNanoseconds() int64 {
 func (x *StoreLatencies) GetQueueingNanoseconds() int64 {
 	if x != nil {
 		return x.QueueingNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreLatencies) GetStallNanoseconds() int64 {
+	if x != nil {
+		return x.StallNanoseconds
 	}
 	return 0
 }
@@ -1479,11 +1488,12 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tsuccessor\x18\x12 \x01(\x04R\tsuccessor\x12*\n" +
 	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\x12:\n" +
 	"\tlatencies\x18\x14 \x01(\v2\x1c.tyto.journal.StoreLatenciesR\tlatencies\x12\x17\n" +
-	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\"\xa4\x01\n" +
+	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\"\xd1\x01\n" +
 	"\x0eStoreLatencies\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x12)\n" +
 	"\x10sync_nanoseconds\x18\x02 \x01(\x03R\x0fsyncNanoseconds\x121\n" +
-	"\x14queueing_nanoseconds\x18\x03 \x01(\x03R\x13queueingNanoseconds\"\xcd\x01\n" +
+	"\x14queueing_nanoseconds\x18\x03 \x01(\x03R\x13queueingNanoseconds\x12+\n" +
+	"\x11stall_nanoseconds\x18\x04 \x01(\x03R\x10stallNanoseconds\"\xcd\x01\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x04R\n" +

@@ -251,6 +251,7 @@ func (m *StoreLatencies) CloneVT() *StoreLatencies {
 	r.RoundTripNanoseconds = m.RoundTripNanoseconds
 	r.SyncNanoseconds = m.SyncNanoseconds
 	r.QueueingNanoseconds = m.QueueingNanoseconds
+	r.StallNanoseconds = m.StallNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -821,6 +822,9 @@ func (this *StoreLatencies) EqualVT(that *StoreLatencies) bool {
 		return false
 	}
 	if this.QueueingNanoseconds != that.QueueingNanoseconds {
+		return false
+	}
+	if this.StallNanoseconds != that.StallNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1763,6 +1767,11 @@ func (m *StoreLatencies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StallNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.QueueingNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingNanoseconds))
 		i--
@@ -2585,6 +2594,9 @@ func (m *StoreLatencies) SizeVT() (n int) {
 	}
 	if m.QueueingNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueingNanoseconds))
+	}
+	if m.StallNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StallNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4453,6 +4465,25 @@ func (m *StoreLatencies) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueingNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallNanoseconds", wireType)
+			}
+			m.StallNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7371,6 +7402,25 @@ func (m *StoreLatencies) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueingNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StallNanoseconds", wireType)
+			}
+			m.StallNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StallNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

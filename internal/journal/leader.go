@@ -44,6 +44,8 @@ type leadership struct {
 	isHandingOver   bool
 	// slowTicks rises in each tick in which the store is slower than the followers, and falls in others.
 	slowTicks int
+	// healthyTicks counts the ticks since the last slow one.
+	healthyTicks int
 	// isHandingOverAsSlow is true once that has started a handover.
 	isHandingOverAsSlow bool
 }

@@ -33,8 +33,10 @@ const (
 	// sampleLifetime exceeds the time in which a store pings every other voter.
 	sampleLifetime = 3 * time.Second
 	// A leader that is still slow confirmationDelay after its handover was not slowed by the shard's load.
-	// Without that evidence the shard has no further such handover for handoverCooldown.
-	confirmationDelay = 2 * time.Second
+	// Nor was it if a later leader is not slow for healthyTickCount ticks in a row. Without such evidence
+	// the shard has no further such handover for handoverCooldown.
+	confirmationDelay = 3500 * time.Millisecond
+	healthyTickCount  = 100
 	handoverCooldown  = 10 * time.Minute
 )
 
@@ -42,6 +44,8 @@ const (
 // itself with its followers. It is guarded by the store's mutex.
 type latencyMeter struct {
 	pingCount int
+	// isRefreshDue makes the next ping go to all voters.
+	isRefreshDue bool
 	// roundTrips has the last sample of each voter, and minimums the least one.
 	roundTrips, minimums map[topology.StoreID]latencySample
 	// wakeDelays has the scheduling delays of the last pings.
@@ -77,6 +81,9 @@ func (m *latencyMeter) recordSync(latency time.Duration) {
 }
 
 func (m *latencyMeter) recordRoundTrip(voter topology.StoreID, sample latencySample) {
+	if previous, found := m.roundTrips[voter]; found && sample.latency > slowFactor*previous.latency+slowMargin {
+		m.isRefreshDue = true
+	}
 	m.roundTrips[voter] = sample
 	if minimum, found := m.minimums[voter]; !found || sample.latency <= minimum.latency || sample.time.Sub(minimum.time) > minimumLifetime {
 		m.minimums[voter] = sample
@@ -123,6 +130,11 @@ func selectLatency(samples []latencySample, index int) int64 {
 // that it cannot stay in phase with a CPU quota.
 func (s *Store) measureLatencies() {
 	s.latencyMeter.update(s.now)
+	// An idle store does not measure stalls, which costs a wake-up for each probe.
+	stall, shouldStart := s.stallMeter.update(s.now, len(s.latencyMeter.syncs) > 0)
+	if s.latencyMeter.latencies.StallNanoseconds = stall; shouldStart {
+		s.startWorker(s.measureStalls)
+	}
 	s.metrics.roundTripSeconds.Set(time.Duration(s.latencyMeter.latencies.RoundTripNanoseconds).Seconds())
 	delay := rand.N(s.config.Timing.HeartbeatInterval)
 	due := time.Now().Add(delay)
@@ -130,6 +142,7 @@ func (s *Store) measureLatencies() {
 }
 
 // sendPing visits the voters of one shard in turn, so its cost does not depend on the size of the cluster.
+// After a round trip has risen sharply it pings them all, which spares the wait for their turns.
 func (s *Store) sendPing(scheduledAt clock.Instant) {
 	if len(s.groups) == 0 {
 		return
@@ -138,7 +151,12 @@ func (s *Store) sendPing(scheduledAt clock.Instant) {
 	if voters := g.state.Shard.Voters; len(voters) > 0 && g.recovery.isComplete {
 		s.latencyMeter.pingCount++
 		s.latencyMeter.wakeDelays[s.latencyMeter.pingCount%wakeSampleCount] = latencySample{s.now.Sub(scheduledAt), s.now}
-		s.send(voters[s.latencyMeter.pingCount%len(voters)], &Message{ShardId: g.id, Kind: Kind_KIND_PING, Round: int64(scheduledAt)})
+		for index, voter := range voters {
+			if s.latencyMeter.isRefreshDue || index == s.latencyMeter.pingCount%len(voters) {
+				s.send(voter, &Message{ShardId: g.id, Kind: Kind_KIND_PING, Round: int64(scheduledAt)})
+			}
+		}
+		s.latencyMeter.isRefreshDue = false
 	}
 }
 
@@ -161,7 +179,8 @@ func (g *group) isSlow(latencies *StoreLatencies) bool {
 		median, queueing := g.findFollowerMedian(getLatency), g.findFollowerMedian((*StoreLatencies).GetQueueingNanoseconds)
 		return median > 0 && latency > slowFactor*median+slowMargin+queueingFactor*max(0, queueing-queueingMargin)
 	}
-	return exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds) || exceedsLimit((*StoreLatencies).GetSyncNanoseconds)
+	return exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds) || exceedsLimit((*StoreLatencies).GetSyncNanoseconds) ||
+		exceedsLimit((*StoreLatencies).GetStallNanoseconds)
 }
 
 // findFollowerMedian returns 0 if fewer than quorumPeerCount live followers know their value.
@@ -183,12 +202,14 @@ func (g *group) findFollowerMedian(getLatency func(*StoreLatencies) int64) time.
 func (g *group) checkSlowness() bool {
 	l, last, now := g.leadership, &g.election.slowHandover, g.store.now
 	if g.isSlow(g.store.latencyMeter.latencies) {
-		l.slowTicks = min(l.slowTicks+1, slowTickCount)
+		l.slowTicks, l.healthyTicks = min(l.slowTicks+1, slowTickCount), 0
+		g.store.latencyMeter.isRefreshDue = true // Each slow tick needs its own samples.
 	} else {
-		l.slowTicks = max(l.slowTicks-1, 0)
+		l.slowTicks, l.healthyTicks = max(l.slowTicks-1, 0), l.healthyTicks+1
 	}
 	isConfirming := now.Sub(last.time) > confirmationDelay && now.Sub(last.time) < 2*confirmationDelay
-	if previous := l.followers[last.leader]; previous != nil && isConfirming && g.isSlow(previous.latencies) {
+	previous := l.followers[last.leader]
+	if l.healthyTicks >= healthyTickCount || previous != nil && isConfirming && g.isSlow(previous.latencies) {
 		last.leader = 0
 	}
 	return l.slowTicks == slowTickCount && l.suspension == nil && (last.leader == 0 || now.Sub(last.time) > handoverCooldown)

@@ -90,3 +90,60 @@ func TestSlownessThatFollowsTheLeadershipCausesOneHandover(t *testing.T) {
 		require.Equal(t, 1, electionCount)
 	})
 }
+
+// stallNodes makes the clocks of nodes show a stall of 20 ms after each interval, count times, and returns the
+// number of elections in that time.
+func (c *testCluster) stallNodes(nodes []*node, count int, interval time.Duration) (electionCount int) {
+	for range count {
+		for _, stalled := range nodes {
+			stalled.Clock.Advance(20 * time.Millisecond)
+		}
+		electionCount += c.writeFor(interval)
+	}
+	return electionCount
+}
+
+func TestLeaderHandsOverIfOnlyItStallsRepeatedly(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		require.Zero(t, c.writeFor(time.Second))
+		leader := []*node{c.WaitForLeader(1)}
+		require.Zero(t, c.stallNodes(leader, 2, 200*time.Millisecond)+c.writeFor(4*time.Second), "two stalls")
+		require.Zero(t, c.stallNodes(c.Nodes, 10, 500*time.Millisecond)+c.writeFor(4*time.Second), "stalls of all nodes")
+		require.Equal(t, 1, c.stallNodes(leader, 10, 500*time.Millisecond))
+		for _, follower := range c.getLeaderReplica(1).Status().Followers {
+			require.Equal(t, follower.Store == leader[0].StoreID, follower.IsSlow)
+		}
+	})
+}
+
+func TestStallsThatFollowTheLeadershipCauseOneHandover(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		electionCount := 0
+		for range 100 {
+			electionCount += c.stallNodes([]*node{c.WaitForLeader(1)}, 1, 200*time.Millisecond)
+		}
+		require.Equal(t, 1, electionCount)
+	})
+}
+
+func TestSlowLeaderHandsOverBeforeEveryVoterHasHadItsPing(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		require.Zero(t, c.writeFor(2*time.Second))
+		slow := c.WaitForLeader(1)
+		c.delayNode(slow, 10*time.Millisecond)
+		time.Sleep(850 * time.Millisecond)
+		require.Zero(t, slow.Store.Replica(1).LeaderTerm())
+	})
+}
+
+func TestHealthyLeaderEndsTheCooldownOfAnUnconfirmedHandover(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		for range 2 {
+			require.Zero(t, c.writeFor(11*time.Second))
+			slow := c.WaitForLeader(1)
+			c.delayNode(slow, 30*time.Millisecond)
+			require.Equal(t, 1, c.writeFor(1500*time.Millisecond))
+			c.delayNode(slow, 0)
+		}
+	})
+}

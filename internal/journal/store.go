@@ -63,6 +63,7 @@ type Store struct {
 	lastTick          clock.Instant
 	isDiskStalled     bool
 	latencyMeter      latencyMeter
+	stallMeter        stallMeter
 	outgoingSnapshots int
 }
 

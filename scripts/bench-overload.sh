@@ -2,6 +2,8 @@
 # Measures the peak rate of `mixed` on one cluster, and offers three times that rate to another. The overload
 # needs many connections, because a connection carries one request at a time. The script runs bench.sh with
 # itself as the GENERATOR, to add each node's peak memory and the number of elections to the report.
+# It fails if any run keeps less than 80% of the peak, has no SlowDown or another error, exceeds the memory
+# budget or holds an election.
 #
 #   scripts/bench-overload.sh [TARGET...] [-- flags of tyto bench]
 #
@@ -63,11 +65,14 @@ for ((run = 1; run <= ${RUNS:-3}; run++)); do
     results+=("$(jq --raw-output --slurp --argjson cache_mib "${CACHE_MIB:-1024}" '
       def get_rate($class): .latencies[$class].count / .requests * .requests_per_second;
       .[0].steps[0] as $peak | .[1].steps[0] as $overload | ($overload.error_counts["503 SlowDown"] // 0) as $refused |
+      (1.25 * $cache_mib + 512 + .[1].connections / ($overload.endpoints | length) / 8 | round) as $budget_mib |
+      ($overload.requests_per_second < 0.8 * $peak.requests_per_second or $refused == 0 or $overload.errors > $refused or
+       .[1].resident_mib > $budget_mib or .[1].elections > 0) as $is_missed |
       [.[0].target, ($peak.requests_per_second | round), ($overload.requests_per_second | round),
        "\(100 * $overload.requests_per_second / $peak.requests_per_second | round)%",
        "\(100 * ($overload | get_rate("PUT")) / ($peak | get_rate("PUT")) | round)%",
        $refused, $overload.errors - $refused, .[0].resident_mib, .[1].resident_mib,
-       (1.25 * $cache_mib + 512 + .[1].connections / ($overload.endpoints | length) / 8 | round), .[1].elections, (map(.wrong_answers) | add)]
+       $budget_mib, .[1].elections, (map(.wrong_answers) | add), (select($is_missed) | "MISSED")]
       | join(" | ")' "${reports[@]}")")
   done
 done
@@ -75,4 +80,5 @@ done
 echo "Requests/s at the peak and at three times that rate, one line for each run. MiB is the highest resident size of any node."
 echo "target | peak | served | of peak | PUTs of peak | SlowDown | other errors | MiB at peak | MiB | budget | elections | wrong"
 printf '%s\n' "${results[@]}" | sort --stable --field-separator '|' --key 1,1
+[[ ${results[*]} != *MISSED* ]] || exit_code=1
 exit "$exit_code"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Measures how one slow disk or node changes the p99 latencies of `mixed` at a fixed rate. The script
 # runs bench.sh with itself as the GENERATOR, once with the default cache and once with a small one.
+# It fails if the median ratio of a scenario exceeds 2 for GET, PUT or LIST, or if any request fails.
 #
 #   scripts/bench-slow.sh [TYTO...]
 #
@@ -8,11 +9,13 @@
 # objects' shard) or follower, and RESOURCE is one of
 #   journal   delays each operation on the journal disk
 #   network   delays everything that the node sends to other nodes
-#   cpu       stops the process for MILLISECONDS, lets it run for half as long, and repeats that
+#   cpu       stops the process for part of each period: cpu:20/30 is for 20 ms of every 30
+# Each scenario has four steps: one that warms the caches, the reference, the onset of the fault, and the
+# step that is compared with the reference.
 #
 # Environment, besides that of bench.sh:
 #   RATE=20000                 requests per second
-#   STEP_SECONDS=2.5           length of the steps before the fault, at its onset and during it
+#   STEP_SECONDS=2.5           length of each step, after 0.5 s that are not measured
 #   SCENARIOS                  scenarios with the default cache
 #   SMALL_CACHE_SCENARIOS      scenarios with a cache of 16 MiB, a twelfth of the data
 #   TYTO=bin/tyto              executable that generates the load and injects the faults
@@ -22,14 +25,15 @@ tyto=${TYTO:-bin/tyto}
 rate=${RATE:-20000}
 warmup_seconds=0.5
 
-# throttle_process PID MILLISECONDS
+# throttle_process PID MILLISECONDS/PERIOD
 throttle_process() {
+  local stop_ms=${2%/*} period_ms=${2#*/}
   trap 'kill -CONT "$1"; exit' TERM
   while true; do
     kill -STOP "$1"
-    sleep "$2e-3"
+    sleep "${stop_ms}e-3"
     kill -CONT "$1"
-    sleep "$(($2 * 500))e-6"
+    sleep "$((period_ms - stop_ms))e-3"
   done
 }
 
@@ -47,13 +51,13 @@ inject_fault() {
   esac
 }
 
-# Injects the fault when the second step begins, and ends it when the generator exits.
+# Injects the fault when the third step begins, and ends it when the generator exits.
 # follow_progress FAULT MILLISECONDS NODE_JSON
 follow_progress() {
   local line step_count=0
   while read -r line; do
     echo "$line" >&2
-    if [[ $line == warm-up:* ]] && ((++step_count == 2)); then
+    if [[ $line == warm-up:* ]] && ((++step_count == 3)); then
       sleep "$warmup_seconds"
       inject_fault "$@"
     fi
@@ -91,7 +95,7 @@ run_scenario() {
   {
     "${bench_command[@]}" --objects 20000 --warmup "${warmup_seconds}s" --duration "${STEP_SECONDS:-2.5}s" \
       "${unmeasured_flags[@]}" "${@:3}" 2>&1 >&3 | follow_progress "$fault" "${1#*:}" "$node" >&2
-  } 3>&1 | jq --arg scenario "$1" '{$scenario, wrong_answers, steps}'
+  } 3>&1 | jq --arg scenario "$1" '{$scenario, wrong_answers, steps: .steps[1:]}'
 }
 
 if [[ ${1:-} == bench ]]; then
@@ -113,21 +117,28 @@ exit_code=0
 # run_scenarios NAME SCENARIOS TARGET...
 run_scenarios() {
   [[ -z $2 ]] || GENERATOR=$0 SCENARIOS=$2 OUTPUT_DIRECTORY=$output_directory/$1 \
-    "$(dirname "$0")/bench.sh" "${@:3}" -- --rate "$rate,$rate,$rate" >/dev/null || exit_code=1
+    "$(dirname "$0")/bench.sh" "${@:3}" -- --rate "$rate,$rate,$rate,$rate" >/dev/null || exit_code=1
 }
 
-run_scenarios default "${SCENARIOS-none:0 follower-journal:500 follower-network:20 leader-network:20 leader-network:100 leader-cpu:20}" "$@"
-run_scenarios small "${SMALL_CACHE_SCENARIOS-data-disk:10 data-disk:500 leader-journal:50}" "${@/%/ --cache-size 16MiB}"
+default_scenarios=(none:0 follower-journal:500 follower-network:20 follower-cpu:20/30 leader-network:{2,4,10,20,100}
+  leader-cpu:{5/10,20/30,20/100,100/1000})
+run_scenarios default "${SCENARIOS-${default_scenarios[*]}}" "$@"
+run_scenarios small "${SMALL_CACHE_SCENARIOS-data-disk:10 data-disk:500 leader-journal:10 follower-cpu:20/100}" "${@/%/ --cache-size 16MiB}"
 
-echo "p99 in ms at $rate requests/s: median before > during, and the median ratio [worst]. Onset is the longest request of the second step."
+echo "p99 in ms at $rate requests/s: median before > during, and the median ratio [worst]. Onset is the highest ratio in that step."
 cat "$output_directory"/*/target*.json | jq --raw-output --slurp '
   def round_value: if . >= 10 then round else (. * 10 | round) / 10 end;
-  def get_median: sort | .[length / 2 | floor] | round_value;
-  def compare($class): map(.steps | map(.latencies[$class].p99_ms)) |
-    "\(map(.[0]) | get_median)>\(map(.[2]) | get_median) " + (map(.[2] / .[0]) | "\(get_median)x [\(max | round_value)]");
+  def get_median: sort | .[length / 2 | floor];
+  def list_p99($class; $step): map(.steps[$step].latencies[$class].p99_ms);
+  def list_ratios($class; $step): map(.steps | map(.latencies[$class].p99_ms) | .[$step] / .[0]);
+  def format_ratios: "\(get_median | round_value)x" + if length > 1 then " [\(max | round_value)]" else "" end;
+  def compare($class): "\(list_p99($class; 0) | get_median | round_value)>\(list_p99($class; 2) | get_median | round_value) " +
+    (list_ratios($class; 2) | format_ratios);
+  def count_errors: [.[].steps[] | .errors + .unsent] | add;
+  def is_missed: count_errors > 0 or ([list_ratios("GET", "PUT", "LIST"; 2) | get_median] | max > 2);
+  [.[] | .target as $target | .scenarios | to_entries[] | .value + {$target, position: .key}] | group_by([.target, .position]) |
   "target | fault | GET | PUT | LIST | onset | errors | wrong",
-  ([.[] | .target as $target | .scenarios | to_entries[] | .value + {$target, position: .key}] | group_by([.target, .position])[]
-   | [(.[0].target | sub("--cache-size "; "")), .[0].scenario, compare("GET", "PUT", "LIST"),
-      (map([.steps[1].latencies[].max_ms] | max) | get_median), ([.[].steps[] | .errors + .unsent] | add), (map(.wrong_answers) | add)]
-   | join(" | "))'
+  (.[] | [(.[0].target | sub("--cache-size "; "")), .[0].scenario, compare("GET", "PUT", "LIST"),
+    ([list_ratios("GET", "PUT", "LIST"; 1)] | transpose | map(max) | format_ratios), count_errors, (map(.wrong_answers) | add),
+    (select(is_missed) | "MISSED")] | join(" | "))' | awk '{ print } / MISSED$/ { exit_code = 1 } END { exit exit_code }'
 exit "$exit_code"

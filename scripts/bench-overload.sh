@@ -31,7 +31,7 @@ if [[ ${1:-} == bench ]]; then
     elections_before=$elections
     sleep $((SETTLE_SECONDS / 2))
   done
-  report=$("$tyto" "$@") || exit_code=$?
+  report=$("$(dirname "$0")/bench-scenario.sh" "$@") || exit_code=$?
   resident_kib=$(jq '.nodes[].pid' "$3" | xargs -I{} awk '$1 == "VmHWM:" { print $2 }' /proc/{}/status | sort --numeric-sort | tail -1)
   jq --argjson elections $(($(count_elections "$3") - elections_before)) --argjson resident_mib $((resident_kib / 1024)) \
     '. + {$elections, $resident_mib}' <<<"$report"
@@ -46,6 +46,7 @@ done
 ((${#targets[@]} > 0)) || targets=("$tyto")
 bench_flags=(--objects 20000 --read-back=false --duration 5s ${2+"${@:2}"})
 output_directory=${OUTPUT_DIRECTORY:-bin/bench-overload}
+connection_count=${OVERLOAD_CONNECTIONS:-18000}
 exit_code=0
 
 # run_step NAME TARGET FLAGS...
@@ -60,8 +61,8 @@ for ((run = 1; run <= ${RUNS:-3}; run++)); do
     reports=("$output_directory/$name"-{peak,overload}/target0-load0-run1.json)
     SETTLE_SECONDS=0 run_step "$name-peak" "${targets[index]}" --rate max --connections "${PEAK_CONNECTIONS:-2048}" --warmup 2s
     # A node enforces its slots after two seconds of excess demand.
-    SETTLE_SECONDS=6 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \
-      --connections "${OVERLOAD_CONNECTIONS:-18000}" --warmup 3s
+    CLIENT_COUNT=$(((connection_count - 1) / 18000 + 1)) SETTLE_SECONDS=6 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \
+      --connections "$connection_count" --warmup 3s
     results+=("$(jq --raw-output --slurp --argjson cache_mib "${CACHE_MIB:-1024}" '
       def get_rate($class): .latencies[$class].count / .requests * .requests_per_second;
       .[0].steps[0] as $peak | .[1].steps[0] as $overload | ($overload.error_counts["503 SlowDown"] // 0) as $refused |

@@ -20,6 +20,7 @@ Environment:
   GENERATOR=bin/tyto          executable that generates the load
   OUTPUT_DIRECTORY=bin/bench  receives one JSON report per run
   BASE_PORT=9000              first of the 1,000 ports that a cluster may use
+  SERVER_CORE_COUNT           cores of the servers, instead of three quarters
   TMPDIR=/tmp                 file system of the clusters' data
 USAGE
 }
@@ -45,7 +46,7 @@ done
 
 mapfile -t cores < <(taskset --cpu-list --pid $$ | sed 's/.*: //' | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
 ((${#cores[@]} >= 2)) || { echo "at least 2 cores are required" >&2; exit 1; }
-server_core_count=$((${#cores[@]} * 3 / 4))
+server_core_count=${SERVER_CORE_COUNT:-$((${#cores[@]} * 3 / 4))}
 server_cores=$(IFS=,; echo "${cores[*]:0:server_core_count}")
 generator_cores=$(IFS=,; echo "${cores[*]:server_core_count}")
 

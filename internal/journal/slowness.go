@@ -19,6 +19,9 @@ const (
 	// queueingFactor times the followers' median queueing delay, as far as that exceeds queueingMargin.
 	queueingFactor = 20
 	queueingMargin = time.Millisecond
+	// It rises likewise with their median stall, which shows saturation sooner and for longer.
+	stallFactor = 15
+	stallMargin = 4 * time.Millisecond
 	// minimumLifetime is how long the least round trip to a voter counts as the one without queueing.
 	minimumLifetime = 5 * time.Minute
 	// quorumPeerCount is the number of followers that a commit waits for.
@@ -176,11 +179,17 @@ func (g *group) isSlow(latencies *StoreLatencies) bool {
 		if latency <= slowMargin {
 			return false
 		}
-		median, queueing := g.findFollowerMedian(getLatency), g.findFollowerMedian((*StoreLatencies).GetQueueingNanoseconds)
-		return median > 0 && latency > slowFactor*median+slowMargin+queueingFactor*max(0, queueing-queueingMargin)
+		median := g.findFollowerMedian(getLatency)
+		return median > 0 && latency > slowFactor*median+slowMargin+g.getSaturationMargin()
 	}
 	return exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds) || exceedsLimit((*StoreLatencies).GetSyncNanoseconds) ||
 		exceedsLimit((*StoreLatencies).GetStallNanoseconds)
+}
+
+// getSaturationMargin returns how far the limit for slowness rises because the followers are short of CPU.
+func (g *group) getSaturationMargin() time.Duration {
+	queueing, stall := g.findFollowerMedian((*StoreLatencies).GetQueueingNanoseconds), g.findFollowerMedian((*StoreLatencies).GetStallNanoseconds)
+	return queueingFactor*max(0, queueing-queueingMargin) + stallFactor*max(0, stall-stallMargin)
 }
 
 // findFollowerMedian returns 0 if fewer than quorumPeerCount live followers know their value.

@@ -116,6 +116,15 @@ func TestLeaderHandsOverIfOnlyItStallsRepeatedly(t *testing.T) {
 	})
 }
 
+func TestLeaderStaysIfTheFollowersAreStallingToo(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		require.Zero(t, c.writeFor(time.Second)+c.stallNodes(c.Nodes, 4, 500*time.Millisecond))
+		c.delayNode(c.WaitForLeader(1), 50*time.Millisecond)
+		require.Zero(t, c.stallNodes(c.Nodes, 10, 500*time.Millisecond))
+		require.Equal(t, 1, c.writeFor(5*time.Second), "after the stalls have ended")
+	})
+}
+
 func TestStallsThatFollowTheLeadershipCauseOneHandover(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		electionCount := 0

@@ -9,6 +9,7 @@
 #
 # Environment, besides that of bench.sh:
 #   PEAK_CONNECTIONS=2048 OVERLOAD_CONNECTIONS=18000
+#   SERVER_CORE_COUNT  half of the cores by default. With a quarter, the generator cannot send much more than the peak.
 #   CACHE_MIB=1024  the targets' --cache-size, for the memory budget of docs/deployment.md
 #   TYTO=bin/tyto   executable that generates the load
 set -euo pipefail
@@ -23,6 +24,12 @@ count_elections() {
     END { print won - splits }'
 }
 
+# count_balancing_transfers CLUSTER_JSON prints the transfers of leadership that no leader began as a handover.
+count_balancing_transfers() {
+  awk '/reason="leadership transfer"/ { count++ } /handing over leadership/ { count-- } END { print (count > 0 ? count : 0) }' \
+    "$(dirname "$1")"/*/server.log
+}
+
 if [[ ${1:-} == bench ]]; then
   # The controller balances the leaders from five seconds after its election. Those transfers are not caused by load.
   sleep "$SETTLE_SECONDS"
@@ -31,10 +38,14 @@ if [[ ${1:-} == bench ]]; then
     elections_before=$elections
     sleep $((SETTLE_SECONDS / 2))
   done
+  transfers_before=$(count_balancing_transfers "$3")
   report=$("$(dirname "$0")/bench-scenario.sh" "$@") || exit_code=$?
   resident_kib=$(jq '.nodes[].pid' "$3" | xargs -I{} awk '$1 == "VmHWM:" { print $2 }' /proc/{}/status | sort --numeric-sort | tail -1)
-  jq --argjson elections $(($(count_elections "$3") - elections_before)) --argjson resident_mib $((resident_kib / 1024)) \
-    '. + {$elections, $resident_mib}' <<<"$report"
+  # After the load has split a shard, the controller may move a leader. That is reported apart from the elections.
+  elections=$(($(count_elections "$3") - elections_before))
+  transfers=$(($(count_balancing_transfers "$3") - transfers_before))
+  jq --argjson elections $((elections - transfers)) --argjson transfers "$transfers" --argjson resident_mib $((resident_kib / 1024)) \
+    '. + {$elections, $transfers, $resident_mib}' <<<"$report"
   exit "${exit_code:-0}"
 fi
 
@@ -46,6 +57,7 @@ done
 ((${#targets[@]} > 0)) || targets=("$tyto")
 bench_flags=(--objects 20000 --read-back=false --duration 5s ${2+"${@:2}"})
 output_directory=${OUTPUT_DIRECTORY:-bin/bench-overload}
+export SERVER_CORE_COUNT=${SERVER_CORE_COUNT:-$(($(nproc) / 2))}
 connection_count=${OVERLOAD_CONNECTIONS:-18000}
 exit_code=0
 
@@ -73,13 +85,13 @@ for ((run = 1; run <= ${RUNS:-3}; run++)); do
        "\(100 * $overload.requests_per_second / $peak.requests_per_second | round)%",
        "\(100 * ($overload | get_rate("PUT")) / ($peak | get_rate("PUT")) | round)%",
        $refused, $overload.errors - $refused, .[0].resident_mib, .[1].resident_mib,
-       $budget_mib, .[1].elections, (map(.wrong_answers) | add), (select($is_missed) | "MISSED")]
+       $budget_mib, .[1].elections, .[1].transfers, (map(.wrong_answers) | add), (select($is_missed) | "MISSED")]
       | join(" | ")' "${reports[@]}")")
   done
 done
 
 echo "Requests/s at the peak and at three times that rate, one line for each run. MiB is the highest resident size of any node."
-echo "target | peak | served | of peak | PUTs of peak | SlowDown | other errors | MiB at peak | MiB | budget | elections | wrong"
+echo "target | peak | served | of peak | PUTs of peak | SlowDown | other errors | MiB at peak | MiB | budget | elections | balancing transfers | wrong"
 printf '%s\n' "${results[@]}" | sort --stable --field-separator '|' --key 1,1
 [[ ${results[*]} != *MISSED* ]] || exit_code=1
 exit "$exit_code"

@@ -193,6 +193,7 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 		o.config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, logOptions))
 	}
 	setTimerSlack(serverTimerSlack)
+	experiment(o.config.CacheBytes)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 
 	server, err := node.Start(o.config)

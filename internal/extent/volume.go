@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math/bits"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,7 +37,7 @@ type volume struct {
 	device    *disk.Disk
 	directory string
 	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
-	writeQueue, readQueue, backgroundQueue *diskQueue
+	writeQueue, bulkQueue, readQueue, backgroundQueue *diskQueue
 
 	mutex sync.Mutex
 	// busy has the replicas that an operation is changing. The channel is closed when it ends.
@@ -70,7 +71,7 @@ func (q *diskQueue) run(ctx context.Context, operation func() error) error {
 func openVolume(device *disk.Disk) (*volume, error) {
 	v := &volume{
 		device: device, directory: device.Join(DirectoryName), busy: make(map[ID]chan struct{}),
-		writeQueue: newDiskQueue(32), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
+		writeQueue: newDiskQueue(32), bulkQueue: newDiskQueue(bulkCount), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
 	}
 	return v, device.MakeDirectory(v.directory)
 }
@@ -259,3 +260,5 @@ func getAlignedBuffer(size int) *[]byte {
 }
 
 func putAlignedBuffer(buffer *[]byte) { alignedPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }
+
+var bulkCount, _ = strconv.Atoi(os.Getenv("X_BULK"))

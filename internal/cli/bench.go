@@ -41,7 +41,6 @@ func newBenchCommand() *cobra.Command {
 			if !isQuiet {
 				config.Progress = command.ErrOrStderr()
 			}
-			experiment(600 << 20)
 			go paceGarbageCollector(command.Context(), generatorGarbageBytes)
 			report, err := workload.Run(command.Context(), config, steps, readBack)
 			if report == nil {

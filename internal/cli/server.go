@@ -193,7 +193,6 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 		o.config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, logOptions))
 	}
 	setTimerSlack(serverTimerSlack)
-	experiment(o.config.CacheBytes)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 
 	server, err := node.Start(o.config)

@@ -90,36 +90,11 @@ func (c *Cluster) startProcess(ctx context.Context, description *Description, no
 	defer log.Close()
 
 	command := exec.Command(description.Binary, c.buildArguments(description, node)...)
-	if width, _ := strconv.Atoi(os.Getenv("X_PIN")); width > 0 {
-		index, total, list := 0, runtime.GOMAXPROCS(0), ""
-		for i := range description.Nodes {
-			if description.Nodes[i].Name == node.Name {
-				index = i
-			}
-		}
-		if v, _ := strconv.Atoi(os.Getenv("X_TOTAL")); v > 0 {
-			total = v
-		}
-		first := index * total / len(description.Nodes)
-		if width == 8 {
-			first = first / 8 * 8
-		}
-		for i := range width {
-			list += "," + strconv.Itoa((first+i)%total)
-		}
-		command = exec.Command("taskset", append([]string{"-c", list[1:]}, command.Args...)...)
-	}
-	if os.Getenv("X_BATCH") != "" {
-		command = exec.Command("chrt", append([]string{"-b", "0"}, command.Args...)...)
-	}
 	command.Stdout, command.Stderr, command.ExtraFiles = log, log, []*os.File{lock}
 	// The nodes share the machine. With one scheduler thread per core each, idle threads spin.
 	// With only an equal share, the busiest shard leader cannot use the idle cores (journal/read-path-speed.md).
 	threadCount := max(2, (runtime.GOMAXPROCS(0)*5/2+len(description.Nodes)-1)/len(description.Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
-	if v := os.Getenv("X_P"); v != "" {
-		command.Env = append(command.Env, "GOMAXPROCS="+v)
-	}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.isOwner() {
 		killWithParent(command.SysProcAttr)

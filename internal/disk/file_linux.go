@@ -39,15 +39,7 @@ func openRealFile(path string, isWritable bool) (vfs.File, error) {
 // realFile implements vfs.File.
 type realFile struct{ *os.File }
 
-func (f realFile) SyncData() error {
-	if isBlock {
-		if _, errno := blockingSyscall(unix.SYS_FDATASYNC, f.Fd(), 0, 0, 0); errno != 0 {
-			return errno
-		}
-		return nil
-	}
-	return unix.Fdatasync(int(f.Fd()))
-}
+func (f realFile) SyncData() error { return unix.Fdatasync(int(f.Fd())) }
 
 func (f realFile) SyncTo(int64) (isFullSync bool, err error) { return true, f.SyncData() }
 

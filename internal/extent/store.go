@@ -185,9 +185,6 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *Append
 		queue = target.backgroundQueue
 	} else {
 		s.config.Throttle.addClientBytes(len(request.Data))
-		if !request.KeepInMemory && bulkCount > 0 {
-			queue = target.bulkQueue
-		}
 	}
 	if request.Background && !request.SkipThrottle {
 		if err := s.config.Throttle.wait(ctx, directionIn, len(request.Data)); err != nil {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"math/bits"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,7 +36,7 @@ type volume struct {
 	device    *disk.Disk
 	directory string
 	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
-	writeQueue, bulkQueue, readQueue, backgroundQueue *diskQueue
+	writeQueue, readQueue, backgroundQueue *diskQueue
 
 	mutex sync.Mutex
 	// busy has the replicas that an operation is changing. The channel is closed when it ends.
@@ -71,7 +70,7 @@ func (q *diskQueue) run(ctx context.Context, operation func() error) error {
 func openVolume(device *disk.Disk) (*volume, error) {
 	v := &volume{
 		device: device, directory: device.Join(DirectoryName), busy: make(map[ID]chan struct{}),
-		writeQueue: newDiskQueue(32), bulkQueue: newDiskQueue(bulkCount), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
+		writeQueue: newDiskQueue(32), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
 	}
 	return v, device.MakeDirectory(v.directory)
 }
@@ -260,5 +259,3 @@ func getAlignedBuffer(size int) *[]byte {
 }
 
 func putAlignedBuffer(buffer *[]byte) { alignedPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }
-
-var bulkCount, _ = strconv.Atoi(os.Getenv("X_BULK"))

@@ -32,7 +32,6 @@ type connection struct {
 	// transport is the accepted connection, beneath TLS.
 	transport net.Conn
 	socket    socket
-	polled *polledSocket
 	// isIdle is set while no request is in progress. Whoever clears it owns the connection's next step:
 	// the goroutine of the connection serves a request, or Shutdown closes the connection.
 	isIdle atomic.Bool

@@ -14,9 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"os"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,7 +46,6 @@ type Config struct {
 // Server serves connections. It is safe for concurrent use.
 type Server struct {
 	config     Config
-	loops []*eventLoop
 	isStopping atomic.Bool
 	// running counts the goroutines of connections.
 	running sync.WaitGroup
@@ -65,12 +62,7 @@ func NewServer(config Config) *Server {
 	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, defaultProgressTimeout)
 	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{config: config, connections: map[*connection]struct{}{}}
-	count, _ := strconv.Atoi(os.Getenv("X_LOOP"))
-	for range count {
-		s.loops = append(s.loops, newEventLoop(s))
-	}
-	return s
+	return &Server{config: config, connections: map[*connection]struct{}{}}
 }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
@@ -106,23 +98,13 @@ func (s *Server) startConnection(socket net.Conn) bool {
 	}
 	c := newConnection(s, socket)
 	s.connections[c] = struct{}{}
-	s.running.Add(1)
-	if tcp, isTCP := socket.(*net.TCPConn); isTCP && s.config.TLS == nil && len(s.loops) > 0 {
-		s.loops[len(s.connections)%len(s.loops)].adopt(c, tcp)
-		return true
-	}
-	go func() {
+	s.running.Go(func() {
 		c.serve()
-		s.removeConnection(c)
-	}()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.connections, c)
+	})
 	return true
-}
-
-func (s *Server) removeConnection(c *connection) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.connections, c)
-	s.running.Done()
 }
 
 // CountConnections returns the number of open connections.

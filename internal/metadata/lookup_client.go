@@ -116,26 +116,3 @@ func (c *lookupClient) findLane(key coherence.Key) *lookupLane {
 	leader := c.client.router.Find(keys.AppendObject(buffer[:0], key.BucketID, key.Name))
 	return leader.GetAttachment(func() any { return &lookupLane{lookupClient: c, leader: leader} }).(*lookupLane)
 }
-
-func (c *Client) FindLeasedObject(bucketName, name string) *Object {
-	bucket := c.buckets.find(bucketName)
-	if bucket == nil {
-		return nil
-	}
-	key := coherence.Key{BucketID: bucket.Id, BucketGeneration: bucket.Generation, Name: name}
-	entry, now := c.lookups.records.Find(coherence.HashKey(key.BucketID, key.Name), key), c.clock.Now()
-	if entry == nil {
-		return nil
-	}
-	isValid, isRenewalDue := entry.Lease.Check(now)
-	if !isValid {
-		return nil
-	}
-	entry.CountRead()
-	if isRenewalDue {
-		lane := c.lookups.findLane(key)
-		lane.perform(lane.queue.AddRenewal(now))
-	}
-	c.lookups.hitCount.Inc()
-	return entry.Record
-}

@@ -153,17 +153,3 @@ func (r Range) resolve(size int64) (offset, length int64, isSatisfiable bool) {
 		return 0, size, true
 	}
 }
-
-func (s *Service) FindCachedObject(input GetInput, needsData bool) (output GetOutput, isFound bool) {
-	record := s.metadata.FindLeasedObject(input.Bucket, input.Key)
-	if record == nil || input.PartNumber != 0 || s.selectBytes(nil, &input, record, &output) != nil {
-		return output, false
-	}
-	if !needsData || output.Length == 0 {
-		return output, true
-	}
-	if len(record.Parts) == 1 {
-		output.Data, isFound = s.reader.ReadCached(extent.WriteID(record.Parts[0].WriteId), output.Offset, output.Length)
-	}
-	return output, isFound
-}

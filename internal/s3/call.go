@@ -87,9 +87,6 @@ func (c *call) dispatch() (err error) {
 	if err := c.authorize(); err != nil {
 		return err
 	}
-	if c.operation.name != "GetObject" && c.operation.name != "HeadObject" || c.server.readGate.overload.isOverloaded.Load() {
-		c.exchange.Detach()
-	}
 	if err := c.admit(); err != nil {
 		return err
 	}

@@ -55,12 +55,6 @@ func (c *call) getObject() error {
 }
 
 func (c *call) readObject(input object.GetInput) (object.GetOutput, error) {
-	if c.exchange.IsInline() {
-		if output, isFound := c.objects.(*object.Service).FindCachedObject(input, c.request.Method != http.MethodHead); isFound {
-			return output, nil
-		}
-		c.exchange.Detach()
-	}
 	if c.request.Method == http.MethodHead {
 		return c.objects.HeadObject(c.ctx, input)
 	}

@@ -48,6 +48,7 @@ type serverOptions struct {
 	logLevel        slog.Level
 	logAsJSON       bool
 	faultInjection  bool
+	hugePages       bool
 }
 
 func newServerCommand() *cobra.Command {
@@ -78,6 +79,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&config.Region, "region", node.DefaultRegion, "region that the S3 API reports")
 	flags.StringSliceVar(&config.Domains, "domain", nil, "domain under which BUCKET.DOMAIN names a bucket")
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
+	flags.BoolVar(&options.hugePages, "huge-pages", false, "keep the caches in transparent huge pages, which saves CPU; not for a virtual machine whose memory is backed on first use")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(), "how a cached record is proven current: lease, validate or quorum")
 	flags.Uint64Var(&config.ShardResizing.SplitBytes, "shard-split-bytes", control.DefaultSplitBytes, "size of a shard's tables above which it splits")
 	flags.Float64Var(&config.ShardResizing.SplitLoad, "shard-split-load", 0,
@@ -174,6 +176,11 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 	syscall.Umask(0o077)
 	if err := o.completeConfig(); err != nil {
 		return err
+	}
+	if o.hugePages {
+		if err := adviseHugePages(o.config.CacheBytes + o.config.CacheBytes/garbageCacheDivisor); err != nil {
+			return fmt.Errorf("--huge-pages: %w", err)
+		}
 	}
 	adminListener, err := net.Listen("tcp", o.adminAddress)
 	if err != nil {

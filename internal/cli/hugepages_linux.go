@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// adviseHugePages asks for transparent huge pages for the next heapBytes of the Go heap.
+//
+// That saves about a tenth of a busy node's CPU, in page faults and TLB misses. It is off by default because
+// a hypervisor that backs memory on first use stalls a thread for about 25 ms per huge page while the heap
+// grows. Turn it on where the machine's memory is reserved; see journal/read-path-speed.md.
+//
+// The advice belongs to the address range. So it outlasts this allocation, and applies to whatever the
+// runtime later allocates there.
+func adviseHugePages(heapBytes int64) error {
+	defer debug.FreeOSMemory()
+	if err := unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE); err != nil {
+		return fmt.Errorf("the kernel refused transparent huge pages: %w", err)
+	}
+	return nil
+}

@@ -56,7 +56,10 @@ on `large` would need 3,600 MB/s. These attempts could only change how the devic
   184 [173-224] at 349 MB/s [335-376]. **It is not adopted, because `TestUploadsThatQueueForSlowDisksSucceed` fails with
   it**: at 400 ms per operation, uploads get 503. Either half alone passes. I suspect that a queued append now waits
   longer than an upload may go without progress. The commit is "extent: run one bulk append per disk, in writes of 1 MiB".
-  The queue without the smaller writes has not been timed, and is the next thing to try.
+- The queue without the smaller writes (`X_BULK` in `79e80a0`) ran three times on 16 cores of a busy machine. At `max` it
+  lowered the GET p99 from 52 ms [44-60] to 34 [34-35], at 9,000 requests/s against 8,000. At 5,000 requests/s it changed
+  nothing for GET, 15 ms [11-17] against 15 [11-25], and raised the PUT p99 from 109 ms [90-170] to 189 [159-250]. Two appends
+  per disk were no better than the default. Neither raises the rate within the latency limits, so neither is adopted.
 
 ## `steady`: compaction must keep pace
 

@@ -42,11 +42,23 @@ parser accepts only CRLF and one unambiguous length, and is fuzzed against `net/
   the p99 (1.4 to 2.1 ms against 2.6 to 3.9). The likely cause is that Go wakes other threads for the
   goroutines of each poll, and they spin and sleep again; the prototype wakes none.
 
-## Why the event loop is not built
+## The event loop on the main job
 
-The prototype is three goroutines per node that block in `epoll_wait` and run the handler inline. It works
+The first prototype is three goroutines per node that block in `epoll_wait` and run the handler inline. It works
 only while nearly every request is a lease hit: a validation, a miss or a PUT stalls all connections of its
-loop, and it has no TLS, timeouts or partial reads. A real one needs a GET in `object` that fails instead of
-blocking, a hand-off to a goroutine for everything else, and sockets that move between its epoll set and
-Go's. The gain then applies to hits only: about 26 µs each at half load and 7 µs near saturation, where
-`mixed` costs about 125 µs per request. It is the largest remaining gain in this layer.
+loop. It promised about 26 µs per hit at half load and 7 µs near saturation.
+
+The second (`X_LOOP` in `79e80a0`) serves the whole of `mixed`, without TLS or idle timeouts. A loop has its own epoll set,
+which Go's poller watches, and runs each request inline. A request that has to wait keeps its goroutine and passes the loop
+to another one, so no request starts twice, and an idle connection has no goroutine.
+
+| three runs each, six for the first row | `max`, thousands/s | CPU there, µs | CPU at 150,000/s, µs | GET p99 there, ms |
+|---|---|---|---|---|
+| A goroutine per connection | 178 [158-182] | 116 [112-123] | 128 [125-133] | 18 [12-26] |
+| One loop per node | 149 [148-179] | 121 [113-129] | 124 [120-126] | 22 [20-36] |
+| Three loops per node | 170 [165-189] | 117 [111-121] | 126 [125-128] | 15 [7.2-17] |
+
+At 60,000 requests/s on 16 busy cores, one loop cost 232 and 245 µs against 229 and 240, and pausing it for 200 µs after each
+batch 231. **The 35% of the pure hit load became 2%, inside the noise.** Two requests in five still wait for another node, and I
+presume that they wake the threads that the loop was meant to leave asleep. The tail with three loops may be shorter; three runs
+cannot tell. That does not pay for a second socket layer with its own deadlines and shutdown, so it is not adopted.

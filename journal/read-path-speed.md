@@ -126,4 +126,66 @@ and a current stamp is taken as proof that the key is in the range.
 
 The CPU per request falls from about 490 µs at 23,000 requests/s to 130 at 160,000: below saturation most of it is
 wake-ups, and they compete for cores with the next hop of other requests. That, more than any one stage, sets the highest
-rate within the latency limits. The event loop of [http-server.md](http-server.md) is the remaining design that attacks it.
+rate within the latency limits.
+
+## A third round: the kernel's part
+
+The profile is flat, yet every stage costs several times what its microbenchmark does: SigV4 takes 5 to 7 µs instead of 1. That
+points at cold caches and TLBs, which nine processes on shared virtual cores cause. So this round changed how the threads are
+placed and the memory is mapped. Commit `79e80a0` has every variant behind an `X_` variable, and `scripts/x.sh` to run them.
+
+Both tables have 24 server cores, 20,000 objects, 2,048 connections and steps of 3 s. A cell lists the alternating rounds in order.
+The first table omits its first round, in which the rate rose steadily from 61,000 to 194,000 whatever the variant.
+
+| | `max`, thousands/s | CPU, µs | GET p99 at 125,000/s, ms | PUT p99 there, ms |
+|---|---|---|---|---|
+| Unchanged, twice a round | 179, 180, 204, 213 | 116, 115, 106, 102 | 16, 14, 7.5, 8.4 | 59, 46, 39, 46 |
+| `d4ea077`, twice a round | 177, 204, 205, 206 | 115, 103, 105, 104 | 12, 6.8, 10, 7.6 | 47, 38, 45, 34 |
+| Each node pinned to 4 cores | 187, 206 | 109, 99 | 9.5, 10 | 57, 49 |
+| Pinned to 3 cores, `GOMAXPROCS=4` | 176, 178 | 101, 97 | 14, 9.0 | 74, 56 |
+| Disk writes release their processor at once | 190, 201 | 114, 109 | 9.2, 7.2 | 49, 44 |
+| That, with `GOMAXPROCS=4` | 180, 192 | 109, 105 | 8.6, 9.3 | 42, 47 |
+| Timer slack of 100 µs | 190, 195 | 109, 109 | 9.7, 9.9 | 48, 42 |
+| `SCHED_BATCH` | 216, 206 | 98, 102 | 6.6, 5.0 | 34, 30 |
+| **Huge pages for the heap** | 206, 229 | 102, 94 | 6.8, 6.8 | 35, 27 |
+
+| On another machine; all but the first row have `SCHED_BATCH` | `max`, thousands/s | CPU, µs | GET p99 at 150,000/s, ms |
+|---|---|---|---|
+| Unchanged, twice a round | 153, 181, 171, 173, 173, 181 | 125, 114, 124, 119, 122, 117 | 31, 13, 20, 18, 15, 12 |
+| `SCHED_BATCH` alone, twice a round | 158, 179, 181, 159, 182, 178 | 121, 112, 116, 123, 112, 117 | 26, 19, 16, 21, 13, 12 |
+| Huge pages for the code | 148, 179, 181 | 125, 115, 114 | 28, 16, 12 |
+| Each zone pinned to 8 cores | 176, 168, 178 | 111, 121, 114 | 24, 15, 14 |
+| `GOMAXPROCS=5` | 164, 161, 177 | 114, 119, 112 | 22, 20, 16 |
+| One [event loop](http-server.md#the-event-loop-on-the-main-job) | 149, 148, 179 | 121, 129, 113 | 36, 22, 20 |
+| Three event loops | 170, 165, 189 | 117, 121, 111 | 15, 17, 7.2 |
+| **Huge pages** for the code and for the heaps of servers and generator | 210, 212, 204 | 100, 99, 103 | 18, 13, 7.3 |
+
+- **The suspected regression since `d4ea077` does not exist.** It was the difference between machines.
+- **`SCHED_BATCH` was a wrong conclusion.** I had built it from the first table. With six runs, the second shows about 2% of CPU
+  and no change in the tail, so it was dropped.
+- **Huge pages are the one gain**, in all five rounds. They became `--huge-pages`.
+- Near 210,000 requests/s the generator uses 7.2 to 7.6 of its 8 cores, so it limits the measurement about as much as the servers do.
+
+### Why huge pages are off by default
+
+The first round had found them slower, and on the development machine they still are: 26,000 to 85,000 requests/s in the first
+four steps of two runs, against 81,000 to 110,000. A program that only touches memory shows why.
+
+| first touch on that virtual machine | seconds per GiB |
+|---|---|
+| Small pages that the guest has used before (the first 20 GiB) | 0.42 to 0.54 |
+| Small pages beyond those | 10 to 17 |
+| Huge pages | 11 to 13 |
+| Huge pages that were freed a moment ago | 0.09 |
+
+The host backs memory on first use, and takes large free blocks back. Huge pages always come from those blocks, and each stalls its
+thread for 25 ms. At 40,000 requests/s with 256 MiB of cache, the GET p99 of the first step was 860 and 1,614 ms with them, against
+22 and 29. In the later steps it was 12 to 23 ms against 17 to 29. A second of delay after each restart is worse than a tenth of
+the CPU, and the server cannot tell which kind of machine it has: a probe would often get a page that was just freed.
+
+The same cost probably explains why the first clusters on a new machine are slow, and much of what these notes call noise.
+
+### What limits the rate
+
+The 24 cores, at 100 to 120 µs a request, and then the generator's 8. Twenty times SeaweedFS without sync is 344,000 requests/s.
+That needs 70 µs a request, where a cache hit alone costs about 50, and 1,600 MB/s from a disk that sustains 450.

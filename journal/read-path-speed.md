@@ -175,7 +175,7 @@ four steps of two runs, against 81,000 to 110,000. A program that only touches m
 |---|---|
 | Small pages that the guest has used before (the first 20 GiB) | 0.42 to 0.54 |
 | Small pages beyond those | 10 to 17 |
-| Huge pages | 11 to 13 |
+| Huge pages | 4 to 13 |
 | Huge pages that were freed a moment ago | 0.09 |
 
 The host backs memory on first use, and takes large free blocks back. Huge pages always come from those blocks, and each stalls its

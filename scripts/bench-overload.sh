@@ -71,7 +71,7 @@ for ((run = 1; run <= ${RUNS:-3}; run++)); do
   for index in "${!targets[@]}"; do
     name=target$index-run$run
     reports=("$output_directory/$name"-{peak,overload}/target0-load0-run1.json)
-    SETTLE_SECONDS=0 run_step "$name-peak" "${targets[index]}" --rate max --connections "${PEAK_CONNECTIONS:-2048}" --warmup 2s
+    SETTLE_SECONDS=0 run_step "$name-peak" "${targets[index]}" --rate max --connections "${PEAK_CONNECTIONS:-2048}" --warmup 3s
     # A node enforces its slots after two seconds of excess demand.
     CLIENT_COUNT=$(((connection_count - 1) / 18000 + 1)) SETTLE_SECONDS=6 run_step "$name-overload" "${targets[index]}" --rate "$(jq '.steps[0].requests_per_second * 3' "${reports[0]}")" \
       --connections "$connection_count" --warmup 3s

@@ -120,7 +120,7 @@ run_scenarios() {
     "$(dirname "$0")/bench.sh" "${@:3}" -- --rate "$rate,$rate,$rate,$rate" >/dev/null || exit_code=1
 }
 
-default_scenarios=(none:0 follower-journal:500 follower-network:20 follower-cpu:20/30 leader-network:{2,4,10,20,100}
+default_scenarios=(none:0 follower-journal:500 follower-network:20 follower-cpu:20/30 leader-network:{2,3,10,20,100}
   leader-cpu:{5/10,20/30,20/100,100/1000})
 run_scenarios default "${SCENARIOS-${default_scenarios[*]}}" "$@"
 run_scenarios small "${SMALL_CACHE_SCENARIOS-data-disk:10 data-disk:500 leader-journal:10 follower-cpu:20/100}" "${@/%/ --cache-size 16MiB}"

@@ -15,6 +15,8 @@ const (
 	// A latency is slow if it exceeds slowFactor times the median of the shard's followers, plus slowMargin.
 	slowFactor = 3
 	slowMargin = 3 * time.Millisecond
+	// roundTripMargin replaces slowMargin for round trips, because 3 ms more on each validation doubles p99 of GET.
+	roundTripMargin = 1500 * time.Microsecond
 	// On saturated nodes, round trips differ several times over by chance. So the limit also rises by
 	// queueingFactor times the followers' median queueing delay, as far as that exceeds queueingMargin.
 	queueingFactor = 20
@@ -84,7 +86,7 @@ func (m *latencyMeter) recordSync(latency time.Duration) {
 }
 
 func (m *latencyMeter) recordRoundTrip(voter topology.StoreID, sample latencySample) {
-	if previous, found := m.roundTrips[voter]; found && sample.latency > slowFactor*previous.latency+slowMargin {
+	if previous, found := m.roundTrips[voter]; found && sample.latency > slowFactor*previous.latency+roundTripMargin {
 		m.isRefreshDue = true
 	}
 	m.roundTrips[voter] = sample
@@ -174,16 +176,16 @@ func (s *Store) handlePing(from topology.StoreID, message *Message) {
 
 // isSlow compares the latencies of a store with those of the leader's live followers. If all are slow, none is.
 func (g *group) isSlow(latencies *StoreLatencies) bool {
-	exceedsLimit := func(getLatency func(*StoreLatencies) int64) bool {
+	exceedsLimit := func(getLatency func(*StoreLatencies) int64, margin time.Duration) bool {
 		latency := time.Duration(getLatency(latencies))
-		if latency <= slowMargin {
+		if latency <= margin {
 			return false
 		}
 		median := g.findFollowerMedian(getLatency)
-		return median > 0 && latency > slowFactor*median+slowMargin+g.getSaturationMargin()
+		return median > 0 && latency > slowFactor*median+margin+g.getSaturationMargin()
 	}
-	return exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds) || exceedsLimit((*StoreLatencies).GetSyncNanoseconds) ||
-		exceedsLimit((*StoreLatencies).GetStallNanoseconds)
+	return exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds, roundTripMargin) ||
+		exceedsLimit((*StoreLatencies).GetSyncNanoseconds, slowMargin) || exceedsLimit((*StoreLatencies).GetStallNanoseconds, slowMargin)
 }
 
 // getSaturationMargin returns how far the limit for slowness rises because the followers are short of CPU.

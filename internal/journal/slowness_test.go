@@ -58,6 +58,15 @@ func TestSlowLeaderHandsOverOnce(t *testing.T) {
 	}
 }
 
+func TestLeaderHandsOverFromTwoMillisecondsOfNetworkDelay(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.delayNode(c.WaitForLeader(1), time.Millisecond)
+		require.Zero(t, c.writeFor(3*time.Second))
+		c.delayNode(c.WaitForLeader(1), 2*time.Millisecond)
+		require.Equal(t, 1, c.writeFor(3*time.Second))
+	})
+}
+
 func TestLeaderStaysIfAllNodesAreSlow(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 20 * time.Millisecond})

@@ -140,3 +140,27 @@ request through another node failed. It was reproduced and fixed later; see `rec
 
 The test of splits and merges failed on 120 nodes with 12 shards instead of 6. The extent table had split into eight
 after the test's first count, as it should, and the test took that for a split by load. It now waits for those splits first.
+
+## The rolling restart on 120 processes
+
+Every attempt had 8 vCPUs and 31 GiB, on one of two machines, and restarted a node about every 8 s. The test was not changed.
+
+| Run | Machine | Disks | Limits of each node | Result |
+|---|---|---|---|---|
+| 1 | 1 | Memory | None | The kernel killed the test for lack of memory after 4.5 minutes. |
+| 2, 3 | 1 | Memory | `GOMEMLIMIT=130MiB` | Failed with a 503, after 6 and 4.5 minutes. |
+| 4 | 2 | Memory | 230 MiB, `--cache-size 32MiB` | All 120 nodes were restarted. The kernel then killed the test, apparently in its final check. |
+| 5 | 2 | Memory, with 12 GiB of swap | 210 MiB, the same cache | Passed in 1,048 s. |
+| 6, 7 | 1 | One virtual disk | The same | Failed with a 503 at the ninth node, 97 s after the start. |
+| 8 | 2 | One virtual disk | The same | No failure in 37 nodes; stopped after the 320 s planned for it. |
+
+Runs 1 to 3 used commit `b851279`, and the others `44df487`.
+
+The limit of 130 MiB was a mistake. In run 3, with `gctrace`, the live heap of several nodes had reached the collector's goal,
+and one had collected 876 times in four minutes.
+
+In runs 7 and 8, a separate process measured the machine each second. Both machines, with 21% and 31% of their CPU idle on
+average, had none left for seconds at about every 30 s of the first two minutes. In run 7, the failed request fell in the
+longest such period: 5 s, in which a sleep of 20 ms took up to 0.5 s and an fsync 0.6 s. All 120 processes start together, and
+each closes its extents and lists its replicas every 30 s, which is the likely cause. It was not profiled, and a larger
+machine was not tried.

@@ -64,6 +64,11 @@ Storing the deadline in the row would let them drain during such a run, but woul
 was changed. `TestFenceFilesOutlastTheLeaseOfTheirWriterAndAreThenRemoved` shows both bounds on whole nodes, and fails
 without the delay or without the removal.
 
+Its first version compared the number of all fence files, and failed in 4 of 8 runs. Listing each file's row showed why:
+the restarted node had created standbys while it was still reported down, repair had stopped them, and their writer
+deleted them after 3 minutes, which is safe. The fences of the sealed rows stayed in all 8 runs. The test now compares
+those, by extent ID.
+
 ## The epoch never advanced
 
 This was found in the names of those files: after 22 minutes, all still had epoch 1. Each controller started the

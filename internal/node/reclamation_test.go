@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ func TestEpochAdvancesWhileTheControllerKeepsChanging(t *testing.T) {
 	const epochInterval, handoverInterval, epochCount = 15 * time.Second, 5 * time.Second, 3
 	t.Parallel()
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		startedAt := time.Now()
 		for _, name := range nineNodes {
 			config := cluster.newConfig(name)
 			config.EpochInterval = epochInterval
@@ -25,6 +28,7 @@ func TestEpochAdvancesWhileTheControllerKeepsChanging(t *testing.T) {
 		getEpoch := func() uint32 { return cluster.nodes["c3"].services.Load().view.Snapshot().Epoch }
 		firstEpoch := getEpoch()
 		for deadline := time.Now().Add(epochCount * epochInterval); time.Now().Before(deadline); time.Sleep(handoverInterval) {
+			require.LessOrEqual(t, getEpoch(), 1+uint32(time.Since(startedAt)/epochInterval), "an epoch was shorter than epochInterval")
 			for _, running := range cluster.nodes {
 				if root := running.GetStore().Replica(topology.RootShardID); root.LeaderTerm() != 0 {
 					require.NoError(t, root.TransferLeadership(t.Context(), 0))
@@ -36,19 +40,35 @@ func TestEpochAdvancesWhileTheControllerKeepsChanging(t *testing.T) {
 	})
 }
 
-func (c *testCluster) countFenceFiles() (count int) {
+// listFenceFiles returns the extent ID of each fence file on every disk, in ascending order.
+func (c *testCluster) listFenceFiles() (ids []extent.ID) {
 	for _, config := range c.configs {
 		for _, device := range config.Disks {
 			names, err := device.FS().List(device.Join(extent.DirectoryName))
 			require.NoError(c.t, err)
 			for _, name := range names {
-				if strings.HasSuffix(name, ".fence") {
-					count++
+				if digits, isFence := strings.CutSuffix(name, ".fence"); isFence {
+					id, err := strconv.ParseUint(digits, 16, 64)
+					require.NoError(c.t, err)
+					ids = append(ids, extent.ID(id))
 				}
 			}
 		}
 	}
-	return count
+	slices.Sort(ids)
+	return ids
+}
+
+// listFenceFilesOfSealedExtents omits the standbys that a restarted node creates while it is still reported
+// down. Repair only stops those, and their writer deletes them.
+func (c *testCluster) listFenceFilesOfSealedExtents() []extent.ID {
+	return slices.DeleteFunc(c.listFenceFiles(), func(id extent.ID) bool {
+		row, err := c.nodes["c3"].services.Load().metadataClient.GetExtent(c.t.Context(), id)
+		if !errors.Is(err, extent.ErrNotFound) {
+			require.NoError(c.t, err)
+		}
+		return row.GetState() != extent.State_STATE_SEALED
+	})
 }
 
 func TestFenceFilesOutlastTheLeaseOfTheirWriterAndAreThenRemoved(t *testing.T) {
@@ -57,11 +77,11 @@ func TestFenceFilesOutlastTheLeaseOfTheirWriterAndAreThenRemoved(t *testing.T) {
 		isolate := func(name string) {
 			cluster.network.Partition([]string{name}, slices.DeleteFunc(slices.Clone(nineNodes), func(other string) bool { return other == name }))
 			time.Sleep(10 * time.Second)
-			require.NotZero(t, cluster.countFenceFiles())
+			require.NotEmpty(t, cluster.listFenceFiles())
 		}
 		requireRemoved := func(timeout time.Duration) {
 			time.Sleep(timeout)
-			require.Zero(t, cluster.countFenceFiles())
+			require.Empty(t, cluster.listFenceFiles())
 		}
 		// A writer that returns deletes the rows of its standbys, which makes their fences orphans.
 		isolate("a2")
@@ -77,9 +97,10 @@ func TestFenceFilesOutlastTheLeaseOfTheirWriterAndAreThenRemoved(t *testing.T) {
 		cluster.network.Heal()
 		cluster.startNode(config)
 		cluster.waitUntilHealthy()
-		fenceCount := cluster.countFenceFiles()
+		fences := cluster.listFenceFilesOfSealedExtents()
+		require.NotEmpty(t, fences)
 		time.Sleep(writerLease)
-		require.Equal(t, fenceCount, cluster.countFenceFiles())
+		require.Equal(t, fences, cluster.listFenceFilesOfSealedExtents())
 		requireRemoved(time.Minute)
 	})
 }

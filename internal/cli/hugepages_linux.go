@@ -2,7 +2,9 @@ package cli
 
 import (
 	"fmt"
+	"os"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,7 +19,10 @@ import (
 // runtime later allocates there.
 func adviseHugePages(heapBytes int64) error {
 	defer debug.FreeOSMemory()
-	if err := unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE); err != nil {
+	heap := make([]byte, heapBytes)
+	// The runtime aligns to 8 KiB, and the kernel's pages may be larger.
+	start := -uintptr(unsafe.Pointer(&heap[0])) % uintptr(os.Getpagesize())
+	if err := unix.Madvise(heap[start:], unix.MADV_HUGEPAGE); err != nil {
 		return fmt.Errorf("the kernel refused transparent huge pages: %w", err)
 	}
 	return nil

@@ -76,6 +76,30 @@ release kept 107 and 110%, but refused nothing. [docs/performance-faults.md](../
 The script at first counted an election in some runs of both versions. The likely cause is the controller, which balances leaders from five seconds after
 its own election. The script now waits for that, and 17 further runs had none. The three runs just before that change, on 6 cores, kept 90, 79 and 69%.
 
+## On 32 quiet cores
+
+With the nodes on 24 cores, the cluster kept 90 to 136% of its peak but refused nothing in seven of eight runs. The first guess
+was too few connections. With 36,000 and 54,000, two of three runs still refused nothing, and they kept 73 to 94% on a host that
+took more CPU. The generator was the limit: it used over 7 of its 8 cores and the nodes 20 to 22 of 24. The script now gives it
+half of the cores, and then every run refuses requests.
+
+Some runs counted an election. The logs showed a split by load and, a second later, a transfer by the controller. The script
+reports those apart, and still counts handovers by slow leaders, which [found a regression](slow-nodes.md).
+
+With full caches, the heap's goal levelled off at 1.6 GiB after about 45 s of overload. The resident size still rose by about
+1.5 MiB a second at 70 s, to 1,733 MiB of a budget of 2,042. The runtime's memory limit was not set: the budget depends on
+the connections and on large bodies, so a fixed limit is either never reached or can fall below the live heap, where the
+collector would take up to half of the CPU. The script checks the budget instead.
+
+Three attempts on 6 cores failed:
+
+| change | served under overload |
+|---|---|
+| none | 29,800 to 31,500 requests/s (three runs) |
+| Half of the slots, with the same threshold for overload | 26,500 to 27,200, with ten times the refusals. A first single run had suggested a gain. |
+| A quarter of the slots | 21,800 to 33,300 |
+| One refusal for 32 admissions instead of 8 | 28,000 against 30,400 (one run), and no refusal within the step |
+
 ## Limits
 
 - The slots follow `GOMAXPROCS`. Where a node gets a fraction of those threads' time, they admit too much, and nine nodes on

@@ -79,9 +79,61 @@ build ran second, and in 4 of 15 when it ran first. Together that is about 2% in
 -42% to +53%. Two pairs on 22 cores against the previous release, which ran second, gave 112,000 and 120,000 against
 126,000 and 138,000; they include unrelated changes. A cost of a few percent is possible and not established.
 
+Later, on a quiet machine, the release before those changes and the one after both peaked at 205,000 to 213,000 requests/s.
+
+## A node that stalls intermittently
+
+With a node stopped for 20 ms of every 30, PUT p99 stayed at twice its value. A temporary build logged every stage of every
+PUT. Three seconds into the fault, p99 of the append had gone from 16 to 33 ms. The commit (15 ms) and the wait for lease
+holders (under 1 ms) had not changed, so the guesses about leases and voters were wrong.
+
+Two gateways of eight appended to the stalled node throughout. Their batches took 26, 5, 4, 27, 5, 3 ms: a lane has one batch
+in flight, so a whole stall is one late response, and each timely one halved the lag score. The test had used two late
+responses in three. Each disk now also has a sum of the time that appends waited for it. Rules were compared by replaying the
+logged batches, and counting how often a disk would have been marked:
+
+| rule | 20 ms of 30 | 20 ms of 200 | no fault, 67,566 batches | saturated, 6,521 batches |
+|---|---|---|---|---|
+| lag score only | 0 | 0 | 1 | 4 |
+| 40 ms, less 1/16 of the appends' time | 80 | 9 | 1 | 9 |
+| less 1/32 (chosen) | 80 | 18 | 2 | 12 |
+| less 1/32, without credit for the other disks' delays | 80 | 22 | 2 | 20 |
+| less 1/64 | 81 | 23 | 2 | 18 |
+
+A leader that stalls for a small part of the time was missed too: one ping in each tick rarely meets a stall. A 5 ms timer
+now measures stalls while the log is being written. The third longest of 3 s was within about twice the median on all healthy
+nodes, from 1 ms when idle to 15 ms at the peak.
+
+The ratios are from 32 quiet cores. Those before a change are single runs or pairs.
+
+| change | gain | cost |
+|---|---|---|
+| Summed wait for a replica | PUT with a leader stopped for 20 ms of 30: 2.7×, then 1.0×. With a follower: 37 ms, then 13. | Four map reads in each batch, and about one more change of extent a second in a saturated cluster. |
+| Stall timer | GET with a leader stopped for 100 ms of 1,000: 28×, then 1.0×. | 200 wake-ups a second on a node with writes. Confirming a handover takes 3.5 s instead of 2, so that old stalls have expired. |
+| Ping all voters when a round trip triples | The handover at +20 ms began after 0.68 s instead of 1.0 (one trace each). The onset's p99 is unchanged. | At most eight pings in a tick instead of one. |
+| A margin of 1.5 ms for round trips, instead of 3 | GET at +3 ms: 2.1 and 2.2×, then 0.8 to 1.0×. A margin of 2 ms did as well. Neither hands over at +2 ms (1.9×). | A zone that is that much further away leads no shard. |
+| A leader that is healthy for 10 s ends the cooldown | A brief fault no longer disables handovers for 10 minutes. Shown only in virtual time. | Slowness that recurs can cause a handover every 10 s. |
+| The limit rises with the followers' stalls | See below. | On a machine whose nodes all stall for over 5 ms, a mildly slow leader stays. |
+
+Together they cost no measurable throughput. In six alternating pairs the peak was 184,000 to 213,000 requests/s with them
+(median 199,000), and 170,000 to 205,000 without (194,000).
+
+**The first version broke the overload target.** Four of four overload runs on 11 cores had an election, and the two that
+were examined were handovers. At the start of an overload, the leader's fresh round trip was ahead of the followers' queueing
+delay. At its end, the queueing delay fell while old sync samples still counted. A replay of ten overloads gave four handovers,
+and none once the followers' stalls raised the limit. Holding the queueing delay for 3.5 s also gave none, but does not
+cover the start. The 13 overload runs since then had no handover.
+
+Fewer than five slow ticks for severe slowness was not built. The start of an overload looks the same for the first two or
+three, and no feasible delay keeps a slow leader out of p99 over 2.5 s.
+
+The script's reference step used to follow the initial writes directly, and the ratio without a fault was 0.8. With a warm-up
+step before it, it is 1.0 to 1.1.
+
 ## What remains
 
-- With a process that is stopped intermittently, PUT p99 includes one stall: about 40 ms instead of 20. It is not known
-  whether leases or appends cause it.
+- In two of three full runs, the scenarios with +3 and +10 ms had a raised PUT p99, before the fault as well. The guess was the
+  virtual disk, which slows down after about 13 GB. Eight scenarios without a fault on another machine did not reproduce it,
+  nor did +10 ms alone. An after-effect of the +2 ms scenario before them is not excluded.
 - At low write rates a slow lease holder is found late, since that takes three invalidations, and again by each new leader.
-- Detection takes about 1.2 s whatever the severity. With +100 ms, the longest request in that time took 1.2 s.
+- The onset of a slow leader raises p99 by its delay, for 0.6 s or more.

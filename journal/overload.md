@@ -78,7 +78,7 @@ its own election. The script now waits for that, and 17 further runs had none. T
 
 ## On 32 quiet cores
 
-With the nodes on 24 cores, the cluster kept 90 to 136% of its peak but refused nothing in seven of eight runs. The first guess
+With the nodes on 24 cores, the cluster kept 90 to 136% of its peak but refused nothing in six of seven runs. The first guess
 was too few connections. With 36,000 and 54,000, two of three runs still refused nothing, and they kept 73 to 94% on a host that
 took more CPU. The generator was the limit: it used over 7 of its 8 cores and the nodes 20 to 22 of 24. The script now gives it
 half of the cores, and then every run refuses requests.

@@ -122,7 +122,7 @@ Together they cost no measurable throughput. In six alternating pairs the peak w
 were examined were handovers. At the start of an overload, the leader's fresh round trip was ahead of the followers' queueing
 delay. At its end, the queueing delay fell while old sync samples still counted. A replay of ten overloads gave four handovers,
 and none once the followers' stalls raised the limit. Holding the queueing delay for 3.5 s also gave none, but does not
-cover the start. The 13 overload runs since then had no handover.
+cover the start. The 16 overload runs since then had no handover.
 
 Fewer than five slow ticks for severe slowness was not built. The start of an overload looks the same for the first two or
 three, and no feasible delay keeps a slow leader out of p99 over 2.5 s.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures how one slow disk or node changes the p99 latencies of `mixed` at a fixed rate. The script
-# runs bench.sh with itself as the GENERATOR, once with the default cache and once with a small one.
+# runs bench.sh with itself as the GENERATOR, with the default cache and with a small one.
 # It fails if the median ratio of a scenario exceeds 2 for GET, PUT or LIST, or if any request fails.
 #
 #   scripts/bench-slow.sh [TYTO...]
@@ -24,6 +24,8 @@ set -euo pipefail
 tyto=${TYTO:-bin/tyto}
 rate=${RATE:-20000}
 warmup_seconds=0.5
+# A scenario writes about 2 GB, and a virtual disk can slow down after 13 GB (journal/disk-limit.md).
+scenarios_per_cluster=4
 
 # throttle_process PID MILLISECONDS/PERIOD
 throttle_process() {
@@ -95,14 +97,14 @@ run_scenario() {
   {
     "${bench_command[@]}" --objects 20000 --warmup "${warmup_seconds}s" --duration "${STEP_SECONDS:-2.5}s" \
       "${unmeasured_flags[@]}" "${@:3}" 2>&1 >&3 | follow_progress "$fault" "${1#*:}" "$node" >&2
-  } 3>&1 | jq --arg scenario "$1" '{$scenario, wrong_answers, steps: .steps[1:]}'
+  } 3>&1 | jq --arg scenario "$1" --argjson position "$2" '{$scenario, $position, wrong_answers, steps: .steps[1:]}'
 }
 
 if [[ ${1:-} == bench ]]; then
   cluster_file=$3
   cluster_directory=$(dirname "$cluster_file")
   bench_command=("$tyto" bench --cluster "$cluster_file" --bucket slow --read-back=false)
-  index=0
+  index=$FIRST_INDEX
   for scenario in $SCENARIOS; do
     run_scenario "$scenario" $((index++)) "${@:4}"
   done | jq --slurp '{scenarios: ., steps: [], wrong_answers: (map(.wrong_answers) | add)}'
@@ -111,13 +113,17 @@ fi
 
 (($# > 0)) || set -- "$tyto"
 output_directory=${OUTPUT_DIRECTORY:-bin/bench-slow}
-rm -f "$output_directory"/{default,small}/target*.json
+rm -f "$output_directory"/{default,small}*/target*.json
 exit_code=0
 
 # run_scenarios NAME SCENARIOS TARGET...
 run_scenarios() {
-  [[ -z $2 ]] || GENERATOR=$0 SCENARIOS=$2 OUTPUT_DIRECTORY=$output_directory/$1 \
-    "$(dirname "$0")/bench.sh" "${@:3}" -- --rate "$rate,$rate,$rate,$rate" >/dev/null || exit_code=1
+  local scenarios first
+  read -ra scenarios <<<"$2"
+  for ((first = 0; first < ${#scenarios[@]}; first += scenarios_per_cluster)); do
+    GENERATOR=$0 SCENARIOS=${scenarios[*]:first:scenarios_per_cluster} FIRST_INDEX=$first OUTPUT_DIRECTORY=$output_directory/$1$first \
+      "$(dirname "$0")/bench.sh" "${@:3}" -- --rate "$rate,$rate,$rate,$rate" >/dev/null || exit_code=1
+  done
 }
 
 default_scenarios=(none:0 follower-journal:500 follower-network:20 follower-cpu:20/30 leader-network:{2,3,10,20,100}
@@ -136,7 +142,7 @@ cat "$output_directory"/*/target*.json | jq --raw-output --slurp '
     (list_ratios($class; 2) | format_ratios);
   def count_errors: [.[].steps[] | .errors + .unsent] | add;
   def is_missed: count_errors > 0 or ([list_ratios("GET", "PUT", "LIST"; 2) | get_median] | max > 2);
-  [.[] | .target as $target | .scenarios | to_entries[] | .value + {$target, position: .key}] | group_by([.target, .position]) |
+  [.[] | .target as $target | .scenarios[] | . + {$target}] | group_by([.target, .position]) |
   "target | fault | GET | PUT | LIST | onset | errors | wrong",
   (.[] | [(.[0].target | sub("--cache-size "; "")), .[0].scenario, compare("GET", "PUT", "LIST"),
     ([list_ratios("GET", "PUT", "LIST"; 1)] | transpose | map(max) | format_ratios), count_errors, (map(.wrong_answers) | add),

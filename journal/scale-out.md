@@ -162,5 +162,9 @@ and one had collected 876 times in four minutes.
 In runs 7 and 8, a separate process measured the machine each second. Both machines, with 21% and 31% of their CPU idle on
 average, had none left for seconds at about every 30 s of the first two minutes. In run 7, the failed request fell in the
 longest such period: 5 s, in which a sleep of 20 ms took up to 0.5 s and an fsync 0.6 s. All 120 processes start together, and
-each closes its extents and lists its replicas every 30 s, which is the likely cause. It was not profiled, and a larger
-machine was not tried.
+each closes its extents and lists its replicas every 30 s, which is the likely cause. It was not profiled.
+
+A ninth run, on `9b2c828`, had 20 of 32 vCPUs, 125 GiB, one virtual disk and no limits. It failed with a 503 after 15 restarts, when
+every shard lost its majority within three seconds. An unrelated cluster on the other cores, with its disks in memory, slowed tenfold
+over the preceding half minute, so the machine itself had stalled. The growing heaps of 120 nodes may have reached memory that the
+host had not backed yet, which [costs 12 s per GiB](read-path-speed.md#why-huge-pages-are-off-by-default). That was not measured.

@@ -163,7 +163,8 @@ The first table omits its first round, in which the rate rose steadily from 61,0
 - **The suspected regression since `d4ea077` does not exist.** It was the difference between machines.
 - **`SCHED_BATCH` was a wrong conclusion.** I had built it from the first table. With six runs, the second shows about 2% of CPU
   and no change in the tail, so it was dropped.
-- **Huge pages are the one gain**, in all five rounds. They became `--huge-pages`.
+- **Huge pages are the one gain**, in all five rounds. They became `--huge-pages`. On the servers alone, in three more
+  alternating runs, it saves 8% of the CPU and raises the peak by 4%: 187,000 [187,000-195,000] against 180,000 [173,000-186,000].
 - Near 210,000 requests/s the generator uses 7.2 to 7.6 of its 8 cores, so it limits the measurement about as much as the servers do.
 
 ### Why huge pages are off by default
@@ -187,5 +188,5 @@ The same cost probably explains why the first clusters on a new machine are slow
 
 ### What limits the rate
 
-The 24 cores, at 100 to 120 µs a request, and then the generator's 8. Twenty times SeaweedFS without sync is 344,000 requests/s.
-That needs 70 µs a request, where a cache hit alone costs about 50, and 1,600 MB/s from a disk that sustains 450.
+The 24 cores, at 100 to 120 µs a request, and then the generator's 8. Twenty times SeaweedFS without sync is 355,000 requests/s.
+That needs 68 µs a request, where a cache hit alone costs about 50, and 1,700 MB/s from a disk that sustains 450.

@@ -20,7 +20,10 @@ type mutant struct {
 var mutants = []mutant{
 	{
 		name: "acknowledge after three copies", file: "extent/lane.go", expected: promiseCopies,
-		original: "len(attempt.acknowledged) < writeReplicaCount", replacement: "len(attempt.acknowledged) < writeReplicaCount-1",
+		// The early return skips the latency statistics, which index all four responses.
+		original: "if len(attempt.acknowledged) < writeReplicaCount {",
+		replacement: `if len(attempt.acknowledged) == writeReplicaCount-1 && !attempt.extent.hasOutlivedLease() { return true, nil }
+		if len(attempt.acknowledged) < writeReplicaCount {`,
 	},
 	{
 		name: "acknowledge a log entry before it is written", file: "journal/group_commit.go", expected: promiseJournal,

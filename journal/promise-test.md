@@ -85,3 +85,34 @@ faults that included the loss of a majority. Slow leaders logged 35 hand-overs.
 |---|---|---|
 | Three of the 22 mutant runs ended with `address already in use` when a node restarted, before their check fired. | Those machines take ephemeral ports from 16384 to 32767, which includes the ports of the test's nodes. | All three were detected in a network namespace with Linux's default range. The manual states the requirement. |
 | Compaction warned 41 times that an extent `has no verified copy ...: checksum mismatch`, although no corruption was injected. | Inferred, not reproduced: a second evacuation, such as a former leader's, scanned an extent that had just been deleted. A background read treats an absent replica as empty, and the scanner reports that as `ErrCorrupt`. | No file of those 40 extents remained, so each had been reclaimed, and the read-back and the scrub found nothing. Reproduced and fixed later; see `reclamation-faults.md`. |
+
+## Runs on commit `9b2c828`
+
+`docs/guarantees.md` has the counts. The faults on 12 machines were three fixed schedules, whose nodes were drawn with seeds 9201
+to 9203. The third was cut after 33 of its 37 faults, so that they ended before the read-back. No fault ran for about 35 s between the
+first two, and 150 s before the third. The longest availability gap was 12.3 s, under faults that included the loss of a majority.
+Of the 38,293 failed requests, 7,576 were 403s from nodes whose clock had been stepped by an hour. No node exited or logged an error.
+
+| observation | cause | outcome |
+|---|---|---|
+| The mutant that acknowledges after three copies panicked, so its check never fired. | The lane's new wait statistics index all four responses. The real code reaches them only with four. `TestMutantsMatchTheSource` cannot see this, because the mutated line was unchanged. | The mutant now returns before the statistics, and was detected in three runs of three. |
+| Compaction logged no `checksum mismatch`, against 41 before. | | Its 389 warnings name an unreachable peer or shard, or a row that changed during the evacuation. |
+| The epoch stayed at 1 for all 22 minutes. | A node times the epoch from its own start, and power losses kept restarting the nodes. | As documented. New extents had epoch 2 after the cluster had been left alone. A cluster whose controllers all keep restarting never advances it. |
+| 5,218 fence files remained at the end of the faults, and 26 six minutes later. | 11 were beside replicas with bytes, and stay with them. 15 belonged to four empty extents. | Those 15 remained for 15 minutes; see the next row. |
+| Nine minutes after the faults, the idle cluster created 190 more fence files. Six minutes later only the 11 were left. | Inferred from the timing and `getProcessStatus`: live writers had abandoned these rows, so repair sealed them only when the epoch ended. | Harmless, but longer than the 5.5 minutes that `docs/extents.md` gave. It now lists this case. |
+| In the promise test, three journal stores were corrupt after a power loss, with empty Pebble tables. | The test had rolled those disks back a second earlier, and does not sync its copy. | Within the round's allowed loss. |
+
+### The run that timed out
+
+The first promise test on this commit failed in its eleventh round, after 21 minutes. The request that corrupts a disk got no
+response within its 30 s. No check of a promise had failed, but the test ended before Porcupine ran.
+
+| evidence | reading |
+|---|---|
+| That request flips bits with plain reads and writes of the files, without locks or RPCs. It took at most 1.8 s in the ten earlier rounds, and then 2.7, 10, 11 and over 30 s, on two nodes. | The slowdown was below the server. |
+| A test of 120 processes had started on the machine's other cores two minutes earlier. One of its PUTs failed with a 503 ten seconds before the first here, and it lost its majorities too. | The two clusters shared only the machine. |
+| The logs have no panic and no unexplained error. The node that did not answer kept applying splits and merges. 37 PUTs failed with 503 within four seconds. | No deadlock. |
+
+So the likely cause is a stall of the virtual machine, perhaps from the first use of memory that the host had not backed. CPU and
+memory were not sampled, and the stall was not reproduced. The run was repeated once with the same seed and limits, on 16 cores of
+the otherwise idle machine.

@@ -134,6 +134,11 @@ step before it, it is 1.0 to 1.1.
 
 - In two of three full runs, the scenarios with +3 and +10 ms had a raised PUT p99, before the fault as well. The guess was the
   virtual disk, which slows down after about 13 GB. Eight scenarios without a fault on another machine did not reproduce it,
-  nor did +10 ms alone. An after-effect of the +2 ms scenario before them is not excluded.
+  nor did +10 ms alone. In those full runs, +10 ms gave 2.1× [0.9-4.4] for PUT, and +2 ms 1.9× [1.8-2.1] for GET. A scenario writes
+  about 2 GB, so the sixth and seventh are where a cluster passes 13 GB. The script now starts a new cluster for every four. With +2, +3, +10
+  and +20 ms in that order on one, no median reference was raised and +10 ms gave 0.9×, so it is no after-effect of the earlier faults. The disk
+  remains the likely cause; its rate was not recorded.
 - At low write rates a slow lease holder is found late, since that takes three invalidations, and again by each new leader.
 - The onset of a slow leader raises p99 by its delay, for 0.6 s or more.
+- A review found two limits by reading. A disk's summed wait is not reset when its penalty ends, so one outlier soon afterwards can
+  mark it again. And idle time counts towards the end of the cooldown, so bursts that slow any leader can each cause a handover.

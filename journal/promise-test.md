@@ -110,9 +110,9 @@ response within its 30 s. No check of a promise had failed, but the test ended b
 | evidence | reading |
 |---|---|
 | That request flips bits with plain reads and writes of the files, without locks or RPCs. It took at most 1.8 s in the ten earlier rounds, and then 2.7, 10, 11 and over 30 s, on two nodes. | The slowdown was below the server. |
-| A test of 120 processes had started on the machine's other cores two minutes earlier. One of its PUTs failed with a 503 ten seconds before the first here, and it lost its majorities too. | The two clusters shared only the machine. |
+| A test of 120 processes had started on the machine's other cores two minutes earlier. One of its PUTs failed with a 503 three seconds before the first here, and it lost its majorities too. | The two clusters shared only the machine. |
 | The logs have no panic and no unexplained error. The node that did not answer kept applying splits and merges. 37 PUTs failed with 503 within four seconds. | No deadlock. |
 
 So the likely cause is a stall of the virtual machine, perhaps from the first use of memory that the host had not backed. CPU and
-memory were not sampled, and the stall was not reproduced. The run was repeated once with the same seed and limits, on 16 cores of
-the otherwise idle machine.
+memory were not sampled, and the stall was not reproduced. The run was repeated once with the same seed and limits, on 16 cores and
+without the other test. It passed all 15 rounds, and the same request took at most 1.6 s.

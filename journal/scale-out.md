@@ -168,3 +168,6 @@ A ninth run, on `9b2c828`, had 20 of 32 vCPUs, 125 GiB, one virtual disk and no 
 every shard lost its majority within three seconds. An unrelated cluster on the other cores, with its disks in memory, slowed tenfold
 over the preceding half minute, so the machine itself had stalled. The growing heaps of 120 nodes may have reached memory that the
 host had not backed yet, which [costs 12 s per GiB](read-path-speed.md#why-huge-pages-are-off-by-default). That was not measured.
+
+A tenth run had all 32 vCPUs to itself, with the same disk and defaults. It restarted 30 nodes without a failure in the 250 s planned
+for it, so it gives no verdict. At least 53% of the CPU was idle in every 5 s, with no peak at 30 s intervals.

@@ -153,6 +153,9 @@ func (h *healthTracker) recordPace(disk topology.DiskID, value lag, penalty time
 	h.updateHealth(disk, func(health *diskHealth) {
 		health.lagScore = min(health.lagScore+value, slowLagScore)
 		if value == lagNone {
+			if health.probation == 1 {
+				health.waitTime = 0 // The waits that marked the disk do not count towards its next mark.
+			}
 			health.lagScore, health.probation = health.lagScore/2, max(health.probation-1, 0)
 		} else if health.lagScore == slowLagScore {
 			health.markSlow(penalty)

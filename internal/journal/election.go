@@ -163,7 +163,7 @@ func (g *group) handleResignation(from topology.StoreID, message *Message) {
 		g.election.leaselessTerm = message.Term
 	}
 	if message.IsSlow {
-		g.election.slowHandover = slowHandover{from, g.store.now}
+		g.recordSlowHandover(from)
 	}
 	delay := g.getRankDelay()
 	if message.Successor != 0 {

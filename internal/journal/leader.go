@@ -310,6 +310,9 @@ func (g *group) announceResignation(successor topology.StoreID) {
 		HaveLeasesEnded: now >= l.serveAfter && (isRevoked || now >= g.getLeasesEnd()),
 	}
 	g.election.successor = successor
+	if message.IsSlow {
+		g.recordSlowHandover(0)
+	}
 	for _, voter := range g.state.Shard.Voters {
 		g.store.send(voter, message)
 	}

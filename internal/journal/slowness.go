@@ -39,10 +39,12 @@ const (
 	sampleLifetime = 3 * time.Second
 	// A leader that is still slow confirmationDelay after its handover was not slowed by the shard's load.
 	// Nor was it if a later leader is not slow for healthyTickCount ticks in a row. Without such evidence
-	// the shard has no further such handover for handoverCooldown.
+	// the shard has no further such handover for handoverCooldown. Healthy ticks may be a pause between bursts
+	// of load, so their required number doubles with each handover within handoverSeriesGap of the previous one.
 	confirmationDelay = 3500 * time.Millisecond
 	healthyTickCount  = 100
 	handoverCooldown  = 10 * time.Minute
+	handoverSeriesGap = 2 * handoverCooldown
 )
 
 // latencyMeter measures a store in the same way whether or not it leads, so that a leader can compare
@@ -74,6 +76,16 @@ type slowHandover struct {
 	// leader is 0 once its slowness is confirmed.
 	leader topology.StoreID
 	time   clock.Instant
+	// requiredHealthyTicks is the number of a later leader's healthy ticks in a row that end the cooldown.
+	requiredHealthyTicks int
+}
+
+func (g *group) recordSlowHandover(leader topology.StoreID) {
+	last, tickCount := &g.election.slowHandover, healthyTickCount
+	if g.store.now.Sub(last.time) < handoverSeriesGap {
+		tickCount = min(max(tickCount, 2*last.requiredHealthyTicks), int(handoverCooldown/g.getTiming().HeartbeatInterval))
+	}
+	*last = slowHandover{leader, g.store.now, tickCount}
 }
 
 func newLatencyMeter() latencyMeter {
@@ -220,7 +232,7 @@ func (g *group) checkSlowness() bool {
 	}
 	isConfirming := now.Sub(last.time) > confirmationDelay && now.Sub(last.time) < 2*confirmationDelay
 	previous := l.followers[last.leader]
-	if l.healthyTicks >= healthyTickCount || previous != nil && isConfirming && g.isSlow(previous.latencies) {
+	if l.healthyTicks >= last.requiredHealthyTicks || previous != nil && isConfirming && g.isSlow(previous.latencies) {
 		last.leader = 0
 	}
 	return l.slowTicks == slowTickCount && l.suspension == nil && (last.leader == 0 || now.Sub(last.time) > handoverCooldown)

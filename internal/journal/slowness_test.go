@@ -165,3 +165,18 @@ func TestHealthyLeaderEndsTheCooldownOfAnUnconfirmedHandover(t *testing.T) {
 		}
 	})
 }
+
+func TestBurstsThatSlowEveryLeaderCauseFewerAndFewerHandovers(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		var electionCounts []int
+		for range 6 {
+			require.Zero(t, c.writeFor(25*time.Second))
+			slow := c.WaitForLeader(1)
+			c.delayNode(slow, 30*time.Millisecond)
+			electionCounts = append(electionCounts, c.writeFor(1500*time.Millisecond))
+			c.delayNode(slow, 0)
+		}
+		// A pause of 25 s ends the cooldowns of 10 and 20 s, but not that of 40 s.
+		require.Equal(t, []int{1, 1, 1, 0, 0, 0}, electionCounts)
+	})
+}

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -115,6 +117,23 @@ func (s *Status) addShardProblems() {
 		if shardCount > 0 {
 			s.addProblem("%d of %d shards have %d of %d live voters", shardCount, len(s.Shards), liveVoters, expectedVoters)
 		}
+	}
+}
+
+// confirmVoters asks the voters' stores directly. The reports still list a voter as live for about a
+// second after its process has stopped, and a rolling restart would continue while that voter is passive.
+func (s *Status) confirmVoters(ctx context.Context, recoverer Recoverer, clusterMap *topology.Map) {
+	nodes := slices.DeleteFunc(slices.Clone(clusterMap.Nodes), func(node *topology.Node) bool {
+		return !slices.ContainsFunc(clusterMap.Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, node.StoreId) })
+	})
+	var names []string
+	for index, response := range journal.SurveyNodes(ctx, recoverer.Transport, recoverer.View, nodes) {
+		if response.GetStore() != nodes[index].StoreId || response.IsPassive {
+			names = append(names, nodes[index].Name)
+		}
+	}
+	if len(names) > 0 {
+		s.addProblem("voters that do not answer or have just started: %s", strings.Join(names, ", "))
 	}
 }
 

@@ -1215,9 +1215,11 @@ func (x *MergeResponse) GetSuccessor() *topology.Shard {
 }
 
 type SurveyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Store         uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Replicas      []*ReplicaSurvey       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Store    uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
+	Replicas []*ReplicaSurvey       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// True for RecoveryWait after the store has started (I3).
+	IsPassive     bool `protobuf:"varint,3,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,6 +1266,13 @@ func (x *SurveyResponse) GetReplicas() []*ReplicaSurvey {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *SurveyResponse) GetIsPassive() bool {
+	if x != nil {
+		return x.IsPassive
+	}
+	return false
 }
 
 type ReplicaSurvey struct {
@@ -1516,10 +1525,12 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"`\n" +
 	"\rMergeResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x122\n" +
-	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\"_\n" +
+	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\"~\n" +
 	"\x0eSurveyResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x127\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\"\xc6\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\x12\x1d\n" +
+	"\n" +
+	"is_passive\x18\x03 \x01(\bR\tisPassive\"\xc6\x01\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

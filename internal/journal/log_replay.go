@@ -46,6 +46,9 @@ func replayLog(files logFiles, states map[topology.ShardID]*ShardState) (map[top
 		if validBytes == 0 && index == len(numbers)-1 {
 			return logs, segments, files.disk.FS().Remove(files.getSegmentPath(number))
 		}
+		if validBytes == 0 {
+			return nil, nil, fmt.Errorf("%w: log segment %d has no valid frame, and is not the last", ErrCorrupt, number)
+		}
 		if index > 0 && segments[index-1] != (frameLocation{segment: number - 1, length: previousBytes}) {
 			return nil, nil, fmt.Errorf("%w: log segment %d follows %d bytes of segment %d, expected %d bytes of segment %d",
 				ErrCorrupt, number, segments[index-1].length, segments[index-1].segment, previousBytes, number-1)

@@ -8,19 +8,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-const (
-	surveyTimeout = 2 * time.Second
-	// LostShardDelay is how long a shard must have been without a leader to count as lost. It exceeds a
-	// restart's wait and an election, and every lease.
-	LostShardDelay = 5 * time.Second
-)
+// LostShardDelay is how long a shard must have been without a leader to count as lost. It exceeds a
+// restart's wait and an election, and every lease.
+const LostShardDelay = 5 * time.Second
 
 // LostShard is a shard with too few reachable voters to elect a leader.
 type LostShard struct {
@@ -86,22 +82,10 @@ func FindLostShards(ctx context.Context, transport *rpc.Transport, view *topolog
 }
 
 func surveyStores(ctx context.Context, transport *rpc.Transport, view *topology.View) ([]topology.StoreID, map[topology.ShardID][]surveyedReplica) {
-	clusterMap := view.Snapshot()
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	responses := make([]*SurveyResponse, len(clusterMap.Nodes))
-	var calls sync.WaitGroup
-	for index, node := range clusterMap.Nodes {
-		// A node that does not answer is no survivor.
-		calls.Go(func() {
-			responses[index], _ = surveyMethod.Call(ctx, transport, view.GetAddress(node.Id), &rpc.Empty{})
-		})
-	}
-	calls.Wait()
 	var stores []topology.StoreID
 	replicas := make(map[topology.ShardID][]surveyedReplica)
-	for _, response := range responses {
-		// A node can answer twice, if it now has the former address of another.
+	for _, response := range SurveyNodes(ctx, transport, view, view.Snapshot().Nodes) {
+		// A node that does not answer is no survivor. A node can answer twice, if it now has the former address of another.
 		if response == nil || slices.Contains(stores, response.Store) {
 			continue
 		}

@@ -30,27 +30,6 @@ type rebuildTask struct {
 	isRebuilt bool
 }
 
-func (s *Store) handleSurvey(context.Context, rpc.Peer, *rpc.Empty) (*SurveyResponse, error) {
-	response := &SurveyResponse{Store: s.ID()}
-	isRunning := s.update(func() {
-		for _, g := range s.groups {
-			if g.state.AppliedIndex == 0 || !g.isMember() {
-				continue
-			}
-			last := g.log.getLast()
-			survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
-			if g.leadership == nil {
-				survey.LeaderlessNanoseconds = int64(s.now.Sub(g.election.lastHeard))
-			}
-			response.Replicas = append(response.Replicas, survey)
-		}
-	})
-	if !isRunning {
-		return nil, s.Err()
-	}
-	return response, nil
-}
-
 // handleRebuild rebuilds the local replica, and then sends it to the other new voters.
 func (s *Store) handleRebuild(ctx context.Context, _ rpc.Peer, request *RebuildRequest) (*rpc.Empty, error) {
 	if request.ToStore != s.ID() || !slices.Contains(request.Voters, s.ID()) || !s.db.acquire() {

@@ -61,8 +61,8 @@ func (r *recovery) getVerifiedIndex(term uint64) uint64 {
 	return r.verified.index
 }
 
-func (g *group) getRecoveryStart() clock.Instant {
-	return g.store.openedAt.Add(clock.Lengthen(g.getTiming().RecoveryWait))
+func (s *Store) getRecoveryStart() clock.Instant {
+	return s.openedAt.Add(clock.Lengthen(s.config.Timing.RecoveryWait))
 }
 
 // getNewestState returns the newest membership that the replica knows.
@@ -101,7 +101,7 @@ func (g *group) advanceRecovery() {
 	if g.isNewerThanStart() {
 		g.recovery.isComplete = true
 		g.postponeElection()
-	} else if start := g.getRecoveryStart(); g.store.now < start {
+	} else if start := g.store.getRecoveryStart(); g.store.now < start {
 		g.advanceAt(start)
 	} else {
 		g.sendPolls()
@@ -147,7 +147,7 @@ func (g *group) handlePoll(from topology.StoreID, poll *Message) {
 		Term: g.log.term, LogTerm: last.term, Index: last.index, State: g.state,
 	})
 	// The sender may have been created since this replica's last poll, as after a split.
-	if !g.recovery.isComplete && g.recovery.reports[from] == nil && g.store.now >= g.getRecoveryStart() &&
+	if !g.recovery.isComplete && g.recovery.reports[from] == nil && g.store.now >= g.store.getRecoveryStart() &&
 		g.getNewestState().isVoter(from) {
 		g.sendPoll(from)
 	}
@@ -241,7 +241,7 @@ func (g *group) completeRecovery() {
 
 func (g *group) scheduleFirstCampaign() {
 	delay := g.getTiming().getStagger() + g.getRankDelay()
-	if g.store.now.Sub(g.getRecoveryStart()) < g.getTiming().ElectionTimeout {
+	if g.store.now.Sub(g.store.getRecoveryStart()) < g.getTiming().ElectionTimeout {
 		delay += g.getRankDelay() // Nodes that start together finish waiting at slightly different times.
 	}
 	g.scheduleCampaign(delay)

@@ -199,6 +199,24 @@ func TestDamageIsFoundByScrubAndByOpen(t *testing.T) {
 	}
 }
 
+func TestOpenRefusesALogWhoseSegmentsAreAllTruncated(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		subject := c.getFollower()
+		c.Crash(c.listOthers(subject, c.WaitForLeader(1))[0]) // Keeps the log from being reclaimed.
+		c.putMany(1, "key", 300, 100)
+		c.restartCleanly(subject)
+		time.Sleep(2 * recoveryWait)
+		c.put(1, "key", "starts a second segment")
+		require.NoError(t, subject.Store.Close())
+		paths := c.listFiles(subject, "log", ".log")
+		require.Greater(t, len(paths), 1)
+		for _, path := range paths {
+			require.NoError(t, subject.Disk.WriteFileAtomic(path, []byte("short")))
+		}
+		require.ErrorIs(t, c.reopenOnSameDisk(subject), journal.ErrCorrupt)
+	})
+}
+
 func TestScrubFindsDamageInTheLastBlockOfTheManifest(t *testing.T) {
 	for name, isInherited := range map[string]bool{"written by this run": false, "inherited": true} {
 		t.Run(name, func(t *testing.T) {

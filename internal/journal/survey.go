@@ -1,0 +1,49 @@
+package journal
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const surveyTimeout = 2 * time.Second
+
+// SurveyNodes asks the store of each node for its state. The response of a node that does not answer is nil.
+func SurveyNodes(ctx context.Context, transport *rpc.Transport, view *topology.View, nodes []*topology.Node) []*SurveyResponse {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	responses := make([]*SurveyResponse, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		calls.Go(func() {
+			responses[index], _ = surveyMethod.Call(ctx, transport, view.GetAddress(node.Id), &rpc.Empty{})
+		})
+	}
+	calls.Wait()
+	return responses
+}
+
+func (s *Store) handleSurvey(context.Context, rpc.Peer, *rpc.Empty) (*SurveyResponse, error) {
+	response := &SurveyResponse{Store: s.ID()}
+	isRunning := s.update(func() {
+		response.IsPassive = s.now < s.getRecoveryStart()
+		for _, g := range s.groups {
+			if g.state.AppliedIndex == 0 || !g.isMember() {
+				continue
+			}
+			last := g.log.getLast()
+			survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
+			if g.leadership == nil {
+				survey.LeaderlessNanoseconds = int64(s.now.Sub(g.election.lastHeard))
+			}
+			response.Replicas = append(response.Replicas, survey)
+		}
+	})
+	if !isRunning {
+		return nil, s.Err()
+	}
+	return response, nil
+}

@@ -23,6 +23,10 @@ const (
 	// for good, so a disk that is full for less than two minutes must not cause one.
 	maxStoreReopenings = 120
 	storeFailureWindow = 10 * time.Minute
+	// corruptStoreTimeout is how long a corrupt store stays closed while the root shard does not answer. It
+	// outlasts the election that follows if the store led that shard. A corrupt store may open without an
+	// error, and would then keep its damage until the next scrub.
+	corruptStoreTimeout = 10 * time.Second
 )
 
 // storeDirectory is the location of one journal store. Its name holds the store's identity, so a
@@ -98,6 +102,7 @@ func (s *services) keepStoreOpen(ctx context.Context) {
 	for {
 		directory := s.node.storeDirectory.Load()
 		var avoidedDisk *nodeDisk
+		rootTimeout := storeCheckInterval
 		if directory != nil {
 			err := s.runStore(ctx, directory)
 			if ctx.Err() != nil {
@@ -107,7 +112,9 @@ func (s *services) keepStoreOpen(ctx context.Context) {
 			failures = slices.DeleteFunc(append(failures, time.Now()), func(failure time.Time) bool {
 				return time.Since(failure) > storeFailureWindow
 			})
-			if !errors.Is(err, journal.ErrCorrupt) {
+			if errors.Is(err, journal.ErrCorrupt) {
+				rootTimeout = corruptStoreTimeout
+			} else {
 				avoidedDisk = directory.disk
 			}
 			if avoidedDisk != nil && avoidedDisk.Err() == nil && len(failures) <= maxStoreReopenings {
@@ -117,17 +124,28 @@ func (s *services) keepStoreOpen(ctx context.Context) {
 		}
 		// A store is given up only while the root shard works without it. If the stores of many
 		// nodes fail together, as when their disks fill, each is the best that its node has.
-		heartbeatCount := s.agent.GetHeartbeatCount()
-		if !clock.Sleep(ctx, storeCheckInterval) {
+		isRootAvailable := s.waitForRootShard(ctx, rootTimeout)
+		if ctx.Err() != nil {
 			return
 		}
-		if s.agent.GetHeartbeatCount() > heartbeatCount+1 {
+		if isRootAvailable {
 			if replacement := s.node.createStoreDirectory(avoidedDisk); replacement != nil || directory == nil || directory.disk.Err() != nil {
 				s.node.storeDirectory.Store(replacement)
 				failures = nil
 			}
 		}
 	}
+}
+
+// waitForRootShard reports whether the controller accepts, within timeout, a heartbeat that is sent after the call.
+func (s *services) waitForRootShard(ctx context.Context, timeout time.Duration) bool {
+	heartbeatCount := s.agent.GetHeartbeatCount()
+	for ; timeout > 0 && clock.Sleep(ctx, storeCheckInterval); timeout -= storeCheckInterval {
+		if s.agent.GetHeartbeatCount() > heartbeatCount+1 {
+			return true
+		}
+	}
+	return false
 }
 
 // runStore returns when the store fails or ctx ends.

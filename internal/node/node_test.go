@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"io"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/journal"
 )
 
 func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
@@ -206,5 +208,24 @@ func TestAddedDiskJoinsAtRestart(t *testing.T) {
 		for _, added := range disks {
 			require.Equal(t, "active", added.State)
 		}
+	})
+}
+
+func TestDamagedStoreOfTheControllerIsReplaced(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		controller := cluster.nodes[cluster.waitUntilHealthy().Shards[0].Leader]
+		damaged := controller.storeDirectory.Load()
+		// A store without its log opens, like one whose disk was rolled back.
+		logDirectory := damaged.disk.Join(damaged.getName(), "log")
+		names, err := damaged.disk.FS().List(logDirectory)
+		require.NoError(t, err)
+		for _, name := range names {
+			if strings.HasSuffix(name, ".log") {
+				require.NoError(t, damaged.disk.FS().Remove(path.Join(logDirectory, name)))
+			}
+		}
+		require.ErrorIs(t, controller.services.Load().scrubJournal(t.Context()), journal.ErrCorrupt)
+		cluster.waitUntilHealthy()
+		require.NotEqual(t, damaged.nonce, controller.storeDirectory.Load().nonce)
 	})
 }

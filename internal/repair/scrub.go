@@ -115,11 +115,13 @@ func (s *Service) serveScrub(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*Sc
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	// The journal goes first, because the replicas can take hours.
+	journalError := s.config.ScrubJournal(ctx)
 	report := s.visitReplicas(ctx, func(int) {}, func(row *extent.Row, replica extent.Replica, report *ScrubReport) {
 		s.scrubReplica(ctx, row, replica, report)
 	})
-	if err := s.config.ScrubJournal(ctx); err != nil {
-		report.JournalError = err.Error()
+	if journalError != nil {
+		report.JournalError = journalError.Error()
 	}
 	return report, ctx.Err()
 }

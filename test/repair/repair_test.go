@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -191,13 +192,17 @@ func TestDamagedJournalFilesAreFoundByScrubAndRebuilt(t *testing.T) {
 			var damagedPaths []string
 			for index, node := range nodes {
 				paths := findJournalFiles(t, node, suffix)
-				require.NotEmpty(t, paths, node.Name)
+				previousCount := len(damagedPaths)
 				for _, path := range paths {
 					if content, err := os.ReadFile(path); err == nil && len(content) > 300 {
-						require.NoError(t, fileDamage[index](path, content))
-						damagedPaths = append(damagedPaths, path)
+						// The node may have deleted an obsolete file since it was read.
+						if err := fileDamage[index](path, content); !errors.Is(err, fs.ErrNotExist) {
+							require.NoError(t, err)
+							damagedPaths = append(damagedPaths, path)
+						}
 					}
 				}
+				require.Greater(t, len(damagedPaths), previousCount, "no file of %s was damaged", node.Name)
 			}
 			scrub(t, cluster)
 			clustertest.WaitUntil(t, func() error {

@@ -182,8 +182,11 @@ type Row struct {
 	Stopped bool `protobuf:"varint,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The disks that answered when repair last tried, and failed, to make the length final.
 	ExaminedDisks []uint32 `protobuf:"varint,15,rep,packed,name=examined_disks,json=examinedDisks,proto3" json:"examined_disks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The bytes before length that may never have been acknowledged, and so may lack copies. Repair sets
+	// it with the length, and clears it when no disk is incomplete. It cuts them off if every copy is lost.
+	UnconfirmedBytes uint64 `protobuf:"varint,16,opt,name=unconfirmed_bytes,json=unconfirmedBytes,proto3" json:"unconfirmed_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -321,6 +324,13 @@ func (x *Row) GetExaminedDisks() []uint32 {
 	return nil
 }
 
+func (x *Row) GetUnconfirmedBytes() uint64 {
+	if x != nil {
+		return x.UnconfirmedBytes
+	}
+	return 0
+}
+
 // Sample lets compaction estimate the garbage of an extent without reading it.
 type Sample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -445,7 +455,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xfc\x03\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xa9\x04\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -465,7 +475,8 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"closedTime\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x18\n" +
 	"\astopped\x18\x0e \x01(\bR\astopped\x12%\n" +
-	"\x0eexamined_disks\x18\x0f \x03(\rR\rexaminedDisks\";\n" +
+	"\x0eexamined_disks\x18\x0f \x03(\rR\rexaminedDisks\x12+\n" +
+	"\x11unconfirmed_bytes\x18\x10 \x01(\x04R\x10unconfirmedBytes\";\n" +
 	"\x06Sample\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\"m\n" +
 	"\fSampledFrame\x12\x1b\n" +

@@ -61,6 +61,7 @@ func (m *Row) CloneVT() *Row {
 	r.ClosedTime = m.ClosedTime
 	r.Version = m.Version
 	r.Stopped = m.Stopped
+	r.UnconfirmedBytes = m.UnconfirmedBytes
 	if rhs := m.WriteDisks; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -251,6 +252,9 @@ func (this *Row) EqualVT(that *Row) bool {
 			return false
 		}
 	}
+	if this.UnconfirmedBytes != that.UnconfirmedBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -425,6 +429,13 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.ExaminedDisks) > 0 {
 		var pksize2 int
@@ -772,6 +783,9 @@ func (m *Row) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.UnconfirmedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1560,6 +1574,25 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExaminedDisks", wireType)
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedBytes", wireType)
+			}
+			m.UnconfirmedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2545,6 +2578,25 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExaminedDisks", wireType)
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedBytes", wireType)
+			}
+			m.UnconfirmedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

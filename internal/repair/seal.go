@@ -49,7 +49,11 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		row.ExaminedDisks = slices.Compact(slices.Sorted(slices.Values(append(row.ExaminedDisks, examined...))))
 		if isFinal || length > row.Length {
 			// A replica of the right length can still end with a torn write, so each is verified.
-			row.Length = length
+			confirmedLength := min(length, getAcknowledgedLength(row, lengths))
+			if row.UnconfirmedBytes > 0 {
+				confirmedLength = min(confirmedLength, getConfirmedLength(row)) // Repair's own copies confirm nothing.
+			}
+			row.Length, row.UnconfirmedBytes = length, length-confirmedLength
 			row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return length > 0 && (disk != longest || !isIntact) })
 		}
 		if isFinal {
@@ -74,8 +78,21 @@ func (c *coordinator) restoreLongestReplica(
 		countNodesEndingWithin(plan.snapshot, row, lengths, length) >= sealQuorum || !mayBeTornWrite(row, lengths, length) {
 		return length, restoreError
 	}
-	// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
-	frames, err := c.client.ListDamagedFrames(ctx, id, examined, length, end)
+	isReferenced, err := c.isRangeReferenced(ctx, id, examined, length, end)
+	if err != nil {
+		return 0, err
+	}
+	if !isReferenced {
+		return length, restoreError
+	}
+	request.SkipBelow = end
+	return c.client.Restore(ctx, request, func(uint64, uint64) {})
+}
+
+// isRangeReferenced reports whether a record references a frame that disks have from start to end. The disks
+// cannot tell whether the last batches were acknowledged, but such a record can. None can be added afterwards.
+func (c *coordinator) isRangeReferenced(ctx context.Context, id extent.ID, disks []topology.DiskID, start, end uint64) (bool, error) {
+	frames, err := c.client.ListDamagedFrames(ctx, id, disks, start, end)
 	var isLive []bool
 	if err == nil {
 		lookupContext, cancel := context.WithTimeout(ctx, tableTimeout)
@@ -83,18 +100,14 @@ func (c *coordinator) restoreLongestReplica(
 		isLive, err = c.config.Table.FenceAndFindLiveFrames(lookupContext, id, frames)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
+		return false, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, start, extent.ErrUnavailable, err.Error())
 	}
-	if !slices.Contains(isLive, true) {
-		return length, restoreError
-	}
-	request.SkipBelow = end
-	return c.client.Restore(ctx, request, func(uint64, uint64) {})
+	return slices.Contains(isLive, true), nil
 }
 
 // extendWriteReplicas copies the end of the longest replica, examined[0], to the shorter ones before
-// length is recorded. Those bytes may never have been acknowledged, but an extent whose recorded end
-// is lost can be neither repaired nor compacted. It fails only if the other zone refuses them.
+// length is recorded, since those bytes may never have been acknowledged and so have no other copies.
+// It fails only if the other zone refuses them.
 func (c *coordinator) extendWriteReplicas(
 	ctx context.Context, plan *planner, row *extent.Row, lengths map[topology.DiskID]uint64, examined []topology.DiskID, length uint64,
 ) error {

@@ -222,7 +222,9 @@ func (s *Service) updateRow(ctx context.Context, basis *extent.Row, update func(
 		if row.Version != basis.Version {
 			return nil, errStaleRow
 		}
-		update(row)
+		if update(row); len(row.IncompleteDisks) == 0 {
+			row.UnconfirmedBytes = 0
+		}
 		return row, nil
 	})
 }

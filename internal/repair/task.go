@@ -84,7 +84,11 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
 	case stepRestore:
-		if err := c.restoreReplica(ctx, plan, row, next.disk); err != nil {
+		length, err := c.restoreReplica(ctx, plan, row, next.disk)
+		if isUnconfirmedEndLost(plan.snapshot, row, length, err) {
+			return false, c.cutUnconfirmedEnd(ctx, plan, row, length)
+		}
+		if err != nil {
 			failures.disks, failures.err = append(failures.disks, next.disk), cmp.Or(failures.err, err)
 			return false, nil
 		}
@@ -110,12 +114,17 @@ func (c *coordinator) addTransfers(node topology.NodeID, count int) {
 	c.transfers[node] += count
 }
 
+// listWorkingDisks leaves out the failed disks. They never answer, so asking them would make a lost block
+// look only unavailable.
+func listWorkingDisks(snapshot *topology.Snapshot, row *extent.Row) []topology.DiskID {
+	return filterDisks(row.Disks, func(disk topology.DiskID) bool { return !isDiskFailed(snapshot, disk) })
+}
+
 // rankSources puts intact copies first. Among them, a copy in the destination's zone wins unless
 // its node is busier than another.
 func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination topology.DiskID) []topology.DiskID {
 	_, origin := plan.snapshot.FindDisk(destination)
-	// A failed disk never answers, so asking it would make a lost block look only unavailable.
-	sources := filterDisks(row.Disks, func(disk topology.DiskID) bool { return disk != destination && !isDiskFailed(plan.snapshot, disk) })
+	sources := removeDisk(listWorkingDisks(plan.snapshot, row), destination)
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	intact := plan.listIntactDisks(row)
 	c.mutex.Lock()
@@ -135,8 +144,11 @@ func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination to
 	return sources
 }
 
-func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) error {
-	request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: row.Length, SkipBelow: row.Length, Sources: c.rankSources(plan, row, disk)}
+// restoreReplica returns the results of Restore, which continues beyond lost units unless they are unconfirmed.
+func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) (uint64, error) {
+	request := &extent.RestoreRequest{
+		Disk: disk, ExtentId: row.Id, Length: row.Length, SkipBelow: getConfirmedLength(row), Sources: c.rankSources(plan, row, disk),
+	}
 	if len(request.Sources) > 0 {
 		_, source := plan.snapshot.FindDisk(request.Sources[0])
 		c.addTransfers(source.GetId(), 1)
@@ -144,12 +156,11 @@ func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *ex
 	}
 	restoredBytes := uint64(0)
 	defer c.setProgress(extent.ID(row.Id), 0)
-	_, err := c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) {
+	return c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) {
 		restoredBytes += verifiedBytes
 		c.setProgress(extent.ID(row.Id), restoredBytes)
 		c.progress.add(verifiedBytes)
 	})
-	return err
 }
 
 func (c *coordinator) setProgress(id extent.ID, restoredBytes uint64) {

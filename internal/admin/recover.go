@@ -55,16 +55,16 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		return names
 	}
 	shards := []LostShard{}
-	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
+	mayRebuild := func(lost journal.LostShard) bool {
+		return options.Confirm && (options.AcceptDataLoss || !lost.MayLoseWrites)
+	}
+	for _, lost := range journal.RebuildLostShards(ctx, recoverer.Transport, recoverer.View, mayRebuild) {
 		shard := LostShard{
 			ID: lost.Shard.Id, VoterCount: len(lost.Shard.Voters), Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters),
-			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
+			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(), IsRebuilt: lost.IsRebuilt,
 		}
-		if options.Confirm && (options.AcceptDataLoss || !lost.MayLoseWrites) {
-			err := lost.Rebuild(ctx, recoverer.Transport, recoverer.View)
-			if shard.IsRebuilt = err == nil; err != nil {
-				shard.Error = err.Error()
-			}
+		if lost.Err != nil {
+			shard.Error = lost.Err.Error()
 		}
 		shards = append(shards, shard)
 	}

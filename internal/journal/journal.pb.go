@@ -1281,7 +1281,7 @@ type ReplicaSurvey struct {
 	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The time since the replica last led or heard from a leader, or since it started.
+	// The time since the replica last led or heard from a leader, or since it started. It is 0 only on a leader.
 	LeaderlessNanoseconds int64 `protobuf:"varint,5,opt,name=leaderless_nanoseconds,json=leaderlessNanoseconds,proto3" json:"leaderless_nanoseconds,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

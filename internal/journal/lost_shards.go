@@ -10,13 +10,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// LostShardDelay is how long a shard must have been without a leader to count as lost. It exceeds a
-// restart's wait and an election, and every lease.
-const LostShardDelay = 5 * time.Second
+const (
+	// LostShardDelay is how long a shard must have been without a leader to count as lost. It exceeds a
+	// restart's wait and an election, and every lease.
+	LostShardDelay = 5 * time.Second
+	// After a rebuild, the stores are surveyed every resurveyInterval while a shard is about to count as lost,
+	// for at most maxResurveyCount times.
+	resurveyInterval = 500 * time.Millisecond
+	maxResurveyCount = 40
+)
 
 // LostShard is a shard with too few reachable voters to elect a leader.
 type LostShard struct {
@@ -32,6 +39,9 @@ type LostShard struct {
 	LeaderlessFor time.Duration
 	// NewVoters are the survivors, and further reachable stores up to three in each zone.
 	NewVoters []topology.StoreID
+	// RebuildLostShards sets IsRebuilt, or Err if the rebuild failed.
+	IsRebuilt bool
+	Err       error
 
 	newest, next *ShardState
 }
@@ -44,6 +54,50 @@ type surveyedReplica struct {
 
 // FindLostShards asks every node of view for its replicas. It needs no leader and changes nothing.
 func FindLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
+	return slices.DeleteFunc(findLeaderlessShards(ctx, transport, view), LostShard.isTooRecent)
+}
+
+func (l LostShard) isTooRecent() bool {
+	return len(l.Survivors) > 0 && l.LeaderlessFor < LostShardDelay
+}
+
+// RebuildLostShards rebuilds the lost shards that mayRebuild accepts, and returns the last outcome for each
+// lost shard. A rebuild applies the splits in a survivor's log. Their new shards have the old voters, so it
+// continues until no further shard can be rebuilt.
+func RebuildLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View, mayRebuild func(LostShard) bool) (outcomes []LostShard) {
+	for lost := FindLostShards(ctx, transport, view); ; lost = waitForLostShards(ctx, transport, view) {
+		outcomes = slices.DeleteFunc(outcomes, func(outcome LostShard) bool { return !outcome.IsRebuilt })
+		hasProgress := false
+		for _, shard := range lost {
+			if slices.ContainsFunc(outcomes, func(outcome LostShard) bool { return outcome.Shard.Id == shard.Shard.Id }) {
+				continue
+			}
+			if shard.isTooRecent() {
+				shard.Err = fmt.Errorf("the shard has been without a leader for %v, which is less than %v", shard.LeaderlessFor, LostShardDelay)
+			} else if mayRebuild(shard) {
+				shard.Err = shard.Rebuild(ctx, transport, view)
+				shard.IsRebuilt = shard.Err == nil
+			}
+			outcomes, hasProgress = append(outcomes, shard), hasProgress || shard.IsRebuilt
+		}
+		if !hasProgress {
+			return outcomes
+		}
+	}
+}
+
+// waitForLostShards returns findLeaderlessShards once none of them is too recent, or after a timeout.
+func waitForLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
+	for count := 1; ; count++ {
+		shards := findLeaderlessShards(ctx, transport, view)
+		if !slices.ContainsFunc(shards, LostShard.isTooRecent) || count == maxResurveyCount || !clock.Sleep(ctx, resurveyInterval) {
+			return shards
+		}
+	}
+}
+
+// findLeaderlessShards returns the shards without a leader that have too few reachable voters to elect one.
+func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
 	stores, replicas := surveyStores(ctx, transport, view)
 	clusterMap := view.Snapshot()
 	newest := make(map[topology.ShardID]*ShardState)
@@ -106,7 +160,7 @@ func assessShard(state *ShardState, surveys []surveyedReplica) (shard LostShard,
 	})
 	for index, survey := range surveys {
 		leaderlessFor := time.Duration(survey.LeaderlessNanoseconds)
-		if leaderlessFor < LostShardDelay {
+		if leaderlessFor == 0 {
 			return shard, false
 		}
 		if index == 0 {

@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 func (c *testCluster) findLostShards(from *node) []journal.LostShard {
@@ -68,6 +70,39 @@ func TestRestartedBareMajorityIsRebuiltWithoutLoss(t *testing.T) {
 		require.False(t, lost[0].MayLoseWrites)
 		require.NoError(t, lost[0].Rebuild(t.Context(), c.Nodes[0].Transport, c.Nodes[0].View))
 		c.requireValue(1, "key", "value")
+	})
+}
+
+func TestRebuildAlsoRebuildsTheShardOfASplitInTheLog(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.put(1, "z", "value")
+		leader := c.WaitForLeader(1)
+		replica, survivors := c.getLeaderReplica(1), c.listOthers(leader)[:5]
+		lastIndex := replica.Status().LastIndex
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 20 * time.Millisecond})
+		var split sync.WaitGroup
+		split.Go(func() { _ = replica.Split(t.Context(), []byte("m"), 2) })
+		// The crash comes after the followers have logged the split, and before they learn of its commit.
+		for survivors[0].Store.Replica(1).Status().LastIndex == lastIndex {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(5 * time.Millisecond)
+		c.isolate(leader)
+		for _, node := range c.Nodes {
+			c.Crash(node)
+		}
+		split.Wait()
+		for _, node := range survivors {
+			c.Restart(node)
+		}
+		require.Len(t, c.findLostShards(survivors[0]), 1)
+
+		outcomes := journal.RebuildLostShards(t.Context(), survivors[0].Transport, survivors[0].View, func(lost journal.LostShard) bool { return !lost.MayLoseWrites })
+		require.Len(t, outcomes, 2)
+		for _, outcome := range outcomes {
+			require.True(t, outcome.IsRebuilt, "shard %d: %v", outcome.Shard.Id, outcome.Err)
+		}
+		c.requireValue(2, "z", "value")
 	})
 }
 

@@ -37,7 +37,7 @@ func (s *Store) handleSurvey(context.Context, rpc.Peer, *rpc.Empty) (*SurveyResp
 			last := g.log.getLast()
 			survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
 			if g.leadership == nil {
-				survey.LeaderlessNanoseconds = int64(s.now.Sub(g.election.lastHeard))
+				survey.LeaderlessNanoseconds = int64(max(1, s.now.Sub(g.election.lastHeard)))
 			}
 			response.Replicas = append(response.Replicas, survey)
 		}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -196,6 +197,7 @@ func (f *fixture) startImbalance() (objects []*extenttest.Object, contents [][]b
 		contents = append(contents, content)
 	}
 	f.advance(2 * time.Second)
+	synctest.Wait() // A scan that is due at this instant must not start moves before the caller's next step.
 	f.UpdateMap(func(snapshot *topology.Snapshot) {
 		for _, node := range snapshot.Nodes {
 			for _, disk := range node.Disks {

@@ -19,10 +19,9 @@ const (
 	// LostShardDelay is how long a shard must have been without a leader to count as lost. It exceeds a
 	// restart's wait and an election, and every lease.
 	LostShardDelay = 5 * time.Second
-	// After a rebuild, the stores are surveyed every resurveyInterval while a shard is about to count as lost,
-	// for at most maxResurveyCount times.
+	// After a rebuild, the stores are surveyed again every resurveyInterval, for at most resurveyTimeout.
 	resurveyInterval = 500 * time.Millisecond
-	maxResurveyCount = 40
+	resurveyTimeout  = 4 * LostShardDelay
 )
 
 // LostShard is a shard with too few reachable voters to elect a leader.
@@ -86,11 +85,13 @@ func RebuildLostShards(ctx context.Context, transport *rpc.Transport, view *topo
 	}
 }
 
-// waitForLostShards returns findLeaderlessShards once none of them is too recent, or after a timeout.
+// waitForLostShards returns findLeaderlessShards once none of them is too recent, or after resurveyTimeout. If
+// there are any, it waits at least LostShardDelay, in which a survivor that missed a split receives the new shard.
 func waitForLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
-	for count := 1; ; count++ {
-		shards := findLeaderlessShards(ctx, transport, view)
-		if !slices.ContainsFunc(shards, LostShard.isTooRecent) || count == maxResurveyCount || !clock.Sleep(ctx, resurveyInterval) {
+	for start := time.Now(); ; {
+		shards, elapsed := findLeaderlessShards(ctx, transport, view), time.Since(start)
+		isSettled := len(shards) == 0 || elapsed >= LostShardDelay && !slices.ContainsFunc(shards, LostShard.isTooRecent)
+		if isSettled || elapsed >= resurveyTimeout || !clock.Sleep(ctx, resurveyInterval) {
 			return shards
 		}
 	}

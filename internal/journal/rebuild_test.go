@@ -96,14 +96,39 @@ func TestRebuildAlsoRebuildsTheShardOfASplitInTheLog(t *testing.T) {
 			c.Restart(node)
 		}
 		require.Len(t, c.findLostShards(survivors[0]), 1)
-
-		outcomes := journal.RebuildLostShards(t.Context(), survivors[0].Transport, survivors[0].View, func(lost journal.LostShard) bool { return !lost.MayLoseWrites })
-		require.Len(t, outcomes, 2)
-		for _, outcome := range outcomes {
-			require.True(t, outcome.IsRebuilt, "shard %d: %v", outcome.Shard.Id, outcome.Err)
-		}
+		c.rebuildWithoutLoss(survivors[0], 2)
 		c.requireValue(2, "z", "value")
 	})
+}
+
+func TestRebuildWaitsForASurvivorThatMissedASplit(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		survivors := c.listOthers(c.WaitForLeader(1))[:5]
+		c.Crash(survivors[0])
+		c.split(1, "m", 2)
+		c.put(2, "z", "value")
+		time.Sleep(time.Second)
+		for _, node := range c.listOthers(survivors[0]) {
+			c.Crash(node)
+		}
+		for _, node := range survivors {
+			c.Restart(node)
+		}
+		lost := c.findLostShards(survivors[0])
+		require.Len(t, lost, 2)
+		require.True(t, lost[1].MayLoseWrites, "the first survivor has no replica of shard 2")
+		c.rebuildWithoutLoss(survivors[0], 2)
+		c.requireValue(2, "z", "value")
+	})
+}
+
+func (c *testCluster) rebuildWithoutLoss(from *node, expectedCount int) {
+	c.test.Helper()
+	outcomes := journal.RebuildLostShards(c.test.Context(), from.Transport, from.View, func(lost journal.LostShard) bool { return !lost.MayLoseWrites })
+	require.Len(c.test, outcomes, expectedCount)
+	for _, outcome := range outcomes {
+		require.True(c.test, outcome.IsRebuilt, "shard %d: %v", outcome.Shard.Id, outcome.Err)
+	}
 }
 
 func TestRebuildFromBeforeASplitLeavesTheOtherHalfAlone(t *testing.T) {

@@ -100,6 +100,20 @@ Three attempts on 6 cores failed:
 | A quarter of the slots | 21,800 to 33,300 |
 | One refusal for 32 admissions instead of 8 | 28,000 against 30,400 (one run), and no refusal within the step |
 
+## ServiceUnavailable in a long overload
+
+One run of 70 s had 2,731 `503 ServiceUnavailable` besides its SlowDown. The guess was the virtual disk's slow state after 13 GB.
+That was wrong: four runs that each wrote over 30 GB, at about 400 MB/s, had none.
+
+The cause is the first use of memory. A process touched memory until one GiB took over 3 s instead of 0.8, and held it, so that the
+cluster had to grow into pages that the hypervisor had not backed. Three such runs had 1,505, 3,654 and 19,318 of these errors. In
+the three runs between them, that process had touched 30 GiB and released it, and they had none. During the errors of the first, 44% of
+the nodes' cores were in the kernel's `post_alloc_hook`, which clears a new page. Its log had only PUTs whose commit had reached its
+deadline, and no leader lost its majority. Unit tests ran on other cores during the last four runs.
+
+The server was not changed. A 503 at the deadline is its documented answer when nodes stall. Touching the caches at start would move
+the stall to the start, at up to 12 s per GiB, and make each of nine development nodes take its whole budget.
+
 ## Limits
 
 - The slots follow `GOMAXPROCS`. Where a node gets a fraction of those threads' time, they admit too much, and nine nodes on

@@ -171,3 +171,13 @@ host had not backed yet, which [costs 12 s per GiB](read-path-speed.md#why-huge-
 
 A tenth run had all 32 vCPUs to itself, with the same disk and defaults. It restarted 30 nodes without a failure in the 250 s planned
 for it, so it gives no verdict. At least 53% of the CPU was idle in every 5 s, with no peak at 30 s intervals.
+
+Runs 11 and 12 had the same conditions and commit, and sampled the machine each second. Run 11 failed with a 503 at the fifteenth
+node, 125 s after the start. Within one second, system time had gone from 17% of all cores to 81%, and it stayed above 80% for 12 s.
+Run 12 was made to profile that. The same stall began at 127 s, as the nodes passed 16 GiB, and 76% of all samples were in
+`post_alloc_hook` under page faults: the kernel clearing pages that the hypervisor had not backed yet. The machine gained only 0.2 GiB a
+second with every core busy. Most of those faults were in the buffers of scrub and repair, which the collector had not needed to reuse
+yet. No request of run 12 reached its deadline, and it passed in 1,059 s with 47 GiB. That pass was luck, and not a fix.
+
+So the stall of runs 9 and 11 is the hypervisor's, as [in a long overload](overload.md#serviceunavailable-in-a-long-overload), and the
+guess about tasks at 30 s intervals does not explain it. Runs 6 and 7 had no idle CPU on 8 vCPUs, and were not profiled.

@@ -140,5 +140,17 @@ step before it, it is 1.0 to 1.1.
   remains the likely cause; its rate was not recorded.
 - At low write rates a slow lease holder is found late, since that takes three invalidations, and again by each new leader.
 - The onset of a slow leader raises p99 by its delay, for 0.6 s or more.
-- A review found two limits by reading. A disk's summed wait is not reset when its penalty ends, so one outlier soon afterwards can
-  mark it again. And idle time counts towards the end of the cooldown, so bursts that slow any leader can each cause a handover.
+
+## Two faults that a review found by reading
+
+Both were then reproduced in virtual time. Their effect on p99 was not measured.
+
+**One outlier marked a recovered disk again.** Its summed wait stayed at the limit through the penalty, and fell by only 1/32 of
+each later append's time. Resetting the sum when the disk is marked would make a disk that is still slow delay three appends after
+each penalty instead of one, and could let its probation end between them. So the sum is reset when the probation of 32 timely
+responses ends. Test: `TestOneOutlierMarksARecoveredDiskOnlyDuringItsProbation`.
+
+**Bursts that slow any leader caused one handover each,** because the pause between them counted as health: six in six bursts,
+25 s apart. Counting only ticks with writes would not help under a light background load. The healthy time that ends the
+cooldown now doubles with each handover of a series, which gives three in six. The cost is that a third unconfirmed fault within
+20 minutes can wait 40 s or more. Test: `TestBurstsThatSlowEveryLeaderCauseFewerAndFewerHandovers`.

@@ -1,0 +1,81 @@
+# Faults that only repetition found
+
+## Problem
+
+`TestDamagedJournalFilesAreFoundByScrubAndRebuilt` failed once in CI, after many passes. One run of each test says little about a fault
+that needs two events within a second. So the tests were repeated on 16 machines of 8 cores, with up to five clusters on each, since a
+short CPU widens such windows. Every fault below has a test in virtual time that fails without its fix. None lost an acknowledged write or gave a wrong answer.
+
+| Test | Conditions | Failures |
+|---|---|---|
+| Damaged journal logs | 1 to 3 clusters a machine | 0 in 682 |
+| The same | 2 to 5 clusters, half of the machines with a busy disk | 9 stores not replaced and 4 errors of the test itself, in 643 |
+| The same, with both suffixes, after the fixes | 4 clusters | 0 in 412 |
+| Promise test | Seed 1, beside other tests | 1 unrecoverable extent |
+| Promise test | 3 clusters, half of them with random seeds | 5 shards left without a leader by `tyto recover`, in about 190 |
+
+## A corrupt store was opened again
+
+A node gives up a store only while the root shard works without it, and checked that for one second. If the store had led the root
+shard, or failed together with its leader, the election took that second. The node then opened the corrupt store again. Without its log
+files it opened like a rolled-back disk, so it was never replaced. A damaged table that Pebble does not read at start would have stayed
+until the next scrub.
+
+| Option | Verdict |
+|---|---|
+| Remember the damage, reopen, and replace the store once the root shard answers | It may then answer only because of that store. |
+| Never reopen a corrupt store | If a majority is damaged, those stores are all that is left. |
+| Wait up to 10 s for the root shard before reopening | Chosen. It delays only that last resort. |
+
+Test: `TestDamagedStoreOfTheControllerIsReplaced`. In CI the store that stayed had truncated segments, which should not have opened at
+all. The replay compares each segment's length with the next one's header, and with no readable header, zero matched zero. A segment
+without a valid frame is now corrupt unless it is the last. Test: `TestOpenRefusesALogWhoseSegmentsAreAllTruncated`.
+
+The test itself failed when the node deleted an obsolete segment between the test's read and its damage. It now skips that file, and
+requires at least one damaged file on each node. A model that did not write that change judged it stricter than before. `tyto scrub` now
+verifies the journal before the replicas, which had delayed it by up to 8 s in these runs.
+
+## The status was healthy just after a restart
+
+This was the first guess for the failure above. It was wrong, but the fault exists: in 2 of those 643 runs, the status was healthy within
+a second of the restart of a whole zone. A leader counts a follower as live for 0.7 s, its report is up to 0.4 s old, and a restarted voter
+is passive for 2 s. A script that follows the upgrade procedure could have taken out several voters at once.
+
+Waiting for fresh heartbeats would add up to 2.5 s to each status. Instead, a status that would be healthy asks each voter's store,
+with the request that `tyto recover` already used, so that older nodes answer too. Test: `TestStatusIsNotHealthyUntilARestartedVoterTakesPartAgain`.
+
+## An unacknowledged end made an extent unrecoverable
+
+A zone was isolated for four seconds. Four seconds later all nodes crashed, another zone was rolled back, and one disk was emptied. Every key
+was read back, but one extent of 512 KiB had lost its last 47 KB on every disk, and the status stayed unhealthy. The disks were not kept, so the
+following is inferred from the logs and was then reproduced.
+
+A seal that reaches two write replicas in one zone must keep their last batch, which may have been acknowledged. If it was not, it exists
+only there until repair has copied it. An [earlier fix](promise-test.md) copied that batch to the other zone first, but only if it was reachable.
+
+| Option | Verdict |
+|---|---|
+| Keep the length provisional until the end survives a zone and a disk | Every seal during a zone's outage would wait for hours, and a provisional length never shrinks either. |
+| Ask the shards about the last batch at every seal | It fences the commits of a writer that is only silent, and makes sealing depend on every shard. |
+| Shorten any extent whose end is lost everywhere | It would hide a real loss, and let compaction delete the evidence. |
+| Record how many bytes are unconfirmed, and cut only those, only until all replicas are complete | Chosen. It runs only where the extent would otherwise be unrecoverable. |
+
+Within the promised failures, one write replica is intact and has every acknowledged byte. So bytes that no working disk has were never
+acknowledged. Beyond them, a record that references an identifiable frame still prevents the cut. A restore no longer copies unverified bytes
+into that end, because a later seal would take their length for an acknowledgment. Tests: `TestUnacknowledgedEndIsCutOffIfItIsLostBeforeItHasBeenCopied`
+and the two after it.
+
+## `tyto recover` left the shard of a split behind
+
+A rebuild applies the survivor's whole log. A split in it creates a shard with the old voters, and a survivor that missed a split receives the new
+shard only after its parent is rebuilt. The manual said to run the command until it lists nothing, but a shard is listed only after 5 s without a leader.
+So an immediate second run listed nothing, and part of the keys stayed unavailable.
+
+The command now surveys again after it has rebuilt anything. The first version returned as soon as no shard was too recent, and missed the survivor that
+had not received its replica yet; one of the five failures was of that kind. Tests: `TestRebuildAlsoRebuildsTheShardOfASplitInTheLog` and
+`TestRebuildWaitsForASurvivorThatMissedASplit`.
+
+## A race in the rebalancing tests
+
+`TestNoMoveStartsDuringARepair` failed in 11 of 400 runs. A scan was due at the virtual instant at which the test created the imbalance and then the
+damage, and could run between the two. The setup now lets that scan finish first: 0 of 800.

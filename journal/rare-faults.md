@@ -58,12 +58,20 @@ only there until repair has copied it. An [earlier fix](promise-test.md) copied 
 | Keep the length provisional until the end survives a zone and a disk | Every seal during a zone's outage would wait for hours, and a provisional length never shrinks either. |
 | Ask the shards about the last batch at every seal | It fences the commits of a writer that is only silent, and makes sealing depend on every shard. |
 | Shorten any extent whose end is lost everywhere | It would hide a real loss, and let compaction delete the evidence. |
-| Record how many bytes are unconfirmed, and cut only those, only until all replicas are complete | Chosen. It runs only where the extent would otherwise be unrecoverable. |
+| Record how many bytes are unconfirmed, and cut those off if no working disk has them | Built in `b349f38`, and wrong; see below. |
+| Record them, and if one is lost before all replicas are complete, seal again | Chosen. It runs only where the extent would otherwise be unrecoverable. |
 
-Within the promised failures, one write replica is intact and has every acknowledged byte. So bytes that no working disk has were never
-acknowledged. Beyond them, a record that references an identifiable frame still prevents the cut. A restore no longer copies unverified bytes
-into that end, because a later seal would take their length for an acknowledgment. Tests: `TestUnacknowledgedEndIsCutOffIfItIsLostBeforeItHasBeenCopied`
-and the two after it.
+The argument for the cut was that within the promised failures one write replica is intact, so bytes that no working disk has were never
+acknowledged. A model that had not written it reviewed it, and reproduced three faults:
+
+| Fault of the cut | Why sealing again avoids it |
+|---|---|
+| It fenced no disk. Appends that a partition had delayed then completed the batch, which was acknowledged beyond the new length. | Every working disk is fenced first. |
+| A failed disk can return. With three write disks failed for a while and one rolled back, it cut off committed bytes and dropped their replicas. | One replica cannot make a length final. The extent is open again, and drops nothing. |
+| It kept restores from skipping a lost block in the unconfirmed range, so the batches after it were never copied. | Restores are unchanged, and a loss of acknowledged bytes clears the range. |
+
+The lesson is that the seal's rules already encoded those cases, and a second, simpler rule for the same decision did not. What remains is their cost: if
+only one write replica is left, the extent stays open and is never compacted. The tests are in `internal/repair/reseal_test.go`.
 
 ## `tyto recover` left the shard of a split behind
 
@@ -75,7 +83,12 @@ The command now surveys again after it has rebuilt anything. The first version r
 had not received its replica yet; one of the five failures was of that kind. Tests: `TestRebuildAlsoRebuildsTheShardOfASplitInTheLog` and
 `TestRebuildWaitsForASurvivorThatMissedASplit`.
 
-## A race in the rebalancing tests
+## Tests that failed by chance
 
-`TestNoMoveStartsDuringARepair` failed in 11 of 400 runs. A scan was due at the virtual instant at which the test created the imbalance and then the
-damage, and could run between the two. The setup now lets that scan finish first: 0 of 800.
+The tests of `internal/` were also repeated, on 1, 2 and 4 threads.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestNoMoveStartsDuringARepair` | 11 in 400 | A scan was due at the virtual instant at which the test created the imbalance and then the damage, and could run between the two. | The setup lets that scan finish first: 0 in 800. A model that did not write this confirmed that the test still fails without the rule. |
+| `TestCacheKeepsHotBlocksThroughAScan` | 24 in 1,500 | The frequency sketch has a random seed. The median trial keeps all 1,000 hot blocks, and the worst kept 618. | The limit of 900 applies to the median of five trials. |
+| `TestDefectsAreReported/stale_GET` | Once | The stale reads first showed as an impossible 412 (inferred). | That report is accepted too. The hot-key case still needs a stale answer. |

@@ -1,6 +1,7 @@
 package extent
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,7 +9,8 @@ import (
 
 func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
 	const capacity, hotCount, scanCount = 16 << 20, 1000, 10_000
-	cache, hot, scanned, block := NewCache(capacity), NewWriteID(), NewWriteID(), make([]byte, 8192)
+	var cache *Cache
+	block := make([]byte, 8192)
 	countHits := func(writeID WriteID, blockCount int64) (hitCount int) {
 		for index := range blockCount {
 			if _, found := cache.Get(writeID, index); found {
@@ -19,14 +21,22 @@ func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
 		}
 		return hitCount
 	}
-	countHits(NewWriteID(), scanCount)
-	for range 8 {
-		countHits(hot, hotCount)
+	var hitCounts []int
+	for range 5 {
+		cache = NewCache(capacity)
+		hot, scanned := NewWriteID(), NewWriteID()
+		countHits(NewWriteID(), scanCount)
+		for range 8 {
+			countHits(hot, hotCount)
+		}
+		countHits(scanned, scanCount)
+		hitCounts = append(hitCounts, countHits(hot, hotCount))
+		require.LessOrEqual(t, countHits(scanned, scanCount)*len(block), capacity)
 	}
-	countHits(scanned, scanCount)
-	// The scan is five times the capacity, so an LRU cache would have no hit. Frequencies are estimates.
-	require.Greater(t, countHits(hot, hotCount), hotCount*9/10)
-	require.LessOrEqual(t, countHits(scanned, scanCount)*len(block), capacity)
+	// The scan is five times the capacity, so an LRU cache would have no hit. Frequencies are estimates from
+	// a randomly seeded sketch, which keeps under 90% in about one trial of 60, so the median counts.
+	slices.Sort(hitCounts)
+	require.Greater(t, hitCounts[2], hotCount*9/10)
 }
 
 func TestReadCachedDoesNotAllocate(t *testing.T) {

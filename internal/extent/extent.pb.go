@@ -183,7 +183,7 @@ type Row struct {
 	// The disks that answered when repair last tried, and failed, to make the length final.
 	ExaminedDisks []uint32 `protobuf:"varint,15,rep,packed,name=examined_disks,json=examinedDisks,proto3" json:"examined_disks,omitempty"`
 	// The bytes before length that may never have been acknowledged, and so may lack copies. Repair sets
-	// it with the length, and clears it when no disk is incomplete. It cuts them off if every copy is lost.
+	// it with the length, and clears it when no disk is incomplete. If they are lost, it seals the extent again.
 	UnconfirmedBytes uint64 `protobuf:"varint,16,opt,name=unconfirmed_bytes,json=unconfirmedBytes,proto3" json:"unconfirmed_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -207,10 +207,9 @@ func TestOpenRefusesALogWhoseSegmentsAreAllTruncated(t *testing.T) {
 		c.restartCleanly(subject)
 		time.Sleep(2 * recoveryWait)
 		c.put(1, "key", "starts a second segment")
+		c.WaitUntil("the log has two segments", func() bool { return len(c.listFiles(subject, "log", ".log")) > 1 })
 		require.NoError(t, subject.Store.Close())
-		paths := c.listFiles(subject, "log", ".log")
-		require.Greater(t, len(paths), 1)
-		for _, path := range paths {
+		for _, path := range c.listFiles(subject, "log", ".log") {
 			require.NoError(t, subject.Disk.WriteFileAtomic(path, []byte("short")))
 		}
 		require.ErrorIs(t, c.reopenOnSameDisk(subject), journal.ErrCorrupt)

@@ -29,7 +29,7 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		return c.updateRow(ctx, row, finish)
 	}
 	lengths := c.fenceReplicas(ctx, plan, row)
-	examined := slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
+	examined := sortLongestFirst(lengths)
 	if !slices.ContainsFunc(examined, func(disk topology.DiskID) bool {
 		return !slices.Contains(row.ExaminedDisks, disk) && (len(row.ExaminedDisks) == 0 || slices.Contains(row.WriteDisks, disk))
 	}) {
@@ -49,11 +49,7 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		row.ExaminedDisks = slices.Compact(slices.Sorted(slices.Values(append(row.ExaminedDisks, examined...))))
 		if isFinal || length > row.Length {
 			// A replica of the right length can still end with a torn write, so each is verified.
-			confirmedLength := min(length, getAcknowledgedLength(row, lengths))
-			if row.UnconfirmedBytes > 0 {
-				confirmedLength = min(confirmedLength, getConfirmedLength(row)) // Repair's own copies confirm nothing.
-			}
-			row.Length, row.UnconfirmedBytes = length, length-confirmedLength
+			row.Length, row.UnconfirmedBytes = length, length-min(length, getAcknowledgedLength(row, lengths))
 			row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return length > 0 && (disk != longest || !isIntact) })
 		}
 		if isFinal {
@@ -64,6 +60,10 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		c.sealedExtents.Inc()
 	}
 	return err
+}
+
+func sortLongestFirst(lengths map[topology.DiskID]uint64) []topology.DiskID {
+	return slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
 }
 
 // restoreLongestReplica returns the results of Restore for examined[0]. That stops at a torn write,
@@ -78,21 +78,8 @@ func (c *coordinator) restoreLongestReplica(
 		countNodesEndingWithin(plan.snapshot, row, lengths, length) >= sealQuorum || !mayBeTornWrite(row, lengths, length) {
 		return length, restoreError
 	}
-	isReferenced, err := c.isRangeReferenced(ctx, id, examined, length, end)
-	if err != nil {
-		return 0, err
-	}
-	if !isReferenced {
-		return length, restoreError
-	}
-	request.SkipBelow = end
-	return c.client.Restore(ctx, request, func(uint64, uint64) {})
-}
-
-// isRangeReferenced reports whether a record references a frame that disks have from start to end. The disks
-// cannot tell whether the last batches were acknowledged, but such a record can. None can be added afterwards.
-func (c *coordinator) isRangeReferenced(ctx context.Context, id extent.ID, disks []topology.DiskID, start, end uint64) (bool, error) {
-	frames, err := c.client.ListDamagedFrames(ctx, id, disks, start, end)
+	// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
+	frames, err := c.client.ListDamagedFrames(ctx, id, examined, length, end)
 	var isLive []bool
 	if err == nil {
 		lookupContext, cancel := context.WithTimeout(ctx, tableTimeout)
@@ -100,9 +87,13 @@ func (c *coordinator) isRangeReferenced(ctx context.Context, id extent.ID, disks
 		isLive, err = c.config.Table.FenceAndFindLiveFrames(lookupContext, id, frames)
 	}
 	if err != nil {
-		return false, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, start, extent.ErrUnavailable, err.Error())
+		return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
 	}
-	return slices.Contains(isLive, true), nil
+	if !slices.Contains(isLive, true) {
+		return length, restoreError
+	}
+	request.SkipBelow = end
+	return c.client.Restore(ctx, request, func(uint64, uint64) {})
 }
 
 // extendWriteReplicas copies the end of the longest replica, examined[0], to the shorter ones before
@@ -159,6 +150,9 @@ func getAcknowledgedLength(row *extent.Row, lengths map[topology.DiskID]uint64) 
 			length -= min(length, extent.MaxBatchSize)
 		}
 		acknowledged = max(acknowledged, extent.AlignDown(length))
+	}
+	if row.UnconfirmedBytes > 0 {
+		return min(acknowledged, getConfirmedLength(row)) // The copies that repair has made since confirm nothing.
 	}
 	return acknowledged
 }

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -183,99 +182,4 @@ func TestUnacknowledgedEndThatOnlyOneZoneHasIsNotRecorded(t *testing.T) {
 		f.restart(f.gateway)
 		f.waitUntilRepaired(time.Minute, id, content[:8192])
 	})
-}
-
-// sealWithTheEndInOneZone seals writeTwoBatches while zone c, which lacks the second batch, is down. Every
-// disk is full, so repair cannot copy that batch from zone b.
-func (f *fixture) sealWithTheEndInOneZone() (last *extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
-	last, id, disks, content = f.writeTwoBatches()
-	for _, disk := range disks[2:4] {
-		f.TruncateReplica(disk, id, 8192)
-	}
-	f.setAllDisksFull(true)
-	f.kill(append(f.GetZone("c"), f.gateway)...)
-	f.WaitUntil(10*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
-	require.Len(f.t, content, int(f.GetRow(id).Length))
-	return last, id, disks, content
-}
-
-func (f *fixture) setAllDisksFull(isFull bool) {
-	for _, node := range f.Nodes {
-		for _, disk := range node.Disks {
-			disk.SetFull(isFull)
-		}
-	}
-}
-
-func TestUnacknowledgedEndIsCutOffIfItIsLostBeforeItHasBeenCopied(t *testing.T) {
-	losses := map[string]func(*fixture, topology.DiskID, extent.ID){
-		"rolled back": func(f *fixture, disk topology.DiskID, id extent.ID) { f.TruncateReplica(disk, id, 0) },
-		"failed":      func(f *fixture, disk topology.DiskID, _ extent.ID) { f.failDisks(disk) },
-		"corrupt": func(f *fixture, disk topology.DiskID, id extent.ID) {
-			for offset := 1000; offset < len(f.ReadReplica(disk, id)); offset += 4096 {
-				require.NoError(f.t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), int64(offset)))
-			}
-		},
-	}
-	for name, lose := range losses {
-		t.Run(name, func(t *testing.T) {
-			runFixture(t, func(t *testing.T, f *fixture) {
-				_, id, disks, content := f.sealWithTheEndInOneZone()
-				f.setAllDisksFull(false)
-				for _, disk := range disks[:3] {
-					lose(f, disk, id)
-				}
-				f.restart(append(f.GetZone("c"), f.gateway)...)
-				f.WaitUntil(2*time.Minute, func() bool {
-					summary := f.getSummary()
-					// A replica may keep bytes beyond the length.
-					intactDisks := filterDisks(listWorkingDisks(f.leader.View.Snapshot(), f.GetRow(id)), func(disk topology.DiskID) bool {
-						return bytes.HasPrefix(f.ReadReplica(disk, id), content[:8192])
-					})
-					return summary.UnderReplicatedBytes == 0 && summary.UnrecoverableCount == 0 && len(intactDisks) == topology.ExtentCopies
-				})
-				require.EqualValues(t, 8192, f.GetRow(id).Length)
-			})
-		})
-	}
-}
-
-func TestUnconfirmedEndIsKeptWhileACopyIsOutOfReach(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		_, id, disks, content := f.sealWithTheEndInOneZone()
-		f.TruncateReplica(disks[0], id, 0)
-		f.kill(f.GetOwner(disks[1]))
-		f.setAllDisksFull(false)
-		f.restart(append(f.GetZone("c"), f.gateway)...)
-		f.advance(3 * time.Minute)
-		require.Len(t, content, int(f.GetRow(id).Length))
-
-		f.restart(f.GetOwner(disks[1]))
-		f.waitUntilRepaired(2*time.Minute, id, content)
-	})
-}
-
-func TestLossOfAnEndThatIsReferencedOrWasCopiedIsReported(t *testing.T) {
-	for _, isReferenced := range []bool{true, false} {
-		runFixture(t, func(t *testing.T, f *fixture) {
-			last, id, disks, content := f.sealWithTheEndInOneZone()
-			f.setAllDisksFull(false)
-			damagedDisks := disks[:2]
-			if isReferenced {
-				f.committedOffsets.Store(last.Segments[0].Offset, nil)
-			} else {
-				f.restart(append(f.GetZone("c"), f.gateway)...)
-				f.waitUntilRepaired(2*time.Minute, id, content)
-				damagedDisks = f.GetRow(id).Disks
-			}
-			for _, disk := range damagedDisks {
-				require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 8192+1000))
-			}
-			if isReferenced {
-				f.restart(append(f.GetZone("c"), f.gateway)...)
-			}
-			f.WaitUntil(2*time.Minute, func() bool { return f.getSummary().UnrecoverableCount == 1 })
-			require.Len(t, content, int(f.GetRow(id).Length))
-		})
-	}
 }

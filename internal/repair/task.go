@@ -84,11 +84,9 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
 	case stepRestore:
-		length, err := c.restoreReplica(ctx, plan, row, next.disk)
-		if isUnconfirmedEndLost(plan.snapshot, row, length, err) {
-			return false, c.cutUnconfirmedEnd(ctx, plan, row, length)
-		}
-		if err != nil {
+		if err := c.restoreReplica(ctx, plan, row, next.disk); row.UnconfirmedBytes > 0 && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+			return false, c.reseal(ctx, plan, row)
+		} else if err != nil {
 			failures.disks, failures.err = append(failures.disks, next.disk), cmp.Or(failures.err, err)
 			return false, nil
 		}
@@ -144,11 +142,8 @@ func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination to
 	return sources
 }
 
-// restoreReplica returns the results of Restore, which continues beyond lost units unless they are unconfirmed.
-func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) (uint64, error) {
-	request := &extent.RestoreRequest{
-		Disk: disk, ExtentId: row.Id, Length: row.Length, SkipBelow: getConfirmedLength(row), Sources: c.rankSources(plan, row, disk),
-	}
+func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) error {
+	request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: row.Length, SkipBelow: row.Length, Sources: c.rankSources(plan, row, disk)}
 	if len(request.Sources) > 0 {
 		_, source := plan.snapshot.FindDisk(request.Sources[0])
 		c.addTransfers(source.GetId(), 1)
@@ -156,11 +151,12 @@ func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *ex
 	}
 	restoredBytes := uint64(0)
 	defer c.setProgress(extent.ID(row.Id), 0)
-	return c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) {
+	_, err := c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) {
 		restoredBytes += verifiedBytes
 		c.setProgress(extent.ID(row.Id), restoredBytes)
 		c.progress.add(verifiedBytes)
 	})
+	return err
 }
 
 func (c *coordinator) setProgress(id extent.ID, restoredBytes uint64) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -105,7 +106,13 @@ func TestDefectsAreReported(t *testing.T) {
 			runUntil(t, runner, 0, func() bool { count, _ := runner.GetWrongAnswers(); return count > 0 })
 			report, err := runner.Finish(t.Context())
 			require.NoError(t, err)
-			require.ErrorContains(t, report.Err(), testCase.expected.Error())
+			expected := regexp.QuoteMeta(testCase.expected.Error())
+			if name == "stale GET" {
+				// A stale version that a read returns during a write can first contradict a 412.
+				expected += "|status 412 although the condition held"
+			}
+			require.Error(t, report.Err())
+			require.Regexp(t, expected, report.Err().Error())
 		})
 	}
 }

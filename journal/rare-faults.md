@@ -92,3 +92,5 @@ The tests of `internal/` were also repeated, on 1, 2 and 4 threads.
 | `TestNoMoveStartsDuringARepair` | 11 in 400 | A scan was due at the virtual instant at which the test created the imbalance and then the damage, and could run between the two. | The setup lets that scan finish first: 0 in 800. A model that did not write this confirmed that the test still fails without the rule. |
 | `TestCacheKeepsHotBlocksThroughAScan` | 24 in 1,500 | The frequency sketch has a random seed. The median trial keeps all 1,000 hot blocks, and the worst kept 618. | The limit of 900 applies to the median of five trials. |
 | `TestDefectsAreReported/stale_GET` | Once | The stale reads first showed as an impossible 412 (inferred). | That report is accepted too. The hot-key case still needs a stale answer. |
+| `TestShutdownFinishesRequestsUntilItsContextEnds/tls` | Once | The server closed the idle connection before it had read the end of the handshake, which resets it (inferred). | That connection first completes a request. |
+| `TestPromises` | Once in about 170 rounds | It asked a gateway-only node to delay its links while that node could not join, and took the refusal for a failure. | That one refusal skips the node. |

@@ -249,6 +249,9 @@ func TestConnectionLimit(t *testing.T) {
 func TestShutdownFinishesRequestsUntilItsContextEnds(t *testing.T) {
 	forEachTransport(t, Config{Handler: echoBody}, func(t *testing.T, server *testServer) {
 		idle, finishing, stalled := server.connect(t), server.connect(t), server.connect(t)
+		// Closing a connection whose TLS handshake the server has not read yet would reset it.
+		idle.send(formatHead("GET /"))
+		idle.expectResponse(http.StatusOK, "/")
 		for _, client := range []*testClient{finishing, stalled} {
 			client.send(formatHead("PUT /", "Content-Length: 1", "Expect: 100-continue"))
 			client.expectResponse(http.StatusContinue, "")

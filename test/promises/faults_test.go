@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -100,7 +101,12 @@ func (s *scenario) checkProcesses() {
 func (s *scenario) inject(fault admin.Fault, target string) (states []*nodeState) {
 	for _, node := range s.cluster.GetNodes(target) {
 		if state := s.states[node.Name]; state.isResponsive() {
-			s.cluster.InjectFault(fault, node.Name)
+			err := s.cluster.Inject(s.t.Context(), node.Name, fault)
+			// A gateway-only node has no saved map. After a restart without a majority, it knows no peers to delay.
+			if err != nil && len(node.Disks) == 0 && fault.Action == admin.FaultSlowZoneLinks && strings.Contains(err.Error(), "has not joined") {
+				continue
+			}
+			require.NoError(s.t, err)
 			states = append(states, state)
 		}
 	}

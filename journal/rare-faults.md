@@ -58,20 +58,29 @@ only there until repair has copied it. An [earlier fix](promise-test.md) copied 
 | Keep the length provisional until the end survives a zone and a disk | Every seal during a zone's outage would wait for hours, and a provisional length never shrinks either. |
 | Ask the shards about the last batch at every seal | It fences the commits of a writer that is only silent, and makes sealing depend on every shard. |
 | Shorten any extent whose end is lost everywhere | It would hide a real loss, and let compaction delete the evidence. |
-| Record how many bytes are unconfirmed, and cut those off if no working disk has them | Built in `b349f38`, and wrong; see below. |
-| Record them, and if one is lost before all replicas are complete, seal again | Chosen. It runs only where the extent would otherwise be unrecoverable. |
+| Record how many bytes are unconfirmed, and cut those off if no working disk has them | Built in `b349f38`, and wrong. |
+| Record them, and seal again by the first seal's rules if they are lost | Built in `6d7b728`, and wrong. |
+| Record the last batch's keys, and cut it off if the shards, once fenced, reference none of its frames | Chosen. |
 
-The argument for the cut was that within the promised failures one write replica is intact, so bytes that no working disk has were never
-acknowledged. A model that had not written it reviewed it, and reproduced three faults:
+The argument for the first version was that within the promised failures one write replica is intact, so bytes that no working disk has were never
+acknowledged. The argument for the second was that the seal's rules already cover every case. Two models that had not written them reviewed one
+each, and reproduced six faults, four of which lost committed bytes. Neither version was released.
 
-| Fault of the cut | Why sealing again avoids it |
+| Version | Fault |
 |---|---|
-| It fenced no disk. Appends that a partition had delayed then completed the batch, which was acknowledged beyond the new length. | Every working disk is fenced first. |
-| A failed disk can return. With three write disks failed for a while and one rolled back, it cut off committed bytes and dropped their replicas. | One replica cannot make a length final. The extent is open again, and drops nothing. |
-| It kept restores from skipping a lost block in the unconfirmed range, so the batches after it were never copied. | Restores are unchanged, and a loss of acknowledged bytes clears the range. |
+| Cut | It fenced no disk. Appends that a partition had delayed then completed the batch, which was acknowledged beyond the new length. |
+| Cut | A failed disk can return. With three write disks failed for a while and one rolled back, it dropped committed bytes. |
+| Cut | It kept restores from skipping a lost block in the unconfirmed range, so the batches after it were never copied. |
+| Second seal | Its bound on the acknowledged length also applied after a provisional seal, and discarded 6.5 MB. |
+| Second seal | A rolled-back zone made a shorter length final while the other two write disks were failed for a while. |
+| Second seal | A fifth copy that returned with the end did not lengthen the extent again. |
 
-The lesson is that the seal's rules already encoded those cases, and a second, simpler rule for the same decision did not. What remains is their cost: if
-only one write replica is left, the extent stays open and is never compacted. The tests are in `internal/repair/reseal_test.go`.
+Both decided from the disks, which cannot tell an unacknowledged batch from one whose copies are away. Both traded a stuck status for a chance of loss. Only the
+shards know what is referenced, but the keys to ask about are in the very bytes that get lost. So the seal, which has just verified those bytes, stores
+the keys, and the cut needs no assumption about any disk. All six sequences are tests in `internal/repair/last_batch_test.go`.
+
+What remains: a batch with over 64 KiB of keys is not recorded, and neither is one that a node of the previous release verified. The second review's
+rolled-back zone also misleads a first seal, as it always has; `docs/guarantees.md` now lists that limit.
 
 ## `tyto recover` left the shard of a split behind
 
@@ -91,6 +100,6 @@ The tests of `internal/` were also repeated, on 1, 2 and 4 threads.
 |---|---|---|---|
 | `TestNoMoveStartsDuringARepair` | 11 in 400 | A scan was due at the virtual instant at which the test created the imbalance and then the damage, and could run between the two. | The setup lets that scan finish first: 0 in 800. A model that did not write this confirmed that the test still fails without the rule. |
 | `TestCacheKeepsHotBlocksThroughAScan` | 24 in 1,500 | The frequency sketch has a random seed. The median trial keeps all 1,000 hot blocks, and the worst kept 618. | The limit of 900 applies to the median of five trials. |
-| `TestDefectsAreReported/stale_GET` | Once | The stale reads first showed as an impossible 412 (inferred). | That report is accepted too. The hot-key case still needs a stale answer. |
+| `TestDefectsAreReported/stale_GET` | Once | The stale reads first showed as an impossible 412 (inferred). | The test runs until the expected kind is reported. Accepting the 412 instead was rejected in review: it passed without any check for staleness. |
 | `TestShutdownFinishesRequestsUntilItsContextEnds/tls` | Once | The server closed the idle connection before it had read the end of the handshake, which resets it (inferred). | That connection first completes a request. |
 | `TestPromises` | Once in about 170 rounds | It asked a gateway-only node to delay its links while that node could not join, and took the refusal for a failure. | That one refusal skips the node. |

@@ -127,18 +127,27 @@ func (c *Client) DeleteReplicas(ctx context.Context, row *Row) error {
 	return group.Wait()
 }
 
+// RestoreStep is the progress of one step of Restore.
+type RestoreStep struct {
+	VerifiedBytes uint64
+	// RestoredBytes were replaced from another replica.
+	RestoredBytes uint64
+	// LastBatch ends where the step does. It may be nil.
+	LastBatch *Batch
+}
+
 // Restore has the node of request.Disk verify its replica from request.Offset to request.Length, and
-// replace every missing or damaged unit from request.Sources. It calls onProgress after each step,
-// with the bytes verified and the bytes replaced. It returns the end of the prefix that is restored
+// replace every missing or damaged unit from request.Sources. It calls onProgress after each step.
+// It returns the end of the prefix that is restored
 // and durable, which is below request.Length only with an error. That prefix is intact unless the
 // error matches ErrUnitSkipped.
-func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgress func(verifiedBytes, restoredBytes uint64)) (uint64, error) {
+func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgress func(RestoreStep)) (uint64, error) {
 	request = request.CloneVT()
 	var skipped, skipCause error
 	for request.Offset < request.Length {
 		response, err := callDisk(ctx, c, restoreMethod, request.Disk, request, restoreTimeout)
 		if response.GetLength() > request.Offset {
-			onProgress(response.Length-request.Offset, response.RestoredBytes)
+			onProgress(RestoreStep{response.Length - request.Offset, response.RestoredBytes, response.LastBatch})
 			request.Offset = response.Length
 		}
 		if cause := checkStatus(request.Disk, response.GetSkipStatus(), nil); cause != nil {

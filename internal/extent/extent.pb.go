@@ -182,9 +182,9 @@ type Row struct {
 	Stopped bool `protobuf:"varint,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The disks that answered when repair last tried, and failed, to make the length final.
 	ExaminedDisks []uint32 `protobuf:"varint,15,rep,packed,name=examined_disks,json=examinedDisks,proto3" json:"examined_disks,omitempty"`
-	// The bytes before length that may never have been acknowledged, and so may lack copies. Repair sets
-	// it with the length, and clears it when no disk is incomplete. If they are lost, it seals the extent again.
-	UnconfirmedBytes uint64 `protobuf:"varint,16,opt,name=unconfirmed_bytes,json=unconfirmedBytes,proto3" json:"unconfirmed_bytes,omitempty"`
+	// The last batch that a seal kept although it may never have been acknowledged, until no disk is
+	// incomplete. It applies only while its end equals length.
+	UnconfirmedBatch *Batch `protobuf:"bytes,16,opt,name=unconfirmed_batch,json=unconfirmedBatch,proto3" json:"unconfirmed_batch,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -324,9 +324,62 @@ func (x *Row) GetExaminedDisks() []uint32 {
 	return nil
 }
 
-func (x *Row) GetUnconfirmedBytes() uint64 {
+func (x *Row) GetUnconfirmedBatch() *Batch {
 	if x != nil {
-		return x.UnconfirmedBytes
+		return x.UnconfirmedBatch
+	}
+	return nil
+}
+
+// Batch lists every data frame from the offset of the first one to end. The frames have no weights.
+type Batch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Frames        []*SampledFrame        `protobuf:"bytes,1,rep,name=frames,proto3" json:"frames,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch) Reset() {
+	*x = Batch{}
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch) ProtoMessage() {}
+
+func (x *Batch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch.ProtoReflect.Descriptor instead.
+func (*Batch) Descriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Batch) GetFrames() []*SampledFrame {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+func (x *Batch) GetEnd() uint64 {
+	if x != nil {
+		return x.End
 	}
 	return 0
 }
@@ -341,7 +394,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +406,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +419,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{2}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Sample) GetFrames() []*SampledFrame {
@@ -389,7 +442,7 @@ type SampledFrame struct {
 
 func (x *SampledFrame) Reset() {
 	*x = SampledFrame{}
-	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	mi := &file_internal_extent_extent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +454,7 @@ func (x *SampledFrame) String() string {
 func (*SampledFrame) ProtoMessage() {}
 
 func (x *SampledFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	mi := &file_internal_extent_extent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +467,7 @@ func (x *SampledFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledFrame.ProtoReflect.Descriptor instead.
 func (*SampledFrame) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{3}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SampledFrame) GetBucketId() uint64 {
@@ -455,7 +508,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xa9\x04\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xbd\x04\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -475,8 +528,11 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"closedTime\x12\x18\n" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x18\n" +
 	"\astopped\x18\x0e \x01(\bR\astopped\x12%\n" +
-	"\x0eexamined_disks\x18\x0f \x03(\rR\rexaminedDisks\x12+\n" +
-	"\x11unconfirmed_bytes\x18\x10 \x01(\x04R\x10unconfirmedBytes\";\n" +
+	"\x0eexamined_disks\x18\x0f \x03(\rR\rexaminedDisks\x12?\n" +
+	"\x11unconfirmed_batch\x18\x10 \x01(\v2\x12.tyto.extent.BatchR\x10unconfirmedBatch\"L\n" +
+	"\x05Batch\x121\n" +
+	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\";\n" +
 	"\x06Sample\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\"m\n" +
 	"\fSampledFrame\x12\x1b\n" +
@@ -503,23 +559,26 @@ func file_internal_extent_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_extent_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_extent_extent_proto_goTypes = []any{
 	(State)(0),           // 0: tyto.extent.State
 	(*Segment)(nil),      // 1: tyto.extent.Segment
 	(*Row)(nil),          // 2: tyto.extent.Row
-	(*Sample)(nil),       // 3: tyto.extent.Sample
-	(*SampledFrame)(nil), // 4: tyto.extent.SampledFrame
+	(*Batch)(nil),        // 3: tyto.extent.Batch
+	(*Sample)(nil),       // 4: tyto.extent.Sample
+	(*SampledFrame)(nil), // 5: tyto.extent.SampledFrame
 }
 var file_internal_extent_extent_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.Row.state:type_name -> tyto.extent.State
-	3, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
-	4, // 2: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
+	3, // 2: tyto.extent.Row.unconfirmed_batch:type_name -> tyto.extent.Batch
+	5, // 3: tyto.extent.Batch.frames:type_name -> tyto.extent.SampledFrame
+	5, // 4: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_extent_proto_init() }
@@ -533,7 +592,7 @@ func file_internal_extent_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_extent_proto_rawDesc), len(file_internal_extent_extent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

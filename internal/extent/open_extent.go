@@ -125,7 +125,7 @@ func (e *openExtent) finish(ctx context.Context) error {
 		if row.HasFinalLength() {
 			return row // Repair fixed a length, which covers every acknowledged byte.
 		}
-		row.Stopped, row.Length, row.UnconfirmedBytes, row.ExaminedDisks = true, e.length, 0, nil
+		row.Stopped, row.Length, row.ExaminedDisks = true, e.length, nil
 		reported := row.IncompleteDisks
 		row.IncompleteDisks = slices.DeleteFunc(slices.Clone(row.Disks), func(disk topology.DiskID) bool {
 			hasAcknowledged := slices.Contains(row.WriteDisks, disk) || hasFifthCopy && disk == e.fifth.disk

@@ -436,7 +436,9 @@ type ReplicaResponse struct {
 	// Restore: the bytes that were taken from another replica.
 	RestoredBytes uint64 `protobuf:"varint,4,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// Restore: why a unit was skipped, which leaves the replica damaged. STATUS_OK if none was.
-	SkipStatus    Status `protobuf:"varint,5,opt,name=skip_status,json=skipStatus,proto3,enum=tyto.extent.Status" json:"skip_status,omitempty"`
+	SkipStatus Status `protobuf:"varint,5,opt,name=skip_status,json=skipStatus,proto3,enum=tyto.extent.Status" json:"skip_status,omitempty"`
+	// Restore: the batch that ends at length, unless a unit was skipped or its keys are too large.
+	LastBatch     *Batch `protobuf:"bytes,6,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *ReplicaResponse) GetSkipStatus() Status {
 		return x.SkipStatus
 	}
 	return Status_STATUS_OK
+}
+
+func (x *ReplicaResponse) GetLastBatch() *Batch {
+	if x != nil {
+		return x.LastBatch
+	}
+	return nil
 }
 
 type LengthsRequest struct {
@@ -615,7 +624,7 @@ var File_internal_extent_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\"\xd7\x01\n" +
+	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\x1a\x1cinternal/extent/extent.proto\"\xd7\x01\n" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -647,14 +656,16 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x18\n" +
 	"\asources\x18\x05 \x03(\rR\asources\x12\x1d\n" +
 	"\n" +
-	"skip_below\x18\x06 \x01(\x04R\tskipBelow\"\xc7\x01\n" +
+	"skip_below\x18\x06 \x01(\x04R\tskipBelow\"\xfa\x01\n" +
 	"\x0fReplicaResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12%\n" +
 	"\x0erestored_bytes\x18\x04 \x01(\x04R\rrestoredBytes\x124\n" +
 	"\vskip_status\x18\x05 \x01(\x0e2\x13.tyto.extent.StatusR\n" +
-	"skipStatus\"C\n" +
+	"skipStatus\x121\n" +
+	"\n" +
+	"last_batch\x18\x06 \x01(\v2\x12.tyto.extent.BatchR\tlastBatch\"C\n" +
 	"\x0eLengthsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1d\n" +
 	"\n" +
@@ -696,16 +707,18 @@ var file_internal_extent_protocol_proto_goTypes = []any{
 	(*ReplicaResponse)(nil), // 5: tyto.extent.ReplicaResponse
 	(*LengthsRequest)(nil),  // 6: tyto.extent.LengthsRequest
 	(*LengthsResponse)(nil), // 7: tyto.extent.LengthsResponse
+	(*Batch)(nil),           // 8: tyto.extent.Batch
 }
 var file_internal_extent_protocol_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.ReplicaResponse.status:type_name -> tyto.extent.Status
 	0, // 1: tyto.extent.ReplicaResponse.skip_status:type_name -> tyto.extent.Status
-	0, // 2: tyto.extent.LengthsResponse.status:type_name -> tyto.extent.Status
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 2: tyto.extent.ReplicaResponse.last_batch:type_name -> tyto.extent.Batch
+	0, // 3: tyto.extent.LengthsResponse.status:type_name -> tyto.extent.Status
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_protocol_proto_init() }
@@ -713,6 +726,7 @@ func file_internal_extent_protocol_proto_init() {
 	if File_internal_extent_protocol_proto != nil {
 		return
 	}
+	file_internal_extent_extent_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

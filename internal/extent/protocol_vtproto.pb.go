@@ -127,6 +127,7 @@ func (m *ReplicaResponse) CloneVT() *ReplicaResponse {
 	r.Length = m.Length
 	r.RestoredBytes = m.RestoredBytes
 	r.SkipStatus = m.SkipStatus
+	r.LastBatch = m.LastBatch.CloneVT()
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -342,6 +343,9 @@ func (this *ReplicaResponse) EqualVT(that *ReplicaResponse) bool {
 		return false
 	}
 	if this.SkipStatus != that.SkipStatus {
+		return false
+	}
+	if !this.LastBatch.EqualVT(that.LastBatch) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -725,6 +729,16 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastBatch != nil {
+		size, err := m.LastBatch.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.SkipStatus != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipStatus))
 		i--
@@ -993,6 +1007,10 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 	}
 	if m.SkipStatus != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipStatus))
+	}
+	if m.LastBatch != nil {
+		l = m.LastBatch.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1850,6 +1868,42 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBatch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastBatch == nil {
+				m.LastBatch = &Batch{}
+			}
+			if err := m.LastBatch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2947,6 +3001,42 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBatch", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LastBatch == nil {
+				m.LastBatch = &Batch{}
+			}
+			if err := m.LastBatch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

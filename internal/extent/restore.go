@@ -15,6 +15,8 @@ const (
 	restoreStepDuration = 2 * time.Second
 	restoreWriteBytes   = 1 << 20
 	localWindowSize     = 512 << 10
+	// maxLastBatchBytes bounds the description of a batch, which a row of the extent table may store.
+	maxLastBatchBytes = 64 << 10
 )
 
 // restorer assembles verified units, and writes the runs that the local replica did not supply.
@@ -59,8 +61,17 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 	// Every batch starts with a frame at an aligned offset, so the next step can start there too.
 	intactLength := request.Offset
 	var scanError error
+	// batchFrames are the data frames since the last padding, and intactFrames those up to intactLength.
+	var batchFrames, intactFrames []*Frame
 	for deadline := time.Now().Add(restoreStepDuration); scanError == nil && intactLength < request.Length; {
-		if _, scanError = frames.scanFrame(scanContext, false); scanError == nil && frames.offset%alignment == 0 {
+		var frame *Frame
+		if frame, scanError = frames.scanFrame(scanContext, false); frame != nil {
+			batchFrames = append(batchFrames, frame)
+		}
+		if scanError == nil && frames.offset%alignment == 0 {
+			if intactFrames = batchFrames; frame == nil {
+				batchFrames = nil
+			}
 			if intactLength = frames.offset; time.Now().After(deadline) {
 				break
 			}
@@ -74,7 +85,22 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 	}
 	s.restoredBytes.Add(float64(r.restoredBytes))
 	response.Length, response.RestoredBytes, response.SkipStatus = intactLength, r.restoredBytes, getStatus(frames.skipError)
+	if frames.skipError == nil {
+		response.LastBatch = describeBatch(intactFrames, intactLength)
+	}
 	return scanError
+}
+
+// describeBatch returns nil without frames, or beyond maxLastBatchBytes.
+func describeBatch(frames []*Frame, end uint64) *Batch {
+	batch := &Batch{End: end}
+	for _, frame := range frames {
+		batch.Frames = append(batch.Frames, &SampledFrame{BucketId: frame.Owner.BucketID, Key: []byte(frame.Owner.Key), Offset: frame.Offset})
+	}
+	if len(frames) == 0 || batch.SizeVT() > maxLastBatchBytes {
+		return nil
+	}
+	return batch
 }
 
 func (r *restorer) addUnit(ctx context.Context, unit []byte, isRemote bool) error {

@@ -63,7 +63,7 @@ func TestRestoreAssemblesAReplicaFromDamagedOnes(t *testing.T) {
 		for _, disk := range []topology.DiskID{emptyDisk, disks[0], disks[1]} {
 			restoredBytes := uint64(0)
 			request := &extent.RestoreRequest{Disk: disk, ExtentId: uint64(id), Length: uint64(len(expected)), Sources: disks}
-			_, err := gateway.Client.Restore(t.Context(), request, func(_, restored uint64) { restoredBytes += restored })
+			_, err := gateway.Client.Restore(t.Context(), request, func(step extent.RestoreStep) { restoredBytes += step.RestoredBytes })
 			require.NoError(t, err)
 			actual, err := cluster.GetDisk(disk).CloneAfterPowerLoss(nil).ReadFile(cluster.GetPath(disk, id))
 			require.NoError(t, err)
@@ -84,7 +84,7 @@ func TestRestoreAndScanStopAtABlockThatNoReplicaHas(t *testing.T) {
 			flipPayloadBit(t, cluster, object, disk, 0)
 		}
 		request := &extent.RestoreRequest{Disk: 5, ExtentId: uint64(object.GetExtent()), Length: 3 * 4096, Sources: disks}
-		length, err := gateway.Client.Restore(t.Context(), request, func(uint64, uint64) {})
+		length, err := gateway.Client.Restore(t.Context(), request, func(extent.RestoreStep) {})
 		require.True(t, extent.HasStatus(err, extent.Status_STATUS_CORRUPT), "error: %v", err)
 		require.Equal(t, uint64(4096), length)
 		gateway.Writer.Close()
@@ -93,7 +93,7 @@ func TestRestoreAndScanStopAtABlockThatNoReplicaHas(t *testing.T) {
 
 		// A replica that cannot be asked may still have the block.
 		cluster.GetOwner(disks[0]).Kill()
-		_, err = gateway.Client.Restore(t.Context(), request, func(uint64, uint64) {})
+		_, err = gateway.Client.Restore(t.Context(), request, func(extent.RestoreStep) {})
 		require.True(t, extent.HasStatus(err, extent.Status_STATUS_UNAVAILABLE), "error: %v", err)
 	})
 }

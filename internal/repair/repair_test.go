@@ -3,6 +3,7 @@ package repair
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -25,10 +26,14 @@ type scannedTable struct {
 	committedOffsets *sync.Map
 }
 
+// errFencedFrame is the value in committedOffsets of a frame that can no longer be committed.
+var errFencedFrame = errors.New("the frame is fenced")
+
 func (t scannedTable) FenceAndFindLiveFrames(_ context.Context, _ extent.ID, frames []*extent.Frame) ([]bool, error) {
 	isLive := make([]bool, len(frames))
 	for index, frame := range frames {
-		_, isLive[index] = t.committedOffsets.Load(frame.Offset)
+		state, _ := t.committedOffsets.LoadOrStore(frame.Offset, errFencedFrame)
+		isLive[index] = state == nil
 	}
 	return isLive, nil
 }

@@ -82,10 +82,10 @@ func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica ext
 		Disk: replica.Disk, ExtentId: row.Id, Length: row.Length, Sources: s.client.SortByDistance(s.config.View.SelfID(), row.Disks),
 	}
 	isDamaged := false
-	_, err := s.client.Restore(ctx, request, func(verifiedBytes, restoredBytes uint64) {
-		report.VerifiedBytes += verifiedBytes
-		s.scrubbedBytes.Add(float64(verifiedBytes))
-		isDamaged = isDamaged || restoredBytes > 0
+	_, err := s.client.Restore(ctx, request, func(step extent.RestoreStep) {
+		report.VerifiedBytes += step.VerifiedBytes
+		s.scrubbedBytes.Add(float64(step.VerifiedBytes))
+		isDamaged = isDamaged || step.RestoredBytes > 0
 	})
 	report.ReplicaCount++
 	if err == nil && !isDamaged || ctx.Err() != nil {

@@ -29,14 +29,15 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		return c.updateRow(ctx, row, finish)
 	}
 	lengths := c.fenceReplicas(ctx, plan, row)
-	examined := sortLongestFirst(lengths)
+	examined := slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
 	if !slices.ContainsFunc(examined, func(disk topology.DiskID) bool {
 		return !slices.Contains(row.ExaminedDisks, disk) && (len(row.ExaminedDisks) == 0 || slices.Contains(row.WriteDisks, disk))
 	}) {
 		return fmt.Errorf("no further replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
 	}
 	longest := examined[0]
-	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined)
+	var lastBatch *extent.Batch
+	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined, func(step extent.RestoreStep) { lastBatch = step.LastBatch })
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 		return err
 	}
@@ -49,7 +50,10 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		row.ExaminedDisks = slices.Compact(slices.Sorted(slices.Values(append(row.ExaminedDisks, examined...))))
 		if isFinal || length > row.Length {
 			// A replica of the right length can still end with a torn write, so each is verified.
-			row.Length, row.UnconfirmedBytes = length, length-min(length, getAcknowledgedLength(row, lengths))
+			if length > getAcknowledgedLength(row, lengths) && lastBatch.GetEnd() == length {
+				row.UnconfirmedBatch = lastBatch
+			}
+			row.Length = length
 			row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return length > 0 && (disk != longest || !isIntact) })
 		}
 		if isFinal {
@@ -62,18 +66,15 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	return err
 }
 
-func sortLongestFirst(lengths map[topology.DiskID]uint64) []topology.DiskID {
-	return slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
-}
-
 // restoreLongestReplica returns the results of Restore for examined[0]. That stops at a torn write,
 // and continues beyond damage to acknowledged bytes.
 func (c *coordinator) restoreLongestReplica(
 	ctx context.Context, plan *planner, row *extent.Row, lengths map[topology.DiskID]uint64, examined []topology.DiskID,
+	onProgress func(extent.RestoreStep),
 ) (uint64, error) {
 	id, end := extent.ID(row.Id), extent.AlignDown(lengths[examined[0]])
 	request := &extent.RestoreRequest{Disk: examined[0], ExtentId: row.Id, Length: end, Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths)}
-	length, restoreError := c.client.Restore(ctx, request, func(uint64, uint64) {})
+	length, restoreError := c.client.Restore(ctx, request, onProgress)
 	if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) ||
 		countNodesEndingWithin(plan.snapshot, row, lengths, length) >= sealQuorum || !mayBeTornWrite(row, lengths, length) {
 		return length, restoreError
@@ -93,7 +94,7 @@ func (c *coordinator) restoreLongestReplica(
 		return length, restoreError
 	}
 	request.SkipBelow = end
-	return c.client.Restore(ctx, request, func(uint64, uint64) {})
+	return c.client.Restore(ctx, request, onProgress)
 }
 
 // extendWriteReplicas copies the end of the longest replica, examined[0], to the shorter ones before
@@ -112,7 +113,7 @@ func (c *coordinator) extendWriteReplicas(
 		var err error
 		if lengths[disk] < length {
 			request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: length, Sources: examined}
-			_, err = c.client.Restore(ctx, request, func(uint64, uint64) {})
+			_, err = c.client.Restore(ctx, request, func(extent.RestoreStep) {})
 		}
 		if _, node := plan.snapshot.FindDisk(disk); node.GetZone() != origin.GetZone() {
 			failure, isInOtherZone = cmp.Or(failure, err), isInOtherZone || err == nil
@@ -150,9 +151,6 @@ func getAcknowledgedLength(row *extent.Row, lengths map[topology.DiskID]uint64) 
 			length -= min(length, extent.MaxBatchSize)
 		}
 		acknowledged = max(acknowledged, extent.AlignDown(length))
-	}
-	if row.UnconfirmedBytes > 0 {
-		return min(acknowledged, getConfirmedLength(row)) // The copies that repair has made since confirm nothing.
 	}
 	return acknowledged
 }

@@ -223,7 +223,7 @@ func (s *Service) updateRow(ctx context.Context, basis *extent.Row, update func(
 			return nil, errStaleRow
 		}
 		if update(row); len(row.IncompleteDisks) == 0 {
-			row.UnconfirmedBytes = 0
+			row.UnconfirmedBatch = nil
 		}
 		return row, nil
 	})

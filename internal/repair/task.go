@@ -84,8 +84,8 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
 	case stepRestore:
-		if err := c.restoreReplica(ctx, plan, row, next.disk); row.UnconfirmedBytes > 0 && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
-			return false, c.reseal(ctx, plan, row)
+		if err := c.restoreReplica(ctx, plan, row, next.disk); hasUnconfirmedBatch(row) && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+			return false, c.resolveLastBatch(ctx, row)
 		} else if err != nil {
 			failures.disks, failures.err = append(failures.disks, next.disk), cmp.Or(failures.err, err)
 			return false, nil
@@ -112,17 +112,12 @@ func (c *coordinator) addTransfers(node topology.NodeID, count int) {
 	c.transfers[node] += count
 }
 
-// listWorkingDisks leaves out the failed disks. They never answer, so asking them would make a lost block
-// look only unavailable.
-func listWorkingDisks(snapshot *topology.Snapshot, row *extent.Row) []topology.DiskID {
-	return filterDisks(row.Disks, func(disk topology.DiskID) bool { return !isDiskFailed(snapshot, disk) })
-}
-
 // rankSources puts intact copies first. Among them, a copy in the destination's zone wins unless
 // its node is busier than another.
 func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination topology.DiskID) []topology.DiskID {
 	_, origin := plan.snapshot.FindDisk(destination)
-	sources := removeDisk(listWorkingDisks(plan.snapshot, row), destination)
+	// A failed disk never answers, so asking it would make a lost block look only unavailable.
+	sources := filterDisks(row.Disks, func(disk topology.DiskID) bool { return disk != destination && !isDiskFailed(plan.snapshot, disk) })
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	intact := plan.listIntactDisks(row)
 	c.mutex.Lock()
@@ -151,10 +146,10 @@ func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *ex
 	}
 	restoredBytes := uint64(0)
 	defer c.setProgress(extent.ID(row.Id), 0)
-	_, err := c.client.Restore(ctx, request, func(verifiedBytes, _ uint64) {
-		restoredBytes += verifiedBytes
+	_, err := c.client.Restore(ctx, request, func(step extent.RestoreStep) {
+		restoredBytes += step.VerifiedBytes
 		c.setProgress(extent.ID(row.Id), restoredBytes)
-		c.progress.add(verifiedBytes)
+		c.progress.add(step.VerifiedBytes)
 	})
 	return err
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net"
-	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -103,16 +103,16 @@ func TestDefectsAreReported(t *testing.T) {
 			}
 			runner, _ := prepareRunner(t, config)
 			server.setDefect(testCase.defect)
-			runUntil(t, runner, 0, func() bool { count, _ := runner.GetWrongAnswers(); return count > 0 })
+			// A stale version that a read returns during a write can first show as an impossible 412.
+			isExpected := func(example string) bool { return strings.Contains(example, testCase.expected.Error()) }
+			runUntil(t, runner, 0, func() bool {
+				count, examples := runner.GetWrongAnswers()
+				return count >= maxExamples || slices.ContainsFunc(examples, isExpected)
+			})
 			report, err := runner.Finish(t.Context())
 			require.NoError(t, err)
-			expected := regexp.QuoteMeta(testCase.expected.Error())
-			if name == "stale GET" {
-				// A stale version that a read returns during a write can first contradict a 412.
-				expected += "|status 412 although the condition held"
-			}
 			require.Error(t, report.Err())
-			require.Regexp(t, expected, report.Err().Error())
+			require.True(t, slices.ContainsFunc(report.Examples, isExpected), "expected %q, actual %q", testCase.expected, report.Examples)
 		})
 	}
 }

@@ -55,11 +55,8 @@ func TestUnacknowledgedEndIsCutOffIfItIsLostBeforeItHasBeenCopied(t *testing.T) 
 				f.restart(append(f.GetZone("c"), f.gateway)...)
 				f.WaitUntil(2*time.Minute, func() bool {
 					summary := f.getSummary()
-					// A replica may keep bytes beyond the length.
-					intactDisks := filterDisks(listWorkingDisks(f.leader.View.Snapshot(), f.GetRow(id)), func(disk topology.DiskID) bool {
-						return bytes.HasPrefix(f.ReadReplica(disk, id), content[:8192])
-					})
-					return summary.UnderReplicatedBytes == 0 && summary.UnrecoverableCount == 0 && len(intactDisks) == topology.ExtentCopies
+					return summary.UnderReplicatedBytes == 0 && summary.UnrecoverableCount == 0 &&
+						f.countReplicasWithPrefix(id, content[:8192]) == topology.ExtentCopies
 				})
 				require.EqualValues(t, 8192, f.GetRow(id).Length)
 			})
@@ -107,7 +104,7 @@ func TestLossOfAnEndThatIsReferencedOrWasCopiedIsReported(t *testing.T) {
 	}
 }
 
-func TestDelayedAppendIsNotAcknowledgedBeyondAShortenedLength(t *testing.T) {
+func TestDelayedAppendIsNotCommittedBeyondAShortenedLength(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.gateway.Write(5000))
 		setBlocked := func(from *extenttest.Node, isBlocked bool, nodes ...*extenttest.Node) {
@@ -122,7 +119,10 @@ func TestDelayedAppendIsNotAcknowledgedBeyondAShortenedLength(t *testing.T) {
 			written, err := f.gateway.Writer.WriteBytes(t.Context(), object.Owner, object.Data)
 			if err == nil {
 				object.Segments = written.Segments
-				f.committedOffsets.Store(written.Segments[0].Offset, nil)
+				if written.Segments[0].ExtentId == uint64(id) {
+					state, _ := f.committedOffsets.LoadOrStore(written.Segments[0].Offset, nil)
+					err, _ = state.(error)
+				}
 				written.Release()
 			}
 			result <- err
@@ -155,7 +155,7 @@ func TestDelayedAppendIsNotAcknowledgedBeyondAShortenedLength(t *testing.T) {
 		delete(f.downSince, f.gateway)
 		f.publishLiveness()
 		if <-result != nil {
-			return // The write usually moves to another extent, but the full disks may refuse it.
+			return // The commit is fenced, or the full disks have refused the write.
 		}
 		f.advance(time.Minute)
 		segment := object.Segments[0]
@@ -209,5 +209,92 @@ func TestUnconfirmedBatchesAfterALostBlockAreCopied(t *testing.T) {
 		f.restart(f.gateway)
 		f.advance(5 * time.Minute)
 		require.True(t, bytes.HasSuffix(f.ReadReplica(fifth, id), content[1<<20:]))
+	})
+}
+
+func (f *fixture) countReplicasWithPrefix(id extent.ID, prefix []byte) (count int) {
+	for _, disk := range f.GetRow(id).Disks {
+		if !isDiskFailed(f.leader.View.Snapshot(), disk) && bytes.HasPrefix(f.ReadReplica(disk, id), prefix) {
+			count++
+		}
+	}
+	return count
+}
+
+// The only permanent fault is the rollback of zone b.
+func TestRolledBackZoneDoesNotFinalizeAShorterLength(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.writeTwoBatches()
+		f.committedOffsets.Store(last.Segments[0].Offset, nil)
+		f.kill(f.gateway)
+		f.setAllDisksFull(true)
+		f.WaitUntil(10*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+		f.advance(time.Second)
+		require.EqualValues(t, len(content), f.GetRow(id).Length)
+		f.TruncateReplica(disks[0], id, 8192)
+		f.TruncateReplica(disks[1], id, 8192)
+		f.SetDiskState(topology.DiskState_DISK_STATE_FAILED, disks[2:4]...)
+		f.setAllDisksFull(false)
+		f.restart(f.gateway)
+		f.advance(80 * time.Second)
+		f.SetDiskState(topology.DiskState_DISK_STATE_ACTIVE, disks[2:4]...)
+		f.advance(80 * time.Second)
+		require.EqualValues(t, len(content), f.GetRow(id).Length)
+		f.leader.RequireReadable(last)
+	})
+}
+
+// Zone b is rolled back and one disk of zone c has a corrupt block. No disk is FAILED or full.
+func TestProvisionalLengthDoesNotCapTheAcknowledgedLength(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		first := f.gateway.Write(900 << 10)
+		id, disks := first.GetExtent(), first.Segments[0].Disks
+		firstLength := len(f.ReadReplica(disks[0], id))
+		objects := []*extenttest.Object{first}
+		for len(objects) < 8 {
+			if next := f.gateway.Write(900 << 10); next.GetExtent() == id {
+				objects = append(objects, next)
+			}
+		}
+		for _, object := range objects {
+			f.committedOffsets.Store(object.Segments[0].Offset, nil)
+		}
+		content := f.ReadReplica(disks[0], id)
+		f.stops[f.leader]()
+		f.kill(f.gateway, f.GetOwner(disks[1]), f.GetOwner(disks[2]), f.GetOwner(disks[3]))
+		f.TruncateReplica(disks[4], id, 0) // The fifth copy is asynchronous.
+		f.TruncateReplica(disks[0], id, int64(firstLength))
+		f.TruncateReplica(disks[1], id, int64(firstLength))
+		require.NoError(t, f.GetDisk(disks[2]).FlipBits(f.GetPath(disks[2], id), int64(firstLength+1000)))
+		f.startService(f.leader, true)
+		f.advance(5 * time.Second)
+		require.False(t, f.GetRow(id).HasFinalLength())
+		f.restart(f.GetOwner(disks[1]), f.GetOwner(disks[2]))
+		f.advance(10 * time.Second)
+		f.restart(f.GetOwner(disks[3]), f.gateway)
+		f.advance(80 * time.Second)
+		require.EqualValues(t, len(content), f.GetRow(id).Length)
+		f.leader.RequireReadable(objects...)
+	})
+}
+
+// A zone and two disks are lost after the fifth copy exists, and the fifth disk is FAILED for 40 s.
+func TestReturningFifthCopyRestoresTheEnd(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.writeTwoBatches()
+		f.committedOffsets.Store(last.Segments[0].Offset, nil)
+		f.kill(f.gateway, f.GetOwner(disks[0]))
+		f.WaitUntil(20*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+		f.restart(f.gateway)
+		f.WaitUntil(20*time.Second, func() bool { return len(f.GetRow(id).IncompleteDisks) == 1 })
+		require.Equal(t, content, f.ReadReplica(disks[4], id))
+		f.TruncateReplica(disks[3], id, 8192)
+		f.SetDiskState(topology.DiskState_DISK_STATE_FAILED, disks[4])
+		f.failDisks(disks[:3]...)
+		f.restart(f.GetOwner(disks[0]))
+		f.advance(40 * time.Second)
+		f.SetDiskState(topology.DiskState_DISK_STATE_ACTIVE, disks[4])
+		f.advance(10 * time.Minute)
+		require.Equal(t, topology.ExtentCopies, f.countReplicasWithPrefix(id, content))
 	})
 }

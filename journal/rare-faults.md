@@ -79,8 +79,14 @@ Both decided from the disks, which cannot tell an unacknowledged batch from one 
 shards know what is referenced, but the keys to ask about are in the very bytes that get lost. So the seal, which has just verified those bytes, stores
 the keys, and the cut needs no assumption about any disk. All six sequences are tests in `internal/repair/last_batch_test.go`.
 
+A third review found no loss in that version, but three lesser faults, which are fixed and tested too. A failed lookup kept the other copies from being made.
+A loss before the last batch cut off that batch although it was intact. And a preceding batch without padding was taken for part of the last one, so its live frames prevented the cut.
+
 What remains: a batch with over 64 KiB of keys is not recorded, and neither is one that a node of the previous release verified. The second review's
 rolled-back zone also misleads a first seal, as it always has; `docs/guarantees.md` now lists that limit.
+
+The three versions gave field 16 of the row two different types. Replacing the executable under running promise tests therefore failed 31 rounds, whose
+logs all name the wrong wire type. No release has the first type.
 
 ## `tyto recover` left the shard of a split behind
 
@@ -101,5 +107,5 @@ The tests of `internal/` were also repeated, on 1, 2 and 4 threads.
 | `TestNoMoveStartsDuringARepair` | 11 in 400 | A scan was due at the virtual instant at which the test created the imbalance and then the damage, and could run between the two. | The setup lets that scan finish first: 0 in 800. A model that did not write this confirmed that the test still fails without the rule. |
 | `TestCacheKeepsHotBlocksThroughAScan` | 24 in 1,500 | The frequency sketch has a random seed. The median trial keeps all 1,000 hot blocks, and the worst kept 618. | The limit of 900 applies to the median of five trials. |
 | `TestDefectsAreReported/stale_GET` | Once | The stale reads first showed as an impossible 412 (inferred). | The test runs until the expected kind is reported. Accepting the 412 instead was rejected in review: it passed without any check for staleness. |
-| `TestShutdownFinishesRequestsUntilItsContextEnds/tls` | Once | The server closed the idle connection before it had read the end of the handshake, which resets it (inferred). | That connection first completes a request. |
-| `TestPromises` | Once in about 170 rounds | It asked a gateway-only node to delay its links while that node could not join, and took the refusal for a failure. | That one refusal skips the node. |
+| `TestShutdownFinishesRequestsUntilItsContextEnds/tls` | Once | The server closed the idle connection before it had read the end of the handshake, which resets it (inferred). | That connection first completes a request, and an unused one may be reset. |
+| `TestPromises` | 2 in about 360 rounds | It asked a gateway-only node to delay its links while that node could not join, and took the refusal for a failure. | That one refusal skips the node. |

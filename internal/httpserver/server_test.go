@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -248,6 +249,7 @@ func TestConnectionLimit(t *testing.T) {
 
 func TestShutdownFinishesRequestsUntilItsContextEnds(t *testing.T) {
 	forEachTransport(t, Config{Handler: echoBody}, func(t *testing.T, server *testServer) {
+		unused := server.connect(t)
 		idle, finishing, stalled := server.connect(t), server.connect(t), server.connect(t)
 		// Closing a connection whose TLS handshake the server has not read yet would reset it.
 		idle.send(formatHead("GET /"))
@@ -261,6 +263,8 @@ func TestShutdownFinishesRequestsUntilItsContextEnds(t *testing.T) {
 		go func() { result <- server.Shutdown(ctx) }()
 
 		idle.expectClosed()
+		_, err := unused.conn.Read(make([]byte, 1))
+		require.True(t, errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET), "%v", err)
 		finishing.send("x")
 		require.True(t, finishing.expectResponse(http.StatusOK, "/x").isLast)
 		cancel()

@@ -2,9 +2,13 @@ package repair
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -296,5 +300,83 @@ func TestReturningFifthCopyRestoresTheEnd(t *testing.T) {
 		f.SetDiskState(topology.DiskState_DISK_STATE_ACTIVE, disks[4])
 		f.advance(10 * time.Minute)
 		require.Equal(t, topology.ExtentCopies, f.countReplicasWithPrefix(id, content))
+	})
+}
+
+// unfenceableTable has a working extent table, and an object shard that cannot be fenced.
+type unfenceableTable struct{ scannedTable }
+
+func (unfenceableTable) FenceAndFindLiveFrames(context.Context, extent.ID, []*extent.Frame) ([]bool, error) {
+	return nil, errors.New("the object shard is unavailable")
+}
+
+func (f *fixture) restartLeaderWithUnfenceableTable() {
+	f.stops[f.leader]()
+	config := f.services[f.leader].config
+	config.Table = unfenceableTable{scannedTable{f.Table, &f.committedOffsets}}
+	service := NewService(config)
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var group sync.WaitGroup
+	group.Go(func() { service.Run(ctx) })
+	f.services[f.leader], f.stops[f.leader] = service, func() { cancel(); group.Wait() }
+}
+
+func TestFailedLivenessCheckDoesNotBlockTheOtherCopies(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, content := f.sealWithTheEndInOneZone()
+		f.committedOffsets.Store(uint64(0), nil)
+		// Only zone c keeps the first batch, which is referenced. No copy can start before it has returned.
+		f.stops[f.leader]()
+		f.failDisks(disks[0], disks[1], disks[4])
+		f.setAllDisksFull(false)
+		f.restart(append(f.GetZone("c"), f.gateway)...)
+		f.advance(20 * time.Second)
+		f.restartLeaderWithUnfenceableTable()
+		f.advance(5 * time.Minute)
+		assert.Equal(t, topology.ExtentCopies, f.countReplicasWithPrefix(id, content[:8192]), "copies of the referenced batch; row: %v", f.GetRow(id))
+		assert.EqualValues(t, 1, f.getSummary().UnrecoverableCount, "unrecoverable extents")
+	})
+}
+
+func TestLossBeforeTheLastBatchDoesNotFenceOrCutIt(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.sealWithTheEndInOneZone()
+		for _, disk := range disks {
+			if bytes.HasPrefix(f.ReadReplica(disk, id), content[:8192]) {
+				require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 1000))
+			}
+		}
+		f.setAllDisksFull(false)
+		f.restart(append(f.GetZone("c"), f.gateway)...)
+		f.advance(time.Minute)
+		_, isFenced := f.committedOffsets.Load(last.Segments[0].Offset)
+		assert.False(t, isFenced, "the intact last batch is fenced")
+		assert.EqualValues(t, len(content), f.GetRow(id).Length)
+	})
+}
+
+// The first object fills its batch exactly, so that batch has no padding frame.
+func TestLostLastBatchIsCutOffAfterABatchWithoutPadding(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		probe := f.writeClosed(1)
+		first := f.gateway.Write(8192 - 48 - 4 - len(probe.Owner.Key) - 4)
+		last := f.gateway.Write(5000)
+		id, disks, content := f.describe(last)
+		require.Equal(t, id, first.GetExtent())
+		require.EqualValues(t, 8192, last.Segments[0].Offset)
+		f.committedOffsets.Store(uint64(0), nil)
+		for _, disk := range disks[2:4] {
+			f.TruncateReplica(disk, id, 8192)
+		}
+		f.setAllDisksFull(true)
+		f.kill(append(f.GetZone("c"), f.gateway)...)
+		f.WaitUntil(10*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+		require.Len(t, content, int(f.GetRow(id).Length))
+		f.failDisks(disks[0], disks[1], disks[4])
+		f.setAllDisksFull(false)
+		f.restart(append(f.GetZone("c"), f.gateway)...)
+		f.advance(2 * time.Minute)
+		assert.EqualValues(t, 8192, f.GetRow(id).Length)
+		assert.Zero(t, f.getSummary().UnrecoverableCount)
 	})
 }

@@ -18,6 +18,8 @@ const maxSteps = 24
 type restoreFailures struct {
 	disks []topology.DiskID
 	err   error
+	// isLastBatchChecked limits cutLostLastBatch to one call in a task.
+	isLastBatchChecked bool
 }
 
 // repairExtent takes steps, each planned from a fresh row, until the extent needs none. A replica that
@@ -84,9 +86,13 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
 	case stepRestore:
-		if err := c.restoreReplica(ctx, plan, row, next.disk); hasUnconfirmedBatch(row) && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
-			return false, c.resolveLastBatch(ctx, row)
-		} else if err != nil {
+		if err := c.restoreReplica(ctx, plan, row, next.disk); err != nil {
+			if !failures.isLastBatchChecked && hasUnconfirmedBatch(row) && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+				failures.isLastBatchChecked = true
+				if c.cutLostLastBatch(ctx, plan, row, next.disk) {
+					return false, nil
+				}
+			}
 			failures.disks, failures.err = append(failures.disks, next.disk), cmp.Or(failures.err, err)
 			return false, nil
 		}

@@ -88,7 +88,7 @@ faults that included the loss of a majority. Slow leaders logged 35 hand-overs.
 
 ## Runs on commit `9b2c828`
 
-`docs/guarantees.md` has the counts. The faults on 12 machines were three fixed schedules, whose nodes were drawn with seeds 9201
+`docs/guarantees.md` had the counts, as of commit `2511657`. The faults on 12 machines were three fixed schedules, whose nodes were drawn with seeds 9201
 to 9203. The third was cut after 33 of its 37 faults, so that they ended before the read-back. No fault ran for about 35 s between the
 first two, and 150 s before the third. The longest availability gap was 12.3 s, under faults that included the loss of a majority.
 Of the 38,293 failed requests, 7,576 were 403s from nodes whose clock had been stepped by an hour. No node exited or logged an error.
@@ -116,3 +116,15 @@ response within its 30 s. No check of a promise had failed, but the test ended b
 So the likely cause is a stall of the virtual machine, perhaps from the first use of memory that the host had not backed. CPU and
 memory were not sampled, and the stall was not reproduced. The run was repeated once with the same seed and limits, on 16 cores and
 without the other test. It passed all 15 rounds, and the same request took at most 1.6 s.
+
+## Runs on commit `2511657`
+
+`docs/guarantees.md` has the counts. No run failed, and none was repeated. The faults on 12 machines were three fixed schedules without
+a gap, whose nodes were drawn with seeds 9301 to 9303. They ended 100 s before the loads. The longest availability gap of a probed key was
+9.6 s. No node exited or logged an error, and slow leaders logged 42 hand-overs. No zone used `--huge-pages`.
+
+| observation | cause | outcome |
+|---|---|---|
+| 173,945 requests failed, against 38,293 on `9b2c828`. | The schedules differ, so the counts do not compare the commits. Three periods without a majority account for 58% of the errors of the one `steady` client that was analysed. 15,242 errors were 403s, under clock steps of an hour. | Allowed. |
+| Late in two partitions between two zones that both still reached the third, that client saw 25 to 400 errors per second, of 2,000 requests. | Not investigated. Other faults overlapped one of them. | No wrong answer. The promises do not cover availability under a partial partition. |
+| One node logged `scrub repaired a replica`, once, about 80 ms after a pause of 16 s had ended. No corruption was injected. | Inferred from the timing and the code: `backgroundReadTimeout` is 15 s and includes the wait for the throttle. After any error of the local read, `serveRestore` takes the units from other replicas and counts them as restored. | If so, it rewrote intact bytes and would raise `TytoReplicasDamaged` falsely. Not reproduced by five pauses of three nodes during `tyto scrub`, nor by seven of all nine with `--scrub-period 1s`, each for 16 s. A replica that really lacked bytes is not excluded, because the log gives no reason. The read-back and the final scrub found nothing. |

@@ -13,7 +13,7 @@ var rules = []rule{
 	}},
 
 	{"I3 a started replica waits before it polls", "journal/recovery.go", []edit{
-		{"g.store.openedAt.Add(clock.Lengthen(g.getTiming().RecoveryWait))", "g.store.openedAt"},
+		{"s.openedAt.Add(clock.Lengthen(s.config.Timing.RecoveryWait))", "s.openedAt"},
 	}},
 	{"I3 a recovering replica is passive", "journal/group.go", []edit{
 		{"return // I3", ""},

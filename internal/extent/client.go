@@ -132,6 +132,8 @@ type RestoreStep struct {
 	VerifiedBytes uint64
 	// RestoredBytes were replaced from another replica.
 	RestoredBytes uint64
+	// HasDamage means that the replica lacked a unit or had a corrupt one. A step that fails may report only this.
+	HasDamage bool
 	// LastBatch ends where the step does. It may be nil.
 	LastBatch *Batch
 }
@@ -146,9 +148,9 @@ func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgres
 	var skipped, skipCause error
 	for request.Offset < request.Length {
 		response, err := callDisk(ctx, c, restoreMethod, request.Disk, request, restoreTimeout)
-		if response.GetLength() > request.Offset {
-			onProgress(RestoreStep{response.Length - request.Offset, response.RestoredBytes, response.LastBatch})
-			request.Offset = response.Length
+		if end := max(response.GetLength(), request.Offset); end > request.Offset || response.GetHasDamage() {
+			onProgress(RestoreStep{end - request.Offset, response.RestoredBytes, response.HasDamage, response.LastBatch})
+			request.Offset = end
 		}
 		if cause := checkStatus(request.Disk, response.GetSkipStatus(), nil); cause != nil {
 			skipped, skipCause = ErrUnitSkipped, cause

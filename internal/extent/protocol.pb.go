@@ -438,7 +438,9 @@ type ReplicaResponse struct {
 	// Restore: why a unit was skipped, which leaves the replica damaged. STATUS_OK if none was.
 	SkipStatus Status `protobuf:"varint,5,opt,name=skip_status,json=skipStatus,proto3,enum=tyto.extent.Status" json:"skip_status,omitempty"`
 	// Restore: the batch that ends at length, unless a unit was skipped or its keys are too large.
-	LastBatch     *Batch `protobuf:"bytes,6,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
+	LastBatch *Batch `protobuf:"bytes,6,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
+	// Restore: the replica lacked a unit or had a corrupt one, also on failure. A read that timed out shows neither.
+	HasDamage     bool `protobuf:"varint,7,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *ReplicaResponse) GetLastBatch() *Batch {
 		return x.LastBatch
 	}
 	return nil
+}
+
+func (x *ReplicaResponse) GetHasDamage() bool {
+	if x != nil {
+		return x.HasDamage
+	}
+	return false
 }
 
 type LengthsRequest struct {
@@ -656,7 +665,7 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x18\n" +
 	"\asources\x18\x05 \x03(\rR\asources\x12\x1d\n" +
 	"\n" +
-	"skip_below\x18\x06 \x01(\x04R\tskipBelow\"\xfa\x01\n" +
+	"skip_below\x18\x06 \x01(\x04R\tskipBelow\"\x99\x02\n" +
 	"\x0fReplicaResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
@@ -665,7 +674,9 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\vskip_status\x18\x05 \x01(\x0e2\x13.tyto.extent.StatusR\n" +
 	"skipStatus\x121\n" +
 	"\n" +
-	"last_batch\x18\x06 \x01(\v2\x12.tyto.extent.BatchR\tlastBatch\"C\n" +
+	"last_batch\x18\x06 \x01(\v2\x12.tyto.extent.BatchR\tlastBatch\x12\x1d\n" +
+	"\n" +
+	"has_damage\x18\a \x01(\bR\thasDamage\"C\n" +
 	"\x0eLengthsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1d\n" +
 	"\n" +

@@ -128,6 +128,7 @@ func (m *ReplicaResponse) CloneVT() *ReplicaResponse {
 	r.RestoredBytes = m.RestoredBytes
 	r.SkipStatus = m.SkipStatus
 	r.LastBatch = m.LastBatch.CloneVT()
+	r.HasDamage = m.HasDamage
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -346,6 +347,9 @@ func (this *ReplicaResponse) EqualVT(that *ReplicaResponse) bool {
 		return false
 	}
 	if !this.LastBatch.EqualVT(that.LastBatch) {
+		return false
+	}
+	if this.HasDamage != that.HasDamage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -729,6 +733,16 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDamage {
+		i--
+		if m.HasDamage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LastBatch != nil {
 		size, err := m.LastBatch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1011,6 +1025,9 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 	if m.LastBatch != nil {
 		l = m.LastBatch.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasDamage {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1904,6 +1921,26 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDamage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3037,6 +3074,26 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDamage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDamage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

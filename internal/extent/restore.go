@@ -77,6 +77,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 			}
 		}
 	}
+	response.HasDamage = local.hasDamage
 	if intactLength > request.Offset {
 		// Bytes that were already there may never have been synced, so this syncs in any case.
 		if err := r.flush(ctx, syncLevel{data: true, name: true}); err != nil {

@@ -40,6 +40,8 @@ type scanSource struct {
 	runLength    int           // Windows consumed since the last seek.
 	isExhausted  bool          // The replica ends with window.
 	err          error         // The source is not used again after an error.
+	// hasDamage means that the source was asked for a unit and did not supply it, other than through delay.
+	hasDamage bool
 }
 
 type windowRead struct {
@@ -233,9 +235,15 @@ func (s *scanner) scanVerifiedUnit(ctx context.Context, size int, verify func(un
 			}
 			return unit, nil
 		}
+		source.hasDamage = source.hasDamage || !isDelayError(source.err)
 		if source.err != nil {
 			failure = errors.Join(ErrUnavailable, source.err)
 		}
 	}
 	return nil, fmt.Errorf("extent %v has no verified copy of %d bytes at offset %d: %w", s.id, size, s.offset, failure)
+}
+
+// isDelayError reports whether a read failed with err before it reached the disk, as after a pause of the process.
+func isDelayError(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, ErrOverloaded)
 }

@@ -85,7 +85,7 @@ func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica ext
 	_, err := s.client.Restore(ctx, request, func(step extent.RestoreStep) {
 		report.VerifiedBytes += step.VerifiedBytes
 		s.scrubbedBytes.Add(float64(step.VerifiedBytes))
-		isDamaged = isDamaged || step.RestoredBytes > 0
+		isDamaged = isDamaged || step.HasDamage
 	})
 	report.ReplicaCount++
 	if err == nil && !isDamaged || ctx.Err() != nil {
@@ -100,8 +100,9 @@ func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica ext
 		report.RepairedCount++
 		s.damagedReplicas.Inc()
 		s.config.Logger.Warn("scrub repaired a replica", "extent", replica.Extent, "disk", replica.Disk)
-	} else {
-		report.FailedCount++
+		return false
+	}
+	if report.FailedCount++; isDamaged {
 		s.ReportDamage(replica.Extent, replica.Disk)
 	}
 	return false

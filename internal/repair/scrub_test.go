@@ -1,0 +1,60 @@
+package repair
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// scrubWithReadTimeout scrubs a replica while so many reads wait for its disk that its own read times out.
+func (f *fixture) scrubWithReadTimeout(id extent.ID, disk topology.DiskID) (report *ScrubReport, isIntact bool) {
+	const readerCount, readDuration = 20, 4 * time.Second
+	service, row := f.services[f.GetOwner(disk)], f.GetRow(id)
+	f.GetDisk(disk).SetDelay(readDuration)
+	defer f.GetDisk(disk).ClearFaults()
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for range readerCount {
+		readers.Go(func() {
+			_, _ = service.client.ListDamagedFrames(f.t.Context(), id, []topology.DiskID{disk}, 0, row.Length)
+		})
+	}
+	time.Sleep(10 * time.Millisecond)
+	report = &ScrubReport{}
+	return report, service.scrubReplica(f.t.Context(), row, extent.Replica{Extent: id, Disk: disk}, report)
+}
+
+func TestScrubDoesNotReportAReadTimeoutAsDamage(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, _ := f.describe(f.writeClosed(5000))
+		report, isIntact := f.scrubWithReadTimeout(id, disks[0])
+		require.True(t, (&ScrubReport{ReplicaCount: 1, VerifiedBytes: 8192}).EqualVT(report), "%v", report)
+		require.True(t, isIntact)
+	})
+}
+
+func TestScrubThatCannotFinishReportsDamageOnlyIfItHasReadAny(t *testing.T) {
+	for _, isCorrupt := range []bool{false, true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			id, disks, _ := f.describe(f.writeClosed(5000))
+			f.stops[f.leader]()
+			f.SetDiskState(topology.DiskState_DISK_STATE_FAILED, disks[1:]...)
+			report, expected := &ScrubReport{}, []topology.DiskID(nil)
+			if isCorrupt {
+				require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 10))
+				f.services[f.GetOwner(disks[0])].scrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: disks[0]}, report)
+				expected = disks[:1]
+			} else {
+				report, _ = f.scrubWithReadTimeout(id, disks[0])
+			}
+			time.Sleep(time.Second)
+			require.EqualValues(t, 1, report.FailedCount)
+			require.ElementsMatch(t, expected, f.GetRow(id).IncompleteDisks)
+		})
+	}
+}

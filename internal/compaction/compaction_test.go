@@ -3,6 +3,7 @@ package compaction
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -272,6 +273,48 @@ func TestEmptyExtentOfADeadWriterIsReclaimedAfterItsLease(t *testing.T) {
 		require.Greater(t, time.Since(startedAt), 5*time.Minute)
 		require.False(t, f.hasRow(extent.ID(row.Id)))
 	})
+}
+
+func TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn(t *testing.T) {
+	const unexamined topology.DiskID = 1
+	endings := map[string]func(*fixture, extent.ID){
+		"examined": func(f *fixture, id extent.ID) { f.setUnexaminedDisks(id) },
+		"removed": func(f *fixture, _ extent.ID) {
+			f.extents.UpdateMap(func(snapshot *topology.Snapshot) {
+				_, node := snapshot.FindDisk(unexamined)
+				node.Disks = slices.DeleteFunc(node.Disks, func(disk *topology.Disk) bool { return disk.Id == unexamined })
+				snapshot.LastDiskId = max(snapshot.LastDiskId, unexamined)
+			})
+		},
+		"failed for a week": func(f *fixture, _ extent.ID) {
+			for _, node := range f.extents.Nodes {
+				node.Clock.StepWall(failedDiskWait)
+			}
+		},
+	}
+	for name, endWait := range endings {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				id := f.fillExtent(20)
+				f.setUnexaminedDisks(id, unexamined)
+				require.ErrorIs(t, NewService(f.getConfig(1)).deleteExtent(f.extents.GetRow(id)), errRowChanged)
+				f.startCompaction()
+				time.Sleep(10 * testInterval)
+				f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, unexamined)
+				time.Sleep(10 * testInterval)
+				require.True(t, f.hasRow(id))
+				endWait(f, id)
+				f.waitUntilReclaimed(id)
+			})
+		})
+	}
+}
+
+func (f *fixture) setUnexaminedDisks(id extent.ID, disks ...topology.DiskID) {
+	require.NoError(f.t, f.extents.Table.UpdateExtent(f.t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
+		row.UnexaminedDisks = disks
+		return row, nil
+	}))
 }
 
 func TestI12SlowUploadKeepsItsExtent(t *testing.T) {

@@ -24,6 +24,9 @@ const (
 	maxEstimatesPerSecond   = 50
 	maxRequestedEvacuations = 8
 	evacuationTimeout       = 15 * time.Minute
+
+	// failedDiskWait is how long after a seal an extent is kept for an unexamined disk that has failed.
+	failedDiskWait = 7 * 24 * time.Hour
 )
 
 var errRowChanged = errors.New("the extent's length, state or disks changed during its evacuation")
@@ -38,7 +41,7 @@ func (s *Service) runPass() {
 
 // examineExtent returns an error only to end the pass.
 func (s *Service) examineExtent(row *extent.Row) error {
-	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || row.State == extent.State_STATE_OPEN {
+	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.mayGrow(row) {
 		return nil
 	}
 	if err := s.estimateLimiter.Wait(s.ctx); err != nil {
@@ -62,6 +65,19 @@ func (s *Service) examineExtent(row *extent.Row) error {
 		}
 	})
 	return nil
+}
+
+// mayGrow reports whether records can reference bytes beyond the length of row: it is open, or a replica
+// that its seal did not reach can still return (I10).
+func (s *Service) mayGrow(row *extent.Row) bool {
+	snapshot := s.config.View.Snapshot()
+	return row.State == extent.State_STATE_OPEN || slices.ContainsFunc(row.UnexaminedDisks, func(id topology.DiskID) bool {
+		disk, _ := snapshot.FindDisk(id)
+		if disk == nil {
+			return id > snapshot.LastDiskId // Otherwise its node was removed.
+		}
+		return disk.State != topology.DiskState_DISK_STATE_FAILED || s.config.Clock.Wall().Sub(time.Unix(row.ClosedTime, 0)) < failedDiskWait
+	})
 }
 
 func (s *Service) getThreshold() float64 {
@@ -163,7 +179,7 @@ func (s *Service) deleteExtent(evacuated *extent.Row) error {
 	defer cancel()
 	var deleted *extent.Row
 	err := s.config.Metadata.UpdateExtent(ctx, extent.ID(evacuated.Id), func(row *extent.Row) (*extent.Row, error) {
-		if row.Length != evacuated.Length || row.State == extent.State_STATE_OPEN {
+		if row.Length != evacuated.Length || s.mayGrow(row) {
 			return nil, errRowChanged
 		}
 		deleted = row

@@ -85,7 +85,8 @@ type Owner struct {
 	WriteID  WriteID
 }
 
-// HasFinalLength reports whether no byte can be added to the extent any more.
+// HasFinalLength reports whether the writer can add no byte to the extent any more. Length can still
+// grow when one of UnexaminedDisks returns.
 func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.Stopped }
 
 // Table is the extent table. Its operations are linearizable.

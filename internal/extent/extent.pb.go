@@ -185,8 +185,11 @@ type Row struct {
 	// The last batch that a seal kept although it may never have been acknowledged, until no disk is
 	// incomplete. It applies only while its end equals length.
 	UnconfirmedBatch *Batch `protobuf:"bytes,16,opt,name=unconfirmed_batch,json=unconfirmedBatch,proto3" json:"unconfirmed_batch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The disks that the seal could not fence. If the others had been rolled back, these have acknowledged
+	// bytes beyond length. So their files are kept, also once they have left disks, until they are fenced.
+	UnexaminedDisks []uint32 `protobuf:"varint,17,rep,packed,name=unexamined_disks,json=unexaminedDisks,proto3" json:"unexamined_disks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -327,6 +330,13 @@ func (x *Row) GetExaminedDisks() []uint32 {
 func (x *Row) GetUnconfirmedBatch() *Batch {
 	if x != nil {
 		return x.UnconfirmedBatch
+	}
+	return nil
+}
+
+func (x *Row) GetUnexaminedDisks() []uint32 {
+	if x != nil {
+		return x.UnexaminedDisks
 	}
 	return nil
 }
@@ -508,7 +518,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xbd\x04\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xe8\x04\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -529,7 +539,8 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\aversion\x18\r \x01(\x04R\aversion\x12\x18\n" +
 	"\astopped\x18\x0e \x01(\bR\astopped\x12%\n" +
 	"\x0eexamined_disks\x18\x0f \x03(\rR\rexaminedDisks\x12?\n" +
-	"\x11unconfirmed_batch\x18\x10 \x01(\v2\x12.tyto.extent.BatchR\x10unconfirmedBatch\"L\n" +
+	"\x11unconfirmed_batch\x18\x10 \x01(\v2\x12.tyto.extent.BatchR\x10unconfirmedBatch\x12)\n" +
+	"\x10unexamined_disks\x18\x11 \x03(\rR\x0funexaminedDisks\"L\n" +
 	"\x05Batch\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\";\n" +

@@ -246,7 +246,7 @@ func (s *Store) checkUnreferenced(ctx context.Context, request *ReplicaRequest) 
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return errors.Join(ErrUnavailable, err)
 	}
-	if err == nil && slices.Contains(row.Disks, request.Disk) {
+	if err == nil && (slices.Contains(row.Disks, request.Disk) || slices.Contains(row.UnexaminedDisks, request.Disk)) {
 		return errReferenced
 	}
 	return nil

@@ -81,6 +81,8 @@ type stepKind int
 const (
 	stepNone stepKind = iota
 	stepSeal
+	// stepExamine fences the replicas that the seal could not reach.
+	stepExamine
 	// stepAdd lists a new disk as incomplete, stepRestore fills it, and stepDrop unlists a disk.
 	stepAdd
 	stepRestore
@@ -98,6 +100,10 @@ func filterDisks(disks []topology.DiskID, keep func(topology.DiskID) bool) []top
 
 func removeDisk(disks []topology.DiskID, removed topology.DiskID) []topology.DiskID {
 	return filterDisks(disks, func(disk topology.DiskID) bool { return disk != removed })
+}
+
+func appendMissingDisks(disks, added []topology.DiskID) []topology.DiskID {
+	return slices.Concat(disks, filterDisks(added, func(disk topology.DiskID) bool { return !slices.Contains(disks, disk) }))
 }
 
 func (p *planner) isReachable(disk topology.DiskID) bool { return p.disks[disk] >= diskDraining }
@@ -131,6 +137,9 @@ func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.D
 		}
 		if next := p.planCopy(row, cost); next.kind != stepNone {
 			return next
+		}
+		if slices.ContainsFunc(row.UnexaminedDisks, p.isReachable) {
+			return step{kind: stepExamine}
 		}
 		return p.planDrop(row)
 	}

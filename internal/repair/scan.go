@@ -105,15 +105,19 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if !s.plan.isFullyReplicated(intact) {
 		summary.UnderReplicatedBytes += row.Length
 	}
-	isEmpty := row.Length == 0 && row.HasFinalLength()
-	for _, disk := range row.Disks {
-		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() && !isEmpty {
+	late := filterDisks(row.UnexaminedDisks, s.plan.isReachable)
+	needed := late
+	if row.Length > 0 || !row.HasFinalLength() {
+		needed = appendMissingDisks(row.Disks, late)
+	}
+	for _, disk := range needed {
+		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
 			summary.DrainingReplicaCounts[node.Id]++
 		}
 	}
 	writer := s.writers.getStatus(ctx, row)
 	next := s.plan.planStep(row, writer, func(*topology.Node, *topology.Disk) int { return 0 })
-	if !row.HasFinalLength() && (next.kind == stepSeal || len(row.ExaminedDisks) == 0 && (writer != writerAlive || hasLostCopy(s.plan.snapshot, row))) {
+	if len(late) > 0 || !row.HasFinalLength() && (next.kind == stepSeal || len(row.ExaminedDisks) == 0 && (writer != writerAlive || hasLostCopy(s.plan.snapshot, row))) {
 		summary.UnsealedCount++
 	}
 	if next.kind == stepNone {

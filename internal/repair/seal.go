@@ -13,9 +13,39 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// sealQuorum is the number of nodes that must fence a write replica before a length is final (I10).
-// Each has every acknowledged byte, unless its disk was rolled back; so one may have been.
+// sealQuorum is the number of nodes that must fence a write replica before a length is final (I10). Each has
+// every acknowledged byte, unless its disk was rolled back. If both were, examineLateReplicas corrects the length.
 const sealQuorum = 2
+
+// fencedLengths has the length of each replica that is fenced.
+type fencedLengths map[topology.DiskID]uint64
+
+func (l fencedLengths) isFenced(disk topology.DiskID) bool {
+	_, found := l[disk]
+	return found
+}
+
+func (l fencedLengths) listUnfenced(disks []topology.DiskID) []topology.DiskID {
+	return slices.DeleteFunc(slices.Clone(disks), l.isFenced)
+}
+
+// verifiedPrefix is the longest prefix of an extent that its fenced replicas supply.
+type verifiedPrefix struct {
+	length uint64
+	// intactDisk has all of it. It is 0 if a unit is lost.
+	intactDisk topology.DiskID
+	// unconfirmedBatch is the last batch, if it may never have been acknowledged.
+	unconfirmedBatch *extent.Batch
+}
+
+func (p verifiedPrefix) record(row *extent.Row) {
+	row.Length = p.length
+	if p.unconfirmedBatch != nil {
+		row.UnconfirmedBatch = p.unconfirmedBatch
+	}
+	// A replica of the right length can still end with a torn write, so each is verified.
+	row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return p.length > 0 && disk != p.intactDisk })
+}
 
 // seal fences the writer out of an extent, and records the longest prefix that verifies.
 func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, writer writerStatus) error {
@@ -29,34 +59,24 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		return c.updateRow(ctx, row, finish)
 	}
 	lengths := c.fenceReplicas(ctx, plan, row)
-	examined := slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
+	examined := slices.Sorted(maps.Keys(lengths))
 	if !slices.ContainsFunc(examined, func(disk topology.DiskID) bool {
 		return !slices.Contains(row.ExaminedDisks, disk) && (len(row.ExaminedDisks) == 0 || slices.Contains(row.WriteDisks, disk))
 	}) {
 		return fmt.Errorf("no further replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
 	}
-	longest := examined[0]
-	var lastBatch *extent.Batch
-	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined, func(step extent.RestoreStep) { lastBatch = step.LastBatch })
-	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+	prefix, err := c.verifyLongestPrefix(ctx, plan, row, lengths)
+	if err != nil {
 		return err
 	}
-	if err := c.extendWriteReplicas(ctx, plan, row, lengths, examined, length); err != nil {
-		return err
-	}
-	isIntact := !errors.Is(err, extent.ErrUnitSkipped)
-	isFinal := isLengthFinal(plan.snapshot, row, lengths, length)
+	isFinal := isLengthFinal(plan.snapshot, row, lengths, prefix.length)
 	err = c.updateRow(ctx, row, func(row *extent.Row) {
-		row.ExaminedDisks = slices.Compact(slices.Sorted(slices.Values(append(row.ExaminedDisks, examined...))))
-		if isFinal || length > row.Length {
-			// A replica of the right length can still end with a torn write, so each is verified.
-			if length > getAcknowledgedLength(row, lengths) && lastBatch.GetEnd() == length {
-				row.UnconfirmedBatch = lastBatch
-			}
-			row.Length = length
-			row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return length > 0 && (disk != longest || !isIntact) })
+		row.ExaminedDisks = appendMissingDisks(row.ExaminedDisks, examined)
+		if isFinal || prefix.length > row.Length {
+			prefix.record(row)
 		}
 		if isFinal {
+			row.UnexaminedDisks = lengths.listUnfenced(row.Disks)
 			finish(row)
 		}
 	})
@@ -66,10 +86,32 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	return err
 }
 
+// verifyLongestPrefix also copies the prefix to the longest replica and to the write replicas in lengths.
+func (c *coordinator) verifyLongestPrefix(ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths) (verifiedPrefix, error) {
+	examined := slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
+	var lastBatch *extent.Batch
+	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined, func(step extent.RestoreStep) {
+		if step.VerifiedBytes > 0 {
+			lastBatch = step.LastBatch
+		}
+	})
+	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+		return verifiedPrefix{}, err
+	}
+	prefix := verifiedPrefix{length: length}
+	if !errors.Is(err, extent.ErrUnitSkipped) {
+		prefix.intactDisk = examined[0]
+	}
+	if length > getAcknowledgedLength(row, lengths) && lastBatch.GetEnd() == length {
+		prefix.unconfirmedBatch = lastBatch
+	}
+	return prefix, c.extendWriteReplicas(ctx, plan, row, lengths, examined, length)
+}
+
 // restoreLongestReplica returns the results of Restore for examined[0]. That stops at a torn write,
 // and continues beyond damage to acknowledged bytes.
 func (c *coordinator) restoreLongestReplica(
-	ctx context.Context, plan *planner, row *extent.Row, lengths map[topology.DiskID]uint64, examined []topology.DiskID,
+	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID,
 	onProgress func(extent.RestoreStep),
 ) (uint64, error) {
 	id, end := extent.ID(row.Id), extent.AlignDown(lengths[examined[0]])
@@ -101,7 +143,7 @@ func (c *coordinator) restoreLongestReplica(
 // length is recorded, since those bytes may never have been acknowledged and so have no other copies.
 // It fails only if the other zone refuses them.
 func (c *coordinator) extendWriteReplicas(
-	ctx context.Context, plan *planner, row *extent.Row, lengths map[topology.DiskID]uint64, examined []topology.DiskID, length uint64,
+	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID, length uint64,
 ) error {
 	_, origin := plan.snapshot.FindDisk(examined[0])
 	var failure error
@@ -125,12 +167,11 @@ func (c *coordinator) extendWriteReplicas(
 	return failure
 }
 
-// fenceReplicas returns the length of each replica that is now fenced.
-func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *extent.Row) map[topology.DiskID]uint64 {
-	lengths := make(map[topology.DiskID]uint64)
+func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *extent.Row) fencedLengths {
+	lengths := make(fencedLengths)
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, disk := range filterDisks(row.Disks, plan.isReachable) {
+	for _, disk := range filterDisks(appendMissingDisks(row.Disks, row.UnexaminedDisks), plan.isReachable) {
 		calls.Go(func() {
 			if length, err := c.client.Fence(ctx, disk, extent.ID(row.Id)); err == nil {
 				mutex.Lock()
@@ -144,25 +185,30 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 }
 
 // getAcknowledgedLength returns a length below which no byte can be a torn write. A write replica has at
-// most one batch that is not acknowledged, and the other replicas receive none.
-func getAcknowledgedLength(row *extent.Row, lengths map[topology.DiskID]uint64) (acknowledged uint64) {
+// most one batch that is not acknowledged, and the other replicas receive none before the length is final.
+func getAcknowledgedLength(row *extent.Row, lengths fencedLengths) (acknowledged uint64) {
 	for disk, length := range lengths {
 		if slices.Contains(row.WriteDisks, disk) {
 			length -= min(length, extent.MaxBatchSize)
+		} else if row.HasFinalLength() {
+			continue // It may end with a batch that has been cut off.
 		}
 		acknowledged = max(acknowledged, extent.AlignDown(length))
+	}
+	if row.HasFinalLength() {
+		return max(acknowledged, row.Length)
 	}
 	return acknowledged
 }
 
-// isLengthFinal reports whether no acknowledged byte lies, or can come to lie, beyond verifiedLength.
-// lengths has the fenced replicas.
-func isLengthFinal(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) bool {
+// isLengthFinal reports whether no acknowledged byte lies, or can come to lie, beyond verifiedLength,
+// unless several disks have been rolled back.
+func isLengthFinal(snapshot *topology.Snapshot, row *extent.Row, lengths fencedLengths, verifiedLength uint64) bool {
 	return countNodesEndingWithin(snapshot, row, lengths, verifiedLength) >= sealQuorum || mayBeTornWrite(row, lengths, verifiedLength)
 }
 
 // countNodesEndingWithin returns the number of nodes with a fenced write replica that ends within verifiedLength.
-func countNodesEndingWithin(snapshot *topology.Snapshot, row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) int {
+func countNodesEndingWithin(snapshot *topology.Snapshot, row *extent.Row, lengths fencedLengths, verifiedLength uint64) int {
 	nodes := make(map[*topology.Node]bool)
 	for _, disk := range row.WriteDisks {
 		if length, isFenced := lengths[disk]; isFenced && length <= verifiedLength {
@@ -175,9 +221,6 @@ func countNodesEndingWithin(snapshot *topology.Snapshot, row *extent.Row, length
 
 // mayBeTornWrite reports whether the bytes beyond verifiedLength could be the last batch, and all four
 // write replicas lack them. Otherwise they may be acknowledged and corrupt, with an intact copy out of reach.
-func mayBeTornWrite(row *extent.Row, lengths map[topology.DiskID]uint64, verifiedLength uint64) bool {
-	return verifiedLength >= getAcknowledgedLength(row, lengths) && !slices.ContainsFunc(row.WriteDisks, func(disk topology.DiskID) bool {
-		_, isFenced := lengths[disk]
-		return !isFenced
-	})
+func mayBeTornWrite(row *extent.Row, lengths fencedLengths, verifiedLength uint64) bool {
+	return verifiedLength >= getAcknowledgedLength(row, lengths) && len(lengths.listUnfenced(row.WriteDisks)) == 0
 }

@@ -80,6 +80,8 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 	switch next.kind {
 	case stepSeal:
 		return false, c.seal(ctx, plan, row, writer)
+	case stepExamine:
+		return false, c.examineLateReplicas(ctx, plan, row)
 	case stepAdd:
 		// The disk is listed first, or its node would remove the new file as an orphan.
 		return false, c.updateRow(ctx, row, func(row *extent.Row) {

@@ -1,0 +1,38 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// examineLateReplicas fences the replicas that the seal of row could not reach, and lengthens row if they
+// have more. A seal cannot wait for all replicas, and those that it reaches may all have been rolled back (I10).
+func (c *coordinator) examineLateReplicas(ctx context.Context, plan *planner, row *extent.Row) error {
+	lengths := c.fenceReplicas(ctx, plan, row)
+	late := filterDisks(row.UnexaminedDisks, lengths.isFenced)
+	if len(late) == 0 {
+		return fmt.Errorf("no unexamined replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
+	}
+	var prefix verifiedPrefix
+	if slices.ContainsFunc(late, func(disk topology.DiskID) bool { return extent.AlignDown(lengths[disk]) > row.Length }) {
+		var err error
+		if prefix, err = c.verifyLongestPrefix(ctx, plan, row, lengths); err != nil {
+			return err
+		}
+	}
+	err := c.updateRow(ctx, row, func(row *extent.Row) {
+		row.UnexaminedDisks = lengths.listUnfenced(row.UnexaminedDisks)
+		if prefix.length > row.Length {
+			row.Disks = appendMissingDisks(row.Disks, late)
+			prefix.record(row)
+		}
+	})
+	if err == nil && prefix.length > row.Length {
+		c.config.Logger.Info("a replica that returned has lengthened a sealed extent", "extent", extent.ID(row.Id), "length", prefix.length, "previous_length", row.Length)
+	}
+	return err
+}

@@ -64,11 +64,18 @@ func (l LostShard) isTooRecent() bool {
 // lost shard. A rebuild applies the splits in a survivor's log. Their new shards have the old voters, so it
 // continues until no further shard can be rebuilt.
 func RebuildLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View, mayRebuild func(LostShard) bool) (outcomes []LostShard) {
-	for lost := FindLostShards(ctx, transport, view); ; lost = waitForLostShards(ctx, transport, view) {
+	lost := findLeaderlessShards(ctx, transport, view)
+	// A shard that is too recent now, and whenever it is surveyed later, has a leader that this node cannot reach.
+	wasTooRecent := make(map[topology.ShardID]bool)
+	for _, shard := range lost {
+		wasTooRecent[shard.Shard.Id] = shard.isTooRecent()
+	}
+	for ; ; lost = waitForLostShards(ctx, transport, view) {
 		outcomes = slices.DeleteFunc(outcomes, func(outcome LostShard) bool { return !outcome.IsRebuilt })
 		hasProgress := false
 		for _, shard := range lost {
-			if slices.ContainsFunc(outcomes, func(outcome LostShard) bool { return outcome.Shard.Id == shard.Shard.Id }) {
+			isRebuilt := slices.ContainsFunc(outcomes, func(outcome LostShard) bool { return outcome.Shard.Id == shard.Shard.Id })
+			if isRebuilt || shard.isTooRecent() && wasTooRecent[shard.Shard.Id] {
 				continue
 			}
 			if shard.isTooRecent() {

@@ -122,6 +122,29 @@ func TestRebuildWaitsForASurvivorThatMissedASplit(t *testing.T) {
 	})
 }
 
+func TestRebuildDoesNotReportAShardWhoseLeaderItCannotReach(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		c.split(1, "m", 2)
+		for index, spare := range c.Nodes[9:12] {
+			c.replaceVoter(2, c.Nodes[index].StoreID, spare.StoreID)
+		}
+		time.Sleep(time.Second)
+		// Shard 1 keeps four voters. Shard 2 keeps seven, of which admin reaches five followers.
+		for _, node := range c.Nodes[:5] {
+			c.Crash(node)
+		}
+		time.Sleep(journal.LostShardDelay + time.Second)
+		admin, leader := c.Nodes[12], c.WaitForLeader(2)
+		for _, node := range []*node{leader, c.listOthers(append([]*node{leader}, c.Nodes[:5]...)...)[0]} {
+			c.Network.SetBlocked(admin.Name, node.Name, true)
+		}
+		outcomes := journal.RebuildLostShards(t.Context(), admin.Transport, admin.View, func(journal.LostShard) bool { return true })
+		require.Len(t, outcomes, 1)
+		require.True(t, outcomes[0].IsRebuilt && outcomes[0].Shard.Id == 1, "%+v", outcomes[0])
+		c.put(2, "z", "value")
+	})
+}
+
 func (c *testCluster) rebuildWithoutLoss(from *node, expectedCount int) {
 	c.test.Helper()
 	outcomes := journal.RebuildLostShards(c.test.Context(), from.Transport, from.View, func(lost journal.LostShard) bool { return !lost.MayLoseWrites })

@@ -83,7 +83,7 @@ A third review found no loss in that version, but three lesser faults, which are
 A loss before the last batch cut off that batch although it was intact. And a preceding batch without padding was taken for part of the last one, so its live frames prevented the cut.
 
 What remains: a batch with over 64 KiB of keys is not recorded, and neither is one that a node of the previous release verified. The second review's
-rolled-back zone also misleads a first seal, as it always has; `docs/guarantees.md` now lists that limit.
+rolled-back zone also misled a first seal; [late-replicas.md](late-replicas.md) has that fix.
 
 The three versions gave field 16 of the row two different types. Replacing the executable under running promise tests therefore failed 31 rounds, whose
 logs all name the wrong wire type. No release has the first type.
@@ -97,6 +97,25 @@ So an immediate second run listed nothing, and part of the keys stayed unavailab
 The command now surveys again after it has rebuilt anything. The first version returned as soon as no shard was too recent, and missed the survivor that
 had not received its replica yet; one of the five failures was of that kind. Tests: `TestRebuildAlsoRebuildsTheShardOfASplitInTheLog` and
 `TestRebuildWaitsForASurvivorThatMissedASplit`.
+
+That wait had a fault of its own, which a review predicted and `TestRebuildDoesNotReportAShardWhoseLeaderItCannotReach` reproduces. A shard whose leader
+is alive, but out of the admin node's reach, looks recently leaderless for ever, and the command reported it as a failed rebuild. A shard that looked so
+before the first rebuild too is now left out, as it is from the list. The command still waits 20 s for it.
+
+## Scrub took a timeout for damage
+
+In the [run on 12 machines](promise-test.md#runs-on-commit-2511657), a node logged a repaired replica just after a pause of 16 s. Twelve pauses of real
+processes did not repeat it, since the pause must begin while a read waits for the throttle or the queue. In virtual time, twenty reads ahead of the scrub's on
+a slow disk repeat it every time (`TestScrubDoesNotReportAReadTimeoutAsDamage`). That this was the cause of the observed line remains an inference.
+
+Scrub had inferred damage from two effects: bytes that came from another replica, and any failure. A timeout of the local read causes the first if the others
+answer, and the second if they do not, which also marked the replica as incomplete. Failing the restore on a local timeout was rejected, because a corrupt
+unit without a reachable source would have given the same status. The store now reports what it saw: a unit that it read and could not verify.
+
+## The race detector did not run in CI
+
+A Go configuration file with `CGO_ENABLED=0` made `go test -race` exit at once. Local runs of `.ci/run` had set `GOENV=off`, which hid exactly that. The step
+now enables cgo itself, and the script is checked without any override.
 
 ## Tests that failed by chance
 

@@ -34,10 +34,23 @@ Three details were not obvious:
 - An unexamined disk may leave the row's `disks`. Keeping it there would have given every reader and planner a sixth, dead replica to skip.
 - The fifth copy is listed too, since a zone and two disks may fail once it exists.
 
+## What a review found
+
+A model that had not written the change found that the first version (`c165cec`, not released) could still lose data. Each finding is now a test.
+
+| Finding | Change |
+|---|---|
+| A corrupt replica returned first and lengthened the extent. The intact one then added no length, was marked as examined without being listed, and was removed as an orphan. | Every late replica is listed again, so it is a source, and is dropped only once five copies are complete. |
+| One block that was lost everywhere made the copy to the other zone fail for ever, so the rest kept a single copy. A first seal had the same fault. | That copy skips lost units. |
+| Full write disks in the other zone blocked the examination. | Only a first seal copies before it records. Afterwards ordinary repair does, to any disk, and a lost unacknowledged batch is cut off. |
+
+The argument above was right about lengths and silent about content. The review's random fault sequences passed 1,000 seeds on the faulty version, since
+their extents are smaller than a batch, and so never skip a unit. They pass 2,000 on the final one, and 20 run by default.
+
 ## Costs
 
 The extents that a crashed writer had open, at most 256 MiB each, keep their garbage until the missing nodes return or are decommissioned. A failed disk
-never leaves the map, and can return, as when it was not mounted; so it holds them for seven days, a period chosen to outlast a weekend and not measured.
+never leaves the map, and can return, as when it was not mounted; so it holds them until seven days after the seal, a period chosen to outlast a weekend and not measured.
 
 A returning replica often has one batch that was never acknowledged. It lengthens the extent, and the other replicas are verified once more.
 The request path is unchanged.

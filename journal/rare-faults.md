@@ -111,6 +111,7 @@ a slow disk repeat it every time (`TestScrubDoesNotReportAReadTimeoutAsDamage`).
 Scrub had inferred damage from two effects: bytes that came from another replica, and any failure. A timeout of the local read causes the first if the others
 answer, and the second if they do not, which also marked the replica as incomplete. Failing the restore on a local timeout was rejected, because a corrupt
 unit without a reachable source would have given the same status. The store now reports what it saw: a unit that it read and could not verify.
+Real damage behind a read that timed out is overwritten with verified bytes, and goes uncounted.
 
 ## The race detector did not run in CI
 

@@ -304,7 +304,7 @@ func TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn(t *testing.T) {
 				time.Sleep(10 * testInterval)
 				require.True(t, f.hasRow(id))
 				endWait(f, id)
-				f.waitUntilReclaimed(id)
+				f.extents.WaitUntil(waitTimeout, func() bool { return !f.hasRow(id) }) // The failed disk may keep a file.
 			})
 		})
 	}

@@ -173,7 +173,7 @@ type Row struct {
 	// Set by the writer when it closes the extent. The Table stores it apart from the row, and does
 	// not return it with the row.
 	Sample *Sample `protobuf:"bytes,10,opt,name=sample,proto3" json:"sample,omitempty"`
-	// Wall times in Unix seconds. They schedule background work; safety never depends on them.
+	// Wall times in Unix seconds. They schedule background work, and end the wait for a failed, unexamined disk.
 	CreatedTime int64 `protobuf:"varint,11,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
 	ClosedTime  int64 `protobuf:"varint,12,opt,name=closed_time,json=closedTime,proto3" json:"closed_time,omitempty"`
 	// Belongs to the Table, for compare-and-set.

@@ -20,14 +20,18 @@ func (c *coordinator) examineLateReplicas(ctx context.Context, plan *planner, ro
 	var prefix verifiedPrefix
 	if slices.ContainsFunc(late, func(disk topology.DiskID) bool { return extent.AlignDown(lengths[disk]) > row.Length }) {
 		var err error
-		if prefix, err = c.verifyLongestPrefix(ctx, plan, row, lengths); err != nil {
+		if prefix, err = c.verifyLongestPrefix(ctx, plan, row, lengths, lengths.listLongestFirst()); err != nil {
 			return err
 		}
 	}
 	err := c.updateRow(ctx, row, func(row *extent.Row) {
 		row.UnexaminedDisks = lengths.listUnfenced(row.UnexaminedDisks)
+		// A replica that adds no length may still have the only intact copy of a unit. So one that has been replaced is
+		// listed again, and dropped like any other once five copies are complete (I12).
+		if unlisted := subtractDisks(late, row.Disks); max(row.Length, prefix.length) > 0 {
+			row.Disks, row.IncompleteDisks = append(row.Disks, unlisted...), append(row.IncompleteDisks, unlisted...)
+		}
 		if prefix.length > row.Length {
-			row.Disks = appendMissingDisks(row.Disks, late)
 			prefix.record(row)
 		}
 	})

@@ -148,3 +148,86 @@ func TestDrainingNodeKeepsItsUnexaminedReplicaUntilItIsFenced(t *testing.T) {
 		f.waitUntilRepaired(time.Minute, id, content)
 	})
 }
+
+// sealLargeRolledBack seals an extent longer than MaxBatchSize at 8192, with disks[2:4] down, and waits for their drop.
+func (f *fixture) sealLargeRolledBack() (objects []*extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
+	objects = append(objects, f.gateway.Write(5000))
+	id, disks, content = f.describe(objects[0])
+	for len(content) < extent.MaxBatchSize+100_000 {
+		object := f.gateway.Write(60_000)
+		require.Equal(f.t, id, object.GetExtent())
+		objects, content = append(objects, object), f.ReadReplica(disks[0], id)
+	}
+	for _, object := range objects {
+		f.committedOffsets.Store(object.Segments[0].Offset, nil)
+	}
+	f.kill(append(f.getOwners(disks[2:4]), f.gateway)...)
+	for _, disk := range disks[:2] {
+		f.TruncateReplica(disk, id, 8192)
+	}
+	f.TruncateReplica(disks[4], id, 0)
+	f.advance(10 * time.Minute)
+	require.EqualValues(f.t, 8192, f.GetRow(id).Length)
+	require.NotContains(f.t, f.GetRow(id).Disks, disks[3])
+	return objects, id, disks, content
+}
+
+func TestIntactLateReplicaIsKeptAfterACorruptOneLengthenedTheExtent(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		objects, id, disks, content := f.sealLargeRolledBack()
+		require.NoError(t, f.GetDisk(disks[2]).FlipBits(f.GetPath(disks[2], id), 9000))
+		f.kill(f.getOwners(disks[:2])...)
+		f.restart(f.GetOwner(disks[2]), f.gateway)
+		f.advance(20 * time.Second)
+		f.restart(f.getOwners(disks[:2])...)
+		f.advance(20 * time.Second)
+		require.Equal(t, content, f.ReadReplica(disks[3], id))
+		f.restart(f.GetOwner(disks[3]))
+		f.advance(3 * time.Minute)
+		f.leader.RequireReadable(objects...)
+	})
+}
+
+func TestIntactLateReplicaIsKeptAfterTheLengtheningReplicaWasLost(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.sealRolledBack(2, 8192)
+		f.advance(10 * time.Minute)
+		f.kill(f.getOwners(disks[:2])...)
+		f.setAllDisksFull(true)
+		f.restart(f.GetOwner(disks[2]), f.gateway)
+		f.WaitUntil(time.Minute, func() bool { return int(f.GetRow(id).Length) == len(content) })
+		f.failDisks(disks[2])
+		f.setAllDisksFull(false)
+		f.restart(f.getOwners(disks[:2])...)
+		f.restart(f.GetOwner(disks[3]))
+		f.advance(3 * time.Minute)
+		f.leader.RequireReadable(last)
+	})
+}
+
+func TestOneLostBlockDoesNotPreventCopiesOfTheRestOfALateReplica(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		objects, id, disks, _ := f.sealLargeRolledBack()
+		f.failDisks(disks[3])
+		require.NoError(t, f.GetDisk(disks[2]).FlipBits(f.GetPath(disks[2], id), 9000))
+		f.restart(f.GetOwner(disks[2]), f.gateway)
+		f.advance(10 * time.Minute)
+		f.failDisks(disks[2])
+		f.leader.RequireReadable(objects[2:]...)
+	})
+}
+
+func TestUnacknowledgedEndOnALateReplicaDoesNotNeedSpaceOnFullDisks(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, _ := f.sealRolledBack(3, 8192)
+		f.committedOffsets.Clear()
+		f.advance(5 * time.Second)
+		for _, disk := range disks[:2] {
+			f.GetDisk(disk).SetFull(true)
+		}
+		f.SetDiskState(topology.DiskState_DISK_STATE_FULL, disks[:2]...)
+		f.restart(f.GetOwner(disks[3]), f.gateway)
+		f.advance(10 * time.Minute)
+		require.Zero(t, f.getSummary().UnsealedCount, "row %v", f.GetRow(id))
+	})
+}

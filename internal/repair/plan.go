@@ -102,8 +102,12 @@ func removeDisk(disks []topology.DiskID, removed topology.DiskID) []topology.Dis
 	return filterDisks(disks, func(disk topology.DiskID) bool { return disk != removed })
 }
 
+func subtractDisks(disks, removed []topology.DiskID) []topology.DiskID {
+	return filterDisks(disks, func(disk topology.DiskID) bool { return !slices.Contains(removed, disk) })
+}
+
 func appendMissingDisks(disks, added []topology.DiskID) []topology.DiskID {
-	return slices.Concat(disks, filterDisks(added, func(disk topology.DiskID) bool { return !slices.Contains(disks, disk) }))
+	return slices.Concat(disks, subtractDisks(added, disks))
 }
 
 func (p *planner) isReachable(disk topology.DiskID) bool { return p.disks[disk] >= diskDraining }
@@ -166,7 +170,7 @@ func (p *planner) planStepAfterFailures(row *extent.Row, writer writerStatus, co
 		return p.planStep(row, writer, cost)
 	}
 	row = row.CloneVT()
-	row.IncompleteDisks = filterDisks(row.IncompleteDisks, func(disk topology.DiskID) bool { return !slices.Contains(failed, disk) })
+	row.IncompleteDisks = subtractDisks(row.IncompleteDisks, failed)
 	if next := p.planStep(row, writer, cost); next.kind != stepDrop {
 		return next
 	}

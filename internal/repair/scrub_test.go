@@ -58,3 +58,26 @@ func TestScrubThatCannotFinishReportsDamageOnlyIfItHasReadAny(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubReportsCorruptionWhileTheSourcesAreSlow(t *testing.T) {
+	for _, fault := range []string{"delay", "partition"} {
+		t.Run(fault, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				id, disks, _ := f.describe(f.writeClosed(5000))
+				f.stops[f.leader]()
+				require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 1000))
+				for _, disk := range disks[1:] {
+					if fault == "delay" {
+						f.GetDisk(disk).SetDelay(25 * time.Second)
+					} else {
+						f.Network.SetBlocked(f.GetOwner(disks[0]).Name, f.GetOwner(disk).Name, true)
+					}
+				}
+				report, startedAt := &ScrubReport{}, time.Now()
+				f.services[f.GetOwner(disks[0])].scrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: disks[0]}, report)
+				time.Sleep(time.Second)
+				require.Contains(t, f.GetRow(id).IncompleteDisks, disks[0], "%v after %v", report, time.Since(startedAt))
+			})
+		})
+	}
+}

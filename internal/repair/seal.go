@@ -25,6 +25,11 @@ func (l fencedLengths) isFenced(disk topology.DiskID) bool {
 	return found
 }
 
+// listLongestFirst orders equal lengths at random, so a retry does not depend on the same disk.
+func (l fencedLengths) listLongestFirst() []topology.DiskID {
+	return slices.SortedFunc(maps.Keys(l), func(a, b topology.DiskID) int { return cmp.Compare(l[b], l[a]) })
+}
+
 func (l fencedLengths) listUnfenced(disks []topology.DiskID) []topology.DiskID {
 	return slices.DeleteFunc(slices.Clone(disks), l.isFenced)
 }
@@ -59,14 +64,17 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		return c.updateRow(ctx, row, finish)
 	}
 	lengths := c.fenceReplicas(ctx, plan, row)
-	examined := slices.Sorted(maps.Keys(lengths))
+	examined := lengths.listLongestFirst()
 	if !slices.ContainsFunc(examined, func(disk topology.DiskID) bool {
 		return !slices.Contains(row.ExaminedDisks, disk) && (len(row.ExaminedDisks) == 0 || slices.Contains(row.WriteDisks, disk))
 	}) {
 		return fmt.Errorf("no further replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
 	}
-	prefix, err := c.verifyLongestPrefix(ctx, plan, row, lengths)
+	prefix, err := c.verifyLongestPrefix(ctx, plan, row, lengths, examined)
 	if err != nil {
+		return err
+	}
+	if err := c.extendWriteReplicas(ctx, plan, row, lengths, examined, prefix.length); err != nil {
 		return err
 	}
 	isFinal := isLengthFinal(plan.snapshot, row, lengths, prefix.length)
@@ -86,9 +94,10 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	return err
 }
 
-// verifyLongestPrefix also copies the prefix to the longest replica and to the write replicas in lengths.
-func (c *coordinator) verifyLongestPrefix(ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths) (verifiedPrefix, error) {
-	examined := slices.SortedFunc(maps.Keys(lengths), func(a, b topology.DiskID) int { return cmp.Compare(lengths[b], lengths[a]) })
+// verifyLongestPrefix also repairs the longest replica, examined[0], from the others.
+func (c *coordinator) verifyLongestPrefix(
+	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID,
+) (verifiedPrefix, error) {
 	var lastBatch *extent.Batch
 	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined, func(step extent.RestoreStep) {
 		if step.VerifiedBytes > 0 {
@@ -105,7 +114,7 @@ func (c *coordinator) verifyLongestPrefix(ctx context.Context, plan *planner, ro
 	if length > getAcknowledgedLength(row, lengths) && lastBatch.GetEnd() == length {
 		prefix.unconfirmedBatch = lastBatch
 	}
-	return prefix, c.extendWriteReplicas(ctx, plan, row, lengths, examined, length)
+	return prefix, nil
 }
 
 // restoreLongestReplica returns the results of Restore for examined[0]. That stops at a torn write,
@@ -154,8 +163,11 @@ func (c *coordinator) extendWriteReplicas(
 		}
 		var err error
 		if lengths[disk] < length {
-			request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: length, Sources: examined}
-			_, err = c.client.Restore(ctx, request, func(extent.RestoreStep) {})
+			request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: length, SkipBelow: length, Sources: examined}
+			var end uint64
+			if end, err = c.client.Restore(ctx, request, func(extent.RestoreStep) {}); end == length && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+				err = nil // A unit is lost everywhere, and the rest has been copied.
+			}
 		}
 		if _, node := plan.snapshot.FindDisk(disk); node.GetZone() != origin.GetZone() {
 			failure, isInOtherZone = cmp.Or(failure, err), isInOtherZone || err == nil

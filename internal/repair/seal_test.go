@@ -183,3 +183,22 @@ func TestUnacknowledgedEndThatOnlyOneZoneHasIsNotRecorded(t *testing.T) {
 		f.waitUntilRepaired(time.Minute, id, content[:8192])
 	})
 }
+
+func TestLostBlockDoesNotPreventASealThatMustExtendTheOtherZone(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.writeTwoBatches()
+		f.committedOffsets.Store(last.Segments[0].Offset, nil)
+		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+		f.kill(f.gateway)
+		for index, disk := range disks {
+			require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 1000))
+			if index >= 2 {
+				f.TruncateReplica(disk, id, 8192)
+			}
+		}
+		f.restart(f.gateway)
+		f.WaitUntil(time.Minute, func() bool { return f.GetRow(id).HasFinalLength() })
+		f.failDisks(disks[0], disks[1], disks[4])
+		f.leader.RequireReadable(last)
+	})
+}

@@ -808,8 +808,10 @@ type StoreLatencies struct {
 	QueueingNanoseconds int64 `protobuf:"varint,3,opt,name=queueing_nanoseconds,json=queueingNanoseconds,proto3" json:"queueing_nanoseconds,omitempty"`
 	// The third longest recent time for which the process did not run. Unknown while the log is idle.
 	StallNanoseconds int64 `protobuf:"varint,4,opt,name=stall_nanoseconds,json=stallNanoseconds,proto3" json:"stall_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The longest time for which no voter of some zone has answered a ping, at most 3 s. 0 if unknown.
+	ZoneSilenceNanoseconds int64 `protobuf:"varint,5,opt,name=zone_silence_nanoseconds,json=zoneSilenceNanoseconds,proto3" json:"zone_silence_nanoseconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StoreLatencies) Reset() {
@@ -866,6 +868,13 @@ func (x *StoreLatencies) GetQueueingNanoseconds() int64 {
 func (x *StoreLatencies) GetStallNanoseconds() int64 {
 	if x != nil {
 		return x.StallNanoseconds
+	}
+	return 0
+}
+
+func (x *StoreLatencies) GetZoneSilenceNanoseconds() int64 {
+	if x != nil {
+		return x.ZoneSilenceNanoseconds
 	}
 	return 0
 }
@@ -1497,12 +1506,13 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tsuccessor\x18\x12 \x01(\x04R\tsuccessor\x12*\n" +
 	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\x12:\n" +
 	"\tlatencies\x18\x14 \x01(\v2\x1c.tyto.journal.StoreLatenciesR\tlatencies\x12\x17\n" +
-	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\"\xd1\x01\n" +
+	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\"\x8b\x02\n" +
 	"\x0eStoreLatencies\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x12)\n" +
 	"\x10sync_nanoseconds\x18\x02 \x01(\x03R\x0fsyncNanoseconds\x121\n" +
 	"\x14queueing_nanoseconds\x18\x03 \x01(\x03R\x13queueingNanoseconds\x12+\n" +
-	"\x11stall_nanoseconds\x18\x04 \x01(\x03R\x10stallNanoseconds\"\xcd\x01\n" +
+	"\x11stall_nanoseconds\x18\x04 \x01(\x03R\x10stallNanoseconds\x128\n" +
+	"\x18zone_silence_nanoseconds\x18\x05 \x01(\x03R\x16zoneSilenceNanoseconds\"\xcd\x01\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x04R\n" +

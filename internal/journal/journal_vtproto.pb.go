@@ -252,6 +252,7 @@ func (m *StoreLatencies) CloneVT() *StoreLatencies {
 	r.SyncNanoseconds = m.SyncNanoseconds
 	r.QueueingNanoseconds = m.QueueingNanoseconds
 	r.StallNanoseconds = m.StallNanoseconds
+	r.ZoneSilenceNanoseconds = m.ZoneSilenceNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -826,6 +827,9 @@ func (this *StoreLatencies) EqualVT(that *StoreLatencies) bool {
 		return false
 	}
 	if this.StallNanoseconds != that.StallNanoseconds {
+		return false
+	}
+	if this.ZoneSilenceNanoseconds != that.ZoneSilenceNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1771,6 +1775,11 @@ func (m *StoreLatencies) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ZoneSilenceNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZoneSilenceNanoseconds))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.StallNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StallNanoseconds))
 		i--
@@ -2611,6 +2620,9 @@ func (m *StoreLatencies) SizeVT() (n int) {
 	}
 	if m.StallNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StallNanoseconds))
+	}
+	if m.ZoneSilenceNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ZoneSilenceNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4501,6 +4513,25 @@ func (m *StoreLatencies) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StallNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneSilenceNanoseconds", wireType)
+			}
+			m.ZoneSilenceNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneSilenceNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7458,6 +7489,25 @@ func (m *StoreLatencies) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StallNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneSilenceNanoseconds", wireType)
+			}
+			m.ZoneSilenceNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneSilenceNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

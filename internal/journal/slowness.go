@@ -37,6 +37,11 @@ const (
 	slowTickCount = 5
 	// sampleLifetime exceeds the time in which a store pings every other voter.
 	sampleLifetime = 3 * time.Second
+	// A store reaches every zone if its zone silence is below maxConnectedSilence, which exceeds one cycle of pings.
+	// So does the gap to sampleLifetime, so that the failure of a zone makes no store appear partitioned.
+	maxConnectedSilence = sampleLifetime / 2
+	// A follower is excluded as a successor at maxSuccessorSilence, because its last ping may be later than the leader's.
+	maxSuccessorSilence = 2 * time.Second
 	// A leader that is still slow confirmationDelay after its handover was not slowed by the shard's load.
 	// Nor was it if a later leader is not slow for healthyTickCount ticks in a row. Without such evidence
 	// the shard has no further such handover for handoverCooldown. Healthy ticks may be a pause between bursts
@@ -147,6 +152,7 @@ func selectLatency(samples []latencySample, index int) int64 {
 // that it cannot stay in phase with a CPU quota.
 func (s *Store) measureLatencies() {
 	s.latencyMeter.update(s.now)
+	s.latencyMeter.latencies.ZoneSilenceNanoseconds = int64(s.measureZoneSilence())
 	// An idle store does not measure stalls, which costs a wake-up for each probe.
 	stall, shouldStart := s.stallMeter.update(s.now, len(s.latencyMeter.syncs) > 0)
 	if s.latencyMeter.latencies.StallNanoseconds = stall; shouldStart {
@@ -158,13 +164,37 @@ func (s *Store) measureLatencies() {
 	time.AfterFunc(delay, func() { s.update(func() { s.sendPing(s.now.Add(time.Until(due))) }) })
 }
 
+// measureZoneSilence returns the age of the newest round trip to the zone in which that is oldest, from 1 ns
+// to sampleLifetime, or 0 if the store sends no pings. The store's own zone does not count.
+func (s *Store) measureZoneSilence() time.Duration {
+	if len(s.groups) == 0 || !s.getPingedGroup().recovery.isComplete {
+		return 0
+	}
+	snapshot, silences := s.config.View.Snapshot(), make(map[string]time.Duration, topology.ZoneCount)
+	getZone := func(store topology.StoreID) string { return snapshot.FindNode(topology.GetStoreNode(store)).GetZone() }
+	for _, voter := range s.getPingedGroup().state.Shard.Voters {
+		silences[getZone(voter)] = sampleLifetime
+	}
+	for voter, sample := range s.latencyMeter.roundTrips {
+		silences[getZone(voter)] = min(silences[getZone(voter)], s.now.Sub(sample.time))
+	}
+	delete(silences, "") // The map does not list these voters' nodes.
+	silences[getZone(s.ID())] = 1
+	return slices.Max(slices.Collect(maps.Values(silences)))
+}
+
+// getPingedGroup requires that the store has a group.
+func (s *Store) getPingedGroup() *group {
+	return s.groups[slices.Min(slices.Collect(maps.Keys(s.groups)))]
+}
+
 // sendPing visits the voters of one shard in turn, so its cost does not depend on the size of the cluster.
 // After a round trip has risen sharply it pings them all, which spares the wait for their turns.
 func (s *Store) sendPing(scheduledAt clock.Instant) {
 	if len(s.groups) == 0 {
 		return
 	}
-	g := s.groups[slices.Min(slices.Collect(maps.Keys(s.groups)))]
+	g := s.getPingedGroup()
 	if voters := g.state.Shard.Voters; len(voters) > 0 && g.recovery.isComplete {
 		s.latencyMeter.pingCount++
 		s.latencyMeter.wakeDelays[s.latencyMeter.pingCount%wakeSampleCount] = latencySample{s.now.Sub(scheduledAt), s.now}
@@ -196,8 +226,18 @@ func (g *group) isSlow(latencies *StoreLatencies) bool {
 		median := g.findFollowerMedian(getLatency)
 		return median > 0 && latency > slowFactor*median+margin+g.getSaturationMargin()
 	}
-	return exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds, roundTripMargin) ||
+	return g.isPartitioned(latencies, sampleLifetime) || exceedsLimit((*StoreLatencies).GetRoundTripNanoseconds, roundTripMargin) ||
 		exceedsLimit((*StoreLatencies).GetSyncNanoseconds, slowMargin) || exceedsLimit((*StoreLatencies).GetStallNanoseconds, slowMargin)
+}
+
+// isPartitioned reports whether a store has had no answer from a zone for minSilence, although the leader or most
+// live followers reach every zone. As leader it would keep its majority, but that zone's gateways could not use
+// the shard. See journal/partial-partitions.md.
+func (g *group) isPartitioned(latencies *StoreLatencies, minSilence time.Duration) bool {
+	isConnected := func(silence time.Duration) bool { return silence > 0 && silence < maxConnectedSilence }
+	return time.Duration(latencies.GetZoneSilenceNanoseconds()) >= minSilence &&
+		(isConnected(time.Duration(g.store.latencyMeter.latencies.GetZoneSilenceNanoseconds())) ||
+			isConnected(g.findFollowerMedian((*StoreLatencies).GetZoneSilenceNanoseconds)))
 }
 
 // getSaturationMargin returns how far the limit for slowness rises because the followers are short of CPU.

@@ -38,7 +38,8 @@ type FollowerStatus struct {
 	IsLive bool
 	// IsCaughtUp is true if the replica is live and holds the entries committed a moment ago.
 	IsCaughtUp bool
-	// IsSlow is true if the replica's store is much slower than those of the other followers.
+	// IsSlow is true if the replica's store is much slower than those of the other followers, or cannot
+	// reach a zone that they reach.
 	IsSlow     bool
 	MatchIndex uint64
 }
@@ -67,7 +68,8 @@ func (g *group) listFollowers() []FollowerStatus {
 	for _, store := range slices.Sorted(maps.Keys(progresses)) {
 		progress, f := progresses[store], g.leadership.getFollower(store)
 		followers = append(followers, FollowerStatus{
-			Store: store, IsLearner: progress.IsLearner, IsLive: g.isLive(f), MatchIndex: progress.Match, IsSlow: g.isSlow(f.latencies),
+			Store: store, IsLearner: progress.IsLearner, IsLive: g.isLive(f), MatchIndex: progress.Match,
+			IsSlow: g.isSlow(f.latencies) || g.isPartitioned(f.latencies, maxSuccessorSilence),
 			IsCaughtUp: g.isLive(f) && !f.hasLostEntries &&
 				progress.Match >= max(g.leadership.earlierCommit, g.leadership.firstIndex),
 		})

@@ -1,0 +1,61 @@
+# Partial partitions
+
+## Problem
+
+While zones A and B could not reach each other but both reached C, a client saw 25 to 400 errors per second, of 2,000
+requests ([promise-test.md](promise-test.md#runs-on-commit-2511657)). No answer was wrong.
+
+## Measurements
+
+All are in virtual time: 12 storage nodes, 6 shards, 12 buckets, and 100 requests per second (GET, PUT and LIST as 4:2:1) through
+random storage nodes, for 40 s of the fault. The partial partition has six runs, half with the controller in A and half in C. The
+control, a complete isolation of A, has three. Cells are failed/sent, by the request's start time.
+
+| fault | gateway | period | GET | PUT | LIST |
+|---|---|---|---|---|---|
+| Partial | A | first 10 s | 419/1,165 | 187/580 | 91/290 |
+| | A | later | 1,139/3,443 | 561/1,639 | 306/861 |
+| | B | first 10 s | 210/1,151 | 89/555 | 59/292 |
+| | B | later | 566/3,490 | 277/1,694 | 138/886 |
+| | C | all | 0/4,513 | 0/2,268 | 0/1,173 |
+| Isolation | A | first 10 s | 554/561 | 303/303 | 137/138 |
+| | A | later | 1,679/1,679 | 816/816 | 435/435 |
+| | B and C | all | 0/4,641 | 0/2,249 | 0/1,178 |
+
+Of the 4,042 failures in the partial partition, 4,030 were timeouts of a call to an object shard's leader: 2,322 validations, 1,114 PUTs
+and 594 listings. The other 12 were timeouts of an extent read. A leader in A keeps six of nine voters, so it stays, and no gateway in B
+can reach it. No leader changed in any run. Unsettled elections and the choice of write zones were wrong guesses: neither caused a failure.
+
+## Options
+
+| option | assessment |
+|---|---|
+| Document the limit | A sixth of the requests fail for as long as the partition lasts. |
+| Forward calls through C | Not built. It would cover any partial partition, but lease invalidations need the reverse route too. |
+| The controller moves the leaders | Not built. A controller in A receives no heartbeat from B's leaders. |
+| A store that cannot reach a zone counts as slow | Chosen. The pings, the handover and the controller's exclusion of slow voters exist already. |
+
+## Choice
+
+Each store reports its *zone silence*: the longest time for which no voter of some other zone has answered a ping. It counts as slow at
+3 s, if the leader's value or the followers' median is under 1.5 s. When a zone fails, all values rise together, so no store is slow.
+The handover is the ordinary leadership transfer, so no safety argument changes.
+
+The first version used 3 s for successors too. In one of six runs a leader handed over within its own zone, to a voter whose last ping
+was later than its own, and the cooldown kept that shard there until 6.5 s. Successors are now excluded at 2 s.
+
+| fault | before | after |
+|---|---|---|
+| Partial partition, the six runs | 4,042/24,000 | 0/24,000 |
+| The same, 20 runs | | 0/80,000; all leaders are in C within 3.3 to 3.5 s |
+| A cannot send to B, two runs | 1,579/8,000 | 0/8,000 |
+| Isolation of A, three runs | 3,924/12,000, all through A | 3,916/12,000, all through A; no handover |
+| Partial partition and a node of C killed, two runs, other gateways | | 9 and 24, all in the first 10 s |
+| One node of B cannot reach A, two runs of 4,000 requests | | 83, continuing, and 3 |
+
+The last two rows are the limits. With a voter in C down, the followers' median is a partitioned store. The leaders had all moved after about
+6 s, which fits the replacement of that voter after the simulation's grace period of 4 s; the default is a minute. A leader that reaches some voter in
+every zone stays, so a single gateway that cannot reach it still fails.
+
+Not measured: real processes, and the throughput with all leaders in one zone. Requests wait about 3.5 s of their 4.5 s timeout, so at high
+rates a gateway should refuse some from 2 s on, when 64 calls wait for one shard.

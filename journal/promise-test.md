@@ -126,5 +126,5 @@ a gap, whose nodes were drawn with seeds 9301 to 9303. They ended 100 s before t
 | observation | cause | outcome |
 |---|---|---|
 | 173,945 requests failed, against 38,293 on `9b2c828`. | The schedules differ, so the counts do not compare the commits. Three periods without a majority account for 58% of the errors of the one `steady` client that was analysed. 15,242 errors were 403s, under clock steps of an hour. | Allowed. |
-| Late in two partitions between two zones that both still reached the third, that client saw 25 to 400 errors per second, of 2,000 requests. | Not investigated. Other faults overlapped one of them. | No wrong answer. The promises do not cover availability under a partial partition. |
+| Late in two partitions between two zones that both still reached the third, that client saw 25 to 400 errors per second, of 2,000 requests. | A leader kept its majority, but the other zone's gateways could not reach it. | No wrong answer. [Fixed since.](partial-partitions.md) |
 | One node logged `scrub repaired a replica`, once, about 80 ms after a pause of 16 s had ended. No corruption was injected. | Inferred from the timing and the code: `backgroundReadTimeout` is 15 s and includes the wait for the throttle. After any error of the local read, `serveRestore` takes the units from other replicas and counts them as restored. | If so, it rewrote intact bytes and would raise `TytoReplicasDamaged` falsely. Not reproduced by five pauses of three nodes during `tyto scrub`, nor by seven of all nine with `--scrub-period 1s`, each for 16 s. A replica that really lacked bytes is not excluded, because the log gives no reason. The read-back and the final scrub found nothing. [Since reproduced in virtual time, and fixed.](rare-faults.md#scrub-took-a-timeout-for-damage) |

@@ -45,7 +45,16 @@ A model that had not written the change found that the first version (`c165cec`,
 | Full write disks in the other zone blocked the examination. | Only a first seal copies before it records. Afterwards ordinary repair does, to any disk, and a lost unacknowledged batch is cut off. |
 
 The argument above was right about lengths and silent about content. The review's random fault sequences passed 1,000 seeds on the faulty version, since
-their extents are smaller than a batch, and so never skip a unit. They pass 2,000 on the final one, and 20 run by default.
+their extents were smaller than a batch, and so never skipped a unit.
+
+A second review extended them to larger extents, torn and unacknowledged batches, damaged new copies and a restarting coordinator. It found no loss, and two ways to get stuck:
+
+| Finding | Change |
+|---|---|
+| `examined_disks` accumulated over passes, but finality is decided within one. With three torn replicas and overlapping outages, no further pass ran (2 of 300 seeds). This is older than the change. | The field has the disks of the last pass, as its comment always said. |
+| A unit skipped anywhere in a step kept the last batch from being recorded, so it could not be cut off later. | Only a skip within that batch does. |
+
+The final version passes `go test ./internal/repair -run RandomFaults -seeds 1000`; eight seeds run by default.
 
 ## Costs
 

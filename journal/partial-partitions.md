@@ -57,5 +57,13 @@ The last two rows are the limits. With a voter in C down, the followers' median 
 6 s, which fits the replacement of that voter after the simulation's grace period of 4 s; the default is a minute. A leader that reaches some voter in
 every zone stays, so a single gateway that cannot reach it still fails.
 
+## What a review found
+
+A leader that alone reached every zone had only slow followers, so it could not hand over when its disk stalled or its voter was replaced. Slow voters are
+now successors if there is no other; a handover for slowness and a split still need healthy ones. The tests are in `internal/journal/zone_silence_test.go`.
+
+A store pings the voters of one shard. If all three of them in one zone crash while that zone has other nodes, the store counts as slow until one is
+replaced, which can cost a handover and delay a split. That is left as it is: pinging more stores would cost every idle node for a rare minute.
+
 Not measured: real processes, and the throughput with all leaders in one zone. Requests wait about 3.5 s of their 4.5 s timeout, so at high
 rates a gateway should refuse some from 2 s on, when 64 calls wait for one shard.

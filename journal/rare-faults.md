@@ -100,7 +100,7 @@ had not received its replica yet; one of the five failures was of that kind. Tes
 
 That wait had a fault of its own, which a review predicted and `TestRebuildDoesNotReportAShardWhoseLeaderItCannotReach` reproduces. A shard whose leader
 is alive, but out of the admin node's reach, looks recently leaderless for ever, and the command reported it as a failed rebuild. A shard that looked so
-before the first rebuild too is now left out, as it is from the list. The command still waits 20 s for it.
+before the first rebuild too, and looks so to every survivor, is now left out, as it is from the list. Without the second condition, a survivor that kept restarting hid a lost shard. The command still waits 20 s for it.
 
 ## Scrub took a timeout for damage
 

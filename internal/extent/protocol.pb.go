@@ -437,7 +437,7 @@ type ReplicaResponse struct {
 	RestoredBytes uint64 `protobuf:"varint,4,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// Restore: why a unit was skipped, which leaves the replica damaged. STATUS_OK if none was.
 	SkipStatus Status `protobuf:"varint,5,opt,name=skip_status,json=skipStatus,proto3,enum=tyto.extent.Status" json:"skip_status,omitempty"`
-	// Restore: the batch that ends at length, unless a unit was skipped or its keys are too large.
+	// Restore: the batch that ends at length, unless a unit of it was skipped or its keys are too large.
 	LastBatch *Batch `protobuf:"bytes,6,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
 	// Restore: the replica lacked a unit or had a corrupt one, also on failure. A read that timed out shows neither.
 	HasDamage     bool `protobuf:"varint,7,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`

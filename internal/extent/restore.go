@@ -60,17 +60,25 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 	defer cancel()
 	// Every batch starts with a frame at an aligned offset, so the next step can start there too.
 	intactLength := request.Offset
-	var scanError error
+	var scanError, skipError error
+	isBatchSkipped := false // A unit has been skipped since the last verified padding.
 	// batchFrames are the data frames since the last padding, and intactFrames those up to intactLength.
 	var batchFrames, intactFrames []*Frame
 	for deadline := time.Now().Add(restoreStepDuration); scanError == nil && intactLength < request.Length; {
 		var frame *Frame
+		frames.skipError = nil
 		if frame, scanError = frames.scanFrame(scanContext, false); frame != nil {
 			batchFrames = append(batchFrames, frame)
 		}
+		if frames.skipError != nil {
+			skipError, isBatchSkipped = frames.skipError, true
+		}
 		if scanError == nil && frames.offset%alignment == 0 {
-			if intactFrames = batchFrames; frame == nil {
-				batchFrames = nil
+			if intactFrames = batchFrames; isBatchSkipped {
+				intactFrames = nil
+			}
+			if frame == nil && frames.skipError == nil {
+				batchFrames, isBatchSkipped = nil, false
 			}
 			if intactLength = frames.offset; time.Now().After(deadline) {
 				break
@@ -85,10 +93,8 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 		}
 	}
 	s.restoredBytes.Add(float64(r.restoredBytes))
-	response.Length, response.RestoredBytes, response.SkipStatus = intactLength, r.restoredBytes, getStatus(frames.skipError)
-	if frames.skipError == nil {
-		response.LastBatch = describeBatch(intactFrames, intactLength)
-	}
+	response.Length, response.RestoredBytes, response.SkipStatus = intactLength, r.restoredBytes, getStatus(skipError)
+	response.LastBatch = describeBatch(intactFrames, intactLength)
 	return scanError
 }
 

@@ -174,7 +174,7 @@ func (g *group) tickLeader() {
 		g.startHandover("a follower has lost entries", true)
 	} else if g.store.isDiskStalled {
 		g.startHandover("the disk is stalled", false)
-	} else if g.checkSlowness() && !l.isHandingOver {
+	} else if g.checkSlowness() && !l.isHandingOver && g.countHealthySuccessors() > 0 {
 		g.startHandover("the store is slower than its followers: "+g.store.latencyMeter.latencies.String(), false)
 		l.isHandingOverAsSlow = l.isHandingOver
 	}

@@ -43,6 +43,8 @@ type LostShard struct {
 	Err       error
 
 	newest, next *ShardState
+	// maxLeaderlessFor is the maximum over the survivors, where LeaderlessFor is the minimum.
+	maxLeaderlessFor time.Duration
 }
 
 // surveyedReplica is one store's answer about one shard.
@@ -65,7 +67,7 @@ func (l LostShard) isTooRecent() bool {
 // continues until no further shard can be rebuilt.
 func RebuildLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View, mayRebuild func(LostShard) bool) (outcomes []LostShard) {
 	lost := findLeaderlessShards(ctx, transport, view)
-	// A shard that is too recent now, and whenever it is surveyed later, has a leader that this node cannot reach.
+	// A shard that is too recent now, and later still is for every survivor, has a leader that this node cannot reach.
 	wasTooRecent := make(map[topology.ShardID]bool)
 	for _, shard := range lost {
 		wasTooRecent[shard.Shard.Id] = shard.isTooRecent()
@@ -75,7 +77,7 @@ func RebuildLostShards(ctx context.Context, transport *rpc.Transport, view *topo
 		hasProgress := false
 		for _, shard := range lost {
 			isRebuilt := slices.ContainsFunc(outcomes, func(outcome LostShard) bool { return outcome.Shard.Id == shard.Shard.Id })
-			if isRebuilt || shard.isTooRecent() && wasTooRecent[shard.Shard.Id] {
+			if isRebuilt || wasTooRecent[shard.Shard.Id] && shard.isTooRecent() && shard.maxLeaderlessFor < LostShardDelay {
 				continue
 			}
 			if shard.isTooRecent() {
@@ -176,6 +178,7 @@ func assessShard(state *ShardState, surveys []surveyedReplica) (shard LostShard,
 		}
 		shard.Survivors = append(shard.Survivors, survey.store)
 		shard.LeaderlessFor = min(cmp.Or(shard.LeaderlessFor, leaderlessFor), leaderlessFor)
+		shard.maxLeaderlessFor = max(shard.maxLeaderlessFor, leaderlessFor)
 	}
 	for _, voters := range [][]topology.StoreID{state.Shard.Voters, state.OutgoingVoters} {
 		count := len(slices.DeleteFunc(slices.Clone(voters), func(voter topology.StoreID) bool { return !slices.Contains(shard.Survivors, voter) }))

@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -229,5 +230,29 @@ func TestRebuildFromBeforeASplitAbsorbsTheFrozenHalf(t *testing.T) {
 		c.rebuildAll(stale)
 		c.waitForOwner(1, "z")
 		c.requireValue(1, "z", "value")
+	})
+}
+
+func TestRebuildReportsALostShardWhoseSurvivorRestartsRepeatedly(t *testing.T) {
+	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
+		c.split(1, "m", 2)
+		c.replaceVoter(2, c.Nodes[8].StoreID, c.Nodes[11].StoreID)
+		time.Sleep(time.Second)
+		for _, node := range c.Nodes[:5] {
+			c.Crash(node)
+		}
+		time.Sleep(journal.LostShardDelay + time.Second)
+		restartSurvivor := func() { c.Crash(c.Nodes[11]); c.Restart(c.Nodes[11]); time.Sleep(time.Second) }
+		restartSurvivor()
+		ctx, cancel := context.WithCancel(t.Context())
+		var outcomes []journal.LostShard
+		go func() {
+			defer cancel()
+			outcomes = journal.RebuildLostShards(ctx, c.Nodes[12].Transport, c.Nodes[12].View, func(journal.LostShard) bool { return true })
+		}()
+		for time.Sleep(2300 * time.Millisecond); ctx.Err() == nil; time.Sleep(2 * time.Second) {
+			restartSurvivor()
+		}
+		require.Len(t, outcomes, 2, "shard 2 has four of nine voters, and must be rebuilt or reported")
 	})
 }

@@ -34,7 +34,7 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
 		}
 		// With a bare majority, one more failure would leave the new shard on fewer than five disks.
-		if healthyCount := len(g.listSuccessors(0)); 2*healthyCount < len(shard.Voters) {
+		if healthyCount := g.countHealthySuccessors(); 2*healthyCount < len(shard.Voters) {
 			return fmt.Errorf("%w: shard %d has only %d healthy followers", ErrBusy, g.id, healthyCount)
 		}
 		return nil

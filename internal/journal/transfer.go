@@ -93,22 +93,33 @@ func (r *Replica) TransferLeadership(ctx context.Context, to topology.StoreID) e
 	return err
 }
 
-// listSuccessors returns the healthy voters among to, or among all if to is 0. The order depends on
-// the shard, so that the shards of one leader go to different nodes.
+// listSuccessors returns the voters that can take over among to, or among all if to is 0. It returns slow ones only
+// if all are slow. The order depends on the shard, so that the shards of one leader go to different nodes.
 func (g *group) listSuccessors(to topology.StoreID) []FollowerStatus {
 	successors := slices.DeleteFunc(g.listFollowers(), func(f FollowerStatus) bool {
-		return to != 0 && f.Store != to || to == 0 && f.IsSlow || !f.IsCaughtUp || g.leadership.getFollower(f.Store).isStalled ||
+		return to != 0 && f.Store != to || !f.IsCaughtUp || g.leadership.getFollower(f.Store).isStalled ||
 			!slices.Contains(g.state.Shard.Voters, f.Store)
 	})
 	if len(successors) == 0 {
 		return nil
 	}
+	if fast := slices.DeleteFunc(slices.Clone(successors), func(f FollowerStatus) bool { return f.IsSlow }); len(fast) > 0 {
+		successors = fast
+	}
 	first := g.id % uint64(len(successors))
 	return slices.Concat(successors[first:], successors[:first])
 }
 
+// countHealthySuccessors leaves out slow voters.
+func (g *group) countHealthySuccessors() int {
+	if successors := g.listSuccessors(0); len(successors) > 0 && !successors[0].IsSlow {
+		return len(successors)
+	}
+	return 0
+}
+
 // startHandover transfers leadership in the background. If that fails, the leader resigns anyway,
-// unless no healthy voter could take over and the handover is not required.
+// unless no voter could take over and the handover is not required.
 func (g *group) startHandover(reason string, isRequired bool) {
 	l, replica := g.leadership, g.replica
 	if l.isHandingOver || replica == nil || !isRequired && len(g.listSuccessors(0)) == 0 {

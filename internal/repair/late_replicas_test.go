@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -230,4 +231,31 @@ func TestUnacknowledgedEndOnALateReplicaDoesNotNeedSpaceOnFullDisks(t *testing.T
 		f.advance(10 * time.Minute)
 		require.Zero(t, f.getSummary().UnsealedCount, "row %v", f.GetRow(id))
 	})
+}
+
+// disks[2] has a corrupt block and the only copy of an unacknowledged batch. It lengthens the extent, and fails before a copy.
+func TestUnacknowledgedEndIsCutOffAfterALengtheningThatSkippedAUnit(t *testing.T) {
+	for _, isCorrupt := range []bool{false, true} {
+		t.Run(fmt.Sprint("isCorrupt=", isCorrupt), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				objects, id, disks, content := f.sealLargeRolledBack()
+				lastOffset := objects[len(objects)-1].Segments[0].Offset
+				f.committedOffsets.Delete(lastOffset)
+				f.TruncateReplica(disks[3], id, int64(lastOffset))
+				if isCorrupt {
+					require.NoError(t, f.GetDisk(disks[2]).FlipBits(f.GetPath(disks[2], id), 9000))
+				}
+				f.setAllDisksFull(true)
+				f.restart(f.GetOwner(disks[2]), f.gateway)
+				f.WaitUntil(time.Minute, func() bool { return int(f.GetRow(id).Length) == len(content) })
+				f.failDisks(disks[2])
+				f.setAllDisksFull(false)
+				f.restart(f.GetOwner(disks[3]))
+				f.advance(10 * time.Minute)
+				f.leader.RequireReadable(objects[:len(objects)-1]...)
+				require.Zero(t, f.getSummary().UnrecoverableCount, "row %v", f.GetRow(id))
+				f.waitUntilRepaired(time.Minute, id, content[:lastOffset])
+			})
+		})
+	}
 }

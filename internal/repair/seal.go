@@ -79,7 +79,8 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	}
 	isFinal := isLengthFinal(plan.snapshot, row, lengths, prefix.length)
 	err = c.updateRow(ctx, row, func(row *extent.Row) {
-		row.ExaminedDisks = appendMissingDisks(row.ExaminedDisks, examined)
+		// Finality is decided within one pass, so a disk that this pass missed causes another when it returns.
+		row.ExaminedDisks = examined
 		if isFinal || prefix.length > row.Length {
 			prefix.record(row)
 		}

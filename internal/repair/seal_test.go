@@ -202,3 +202,22 @@ func TestLostBlockDoesNotPreventASealThatMustExtendTheOtherZone(t *testing.T) {
 		f.leader.RequireReadable(last)
 	})
 }
+
+// Three write replicas end with a torn batch, so only a pass that fences all four is final.
+func TestSealFinishesAfterWriteReplicasWereExaminedInSeparatePasses(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, _ := f.writeTwoBatches()
+		f.kill(f.GetOwner(disks[3]), f.gateway)
+		for _, disk := range disks[:3] {
+			f.TruncateReplica(disk, id, 12288)
+		}
+		f.TruncateReplica(disks[3], id, 8192)
+		f.advance(10 * time.Second)
+		f.kill(f.GetOwner(disks[0]))
+		f.restart(f.GetOwner(disks[3]))
+		f.advance(10 * time.Second)
+		f.restart(f.GetOwner(disks[0]), f.gateway)
+		f.advance(10 * time.Minute)
+		require.True(t, f.GetRow(id).HasFinalLength(), "UnsealedCount %d; row %v", f.getSummary().UnsealedCount, f.GetRow(id))
+	})
+}

@@ -7,7 +7,7 @@ requests ([promise-test.md](promise-test.md#runs-on-commit-2511657)). No answer 
 
 ## Measurements
 
-All are in virtual time: 12 storage nodes, 6 shards, 12 buckets, and 100 requests per second (GET, PUT and LIST as 4:2:1) through
+These are in virtual time: 12 storage nodes, 6 shards, 12 buckets, and 100 requests per second (GET, PUT and LIST as 4:2:1) through
 random storage nodes, for 40 s of the fault. The partial partition has six runs, half with the controller in A and half in C. The
 control, a complete isolation of A, has three. Cells are failed/sent, by the request's start time.
 
@@ -65,5 +65,25 @@ now successors if there is no other; a handover for slowness and a split still n
 A store pings the voters of one shard. If all three of them in one zone crash while that zone has other nodes, the store counts as slow until one is
 replaced, which can cost a handover and delay a split. That is left as it is: pinging more stores would cost every idle node for a rare minute.
 
-Not measured: real processes, and the throughput with all leaders in one zone. Requests wait about 3.5 s of their 4.5 s timeout, so at high
-rates a gateway should refuse some from 2 s on, when 64 calls wait for one shard.
+## Real processes
+
+Commit `311e2ae` ran on 12 machines of 4 cores, directly after [22 minutes of other faults](promise-test.md#runs-on-commit-311e2ae). One client sent `steady` at
+2,000 requests per second through all nodes for 90 s. A and B were partitioned from second 25 to 65. Most leaders stay in C afterwards, so C was restarted
+gracefully about 30 s before the second and third loads. No answer was wrong.
+
+| run | leaders in A or B, of 6 | moved to C | errors, of about 180,000 requests | slowest answered request |
+|---|---|---|---|---|
+| 1 | 5 | All, within 3.4 s | 0 | 3.3 s |
+| 2 | 6 | All, within 3.5 s | 0 | 3.7 s |
+| 3 | 4 | Three, within 3.5 s. The leader of the shard with the objects stayed in B. | 1,376, all 503s through A | 3.6 s |
+
+The errors came as 172 in each of seconds 30, 35, 39–40, 44–45, 49, 53–54, 58–59 and 63: every connection to A timed out every 4.5 s. A waiting connection takes
+no further request, so the count understates the outage. `tyto status` through C reported the cluster as not healthy throughout.
+
+The cause is the cooldown between handovers, which also applied to zone silence. Only the voter that leads can end its own record of a cooldown, and
+the healthy time that this needs doubles with each handover. The logs suggest that this leader needed 80 s; it had led for 55 s, and attempted no handover.
+In virtual time, up to eight partitions, 78 s apart and each after a short isolation of C, left a leader in place in 2 of 18 runs. In the one that was continued, two leaders stayed
+for 8 min 45 s, and handed over exactly 10 minutes after their shards' previous handover. The earlier measurements had one partition for each cluster.
+
+Not measured: the maximum throughput with all leaders in one zone, and more than 43 connections for each gateway. Requests wait about 3.5 s of their 4.5 s
+timeout, so with more connections a gateway should refuse some from 2 s on, when 64 calls wait for one shard.

@@ -119,7 +119,7 @@ without the other test. It passed all 15 rounds, and the same request took at mo
 
 ## Runs on commit `2511657`
 
-`docs/guarantees.md` has the counts. No run failed, and none was repeated. The faults on 12 machines were three fixed schedules without
+`docs/guarantees.md` had the counts. No run failed, and none was repeated. The faults on 12 machines were three fixed schedules without
 a gap, whose nodes were drawn with seeds 9301 to 9303. They ended 100 s before the loads. The longest availability gap of a probed key was
 9.6 s. No node exited or logged an error, and slow leaders logged 42 hand-overs. No zone used `--huge-pages`.
 
@@ -128,3 +128,21 @@ a gap, whose nodes were drawn with seeds 9301 to 9303. They ended 100 s before t
 | 173,945 requests failed, against 38,293 on `9b2c828`. | The schedules differ, so the counts do not compare the commits. Three periods without a majority account for 58% of the errors of the one `steady` client that was analysed. 15,242 errors were 403s, under clock steps of an hour. | Allowed. |
 | Late in two partitions between two zones that both still reached the third, that client saw 25 to 400 errors per second, of 2,000 requests. | A leader kept its majority, but the other zone's gateways could not reach it. | No wrong answer. [Fixed since.](partial-partitions.md) |
 | One node logged `scrub repaired a replica`, once, about 80 ms after a pause of 16 s had ended. No corruption was injected. | Inferred from the timing and the code: `backgroundReadTimeout` is 15 s and includes the wait for the throttle. After any error of the local read, `serveRestore` takes the units from other replicas and counts them as restored. | If so, it rewrote intact bytes and would raise `TytoReplicasDamaged` falsely. Not reproduced by five pauses of three nodes during `tyto scrub`, nor by seven of all nine with `--scrub-period 1s`, each for 16 s. A replica that really lacked bytes is not excluded, because the log gives no reason. The read-back and the final scrub found nothing. [Since reproduced in virtual time, and fixed.](rare-faults.md#scrub-took-a-timeout-for-damage) |
+
+## Runs on commit `311e2ae`
+
+`docs/guarantees.md` has the counts. The faults on 12 machines were three fixed schedules without a gap, whose nodes were drawn with seeds 9401 to 9403.
+They ended about 100 s before the loads. The longest availability gap of a probed key was 8.7 s. No node exited, or logged an error, a damaged or
+repaired replica, or a repair that keeps failing.
+
+A search for tests that fail by chance found none. It ran `internal/repair`, `journal`, `compaction` and `extent` and the simulation's partition and isolation
+tests 15 times with each of `-cpu 1`, `2` and `4`, and `test/repair` and `test/cluster` twice. The mutants were started twice: at first none compiled, because
+their machines lacked the Go modules.
+
+| observation | cause | outcome |
+|---|---|---|
+| In one of three partial partitions, a leader stayed, and one zone's gateways failed for all 40 s. | The cooldown between handovers. | A broken promise of availability; no wrong answer. [Details.](partial-partitions.md#real-processes) |
+| A returning replica lengthened a sealed extent 155 times under the 110 faults, and 8 times in the partial partitions. The growth was 8 KiB to 1 MiB, with a median of 12 KiB; 89 extents had been sealed empty. | Inferred: no disk was rolled back, so these are unacknowledged batches that reached only some replicas. The log does not say whether a batch was acknowledged. | [As designed.](late-replicas.md#costs) The read-back missed nothing. |
+| The final scrub removed 375 replicas that the extent table did not list, against none on `2511657`. | Not traced. | It repaired nothing, and the status was healthy before and after it. |
+| 221,390 requests failed, against 173,945. | The schedules differ. 23,810 were 403s, under clock steps of an hour. | Allowed. |
+| Compaction logged 351 warnings. | They name an unreachable peer, disk or shard, a timeout or cancellation, or a row that changed during the evacuation. | |

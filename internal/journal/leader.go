@@ -176,7 +176,7 @@ func (g *group) tickLeader() {
 		g.startHandover("the disk is stalled", false)
 	} else if g.checkSlowness() && !l.isHandingOver && g.countHealthySuccessors() > 0 {
 		g.startHandover("the store is slower than its followers: "+g.store.latencyMeter.latencies.String(), false)
-		l.isHandingOverAsSlow = l.isHandingOver
+		l.isHandingOverAsSlow = l.isHandingOver && !g.isLeaderPartitioned()
 	}
 }
 

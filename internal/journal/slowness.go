@@ -275,5 +275,11 @@ func (g *group) checkSlowness() bool {
 	if l.healthyTicks >= last.requiredHealthyTicks || previous != nil && isConfirming && g.isSlow(previous.latencies) {
 		last.leader = 0
 	}
-	return l.slowTicks == slowTickCount && l.suspension == nil && (last.leader == 0 || now.Sub(last.time) > handoverCooldown)
+	return l.slowTicks == slowTickCount && l.suspension == nil &&
+		(last.leader == 0 || now.Sub(last.time) > handoverCooldown || g.isLeaderPartitioned())
+}
+
+// isLeaderPartitioned exempts a handover from the cooldown, since a shard's load cannot cause a partition.
+func (g *group) isLeaderPartitioned() bool {
+	return g.isPartitioned(g.store.latencyMeter.latencies, sampleLifetime)
 }

@@ -64,3 +64,25 @@ func TestZoneRestartCausesNoElection(t *testing.T) {
 		})
 	}
 }
+
+// The partitions follow each other within the cooldown of a handover for slowness.
+func TestLeaderMovesInEachOfRepeatedPartialPartitions(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		silentZone := 'a' + (c.WaitForLeader(1).Name[0]-'a'+1)%3
+		for cycle := range 4 {
+			time.Sleep(2 * time.Second)
+			leaderZone := c.WaitForLeader(1).Name[0]
+			for _, first := range c.Nodes {
+				for _, second := range c.Nodes {
+					if first.Name[0] == leaderZone && second.Name[0] == silentZone {
+						c.Network.SetBlocked(first.Name, second.Name, true)
+						c.Network.SetBlocked(second.Name, first.Name, true)
+					}
+				}
+			}
+			time.Sleep(5 * time.Second)
+			require.NotContains(t, []byte{leaderZone, silentZone}, c.WaitForLeader(1).Name[0], "zone of the leader in cycle %d", cycle)
+			c.Network.Heal()
+		}
+	})
+}

@@ -65,3 +65,9 @@ A returning replica often has one batch that was never acknowledged. It lengthen
 The request path is unchanged.
 
 A node of the previous release ignores the list, and deletes as it did before. So the protection is complete only after the upgrade.
+
+In three alternating runs of `scripts/bench-table.sh`, commit `311e2ae`, which has this change, peaked at 190,153 requests/s [178,237-197,384] on `mixed`
+and 183,153 [172,616-199,980] on `sweep`, against 168,686 [163,120-175,063] and 150,292 [143,546-178,923] for `9b2c828`, which does not.
+Only the request rate of `zone-kill` was worse in every run: 111,943 [104,668-116,853] against 128,620 [124,791-133,449].
+Five more runs of the fault rows did not repeat that: `zone-kill` gave 131,161 [120,174-134,729] against 128,925 [127,031-136,168], and `leader-kill`
+128,902 [113,637-135,229] against 126,535 [125,509-136,049]; the longest gap was 954 ms, and the two lowest runs were those whose vCPUs waited longest for the host.

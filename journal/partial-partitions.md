@@ -85,5 +85,25 @@ the healthy time that this needs doubles with each handover. The logs suggest th
 In virtual time, up to eight partitions, 78 s apart and each after a short isolation of C, left a leader in place in 2 of 18 runs. In the one that was continued, two leaders stayed
 for 8 min 45 s, and handed over exactly 10 minutes after their shards' previous handover. The earlier measurements had one partition for each cluster.
 
+### The fix
+
+Since `2ed9831`, a handover for zone silence neither waits for a cooldown nor starts one, because a shard's load cannot cause a partition.
+`TestLeaderMovesInEachOfRepeatedPartialPartitions` failed 10 of 10 runs before that change, and passed 100 of 100 after it.
+
+That commit ran on 12 machines of 4 cores, after [22 minutes of other faults](promise-test.md#runs-on-commit-2ed9831). One client sent `steady` at 2,000 requests per second
+through all nodes for 70 s, with a partition from about second 20 to 50. Six runs started 76 s apart, and no node restarted. The connected zone rotated, so
+leaders had to move in each. No answer was wrong, and no request failed in any second.
+
+| run | connected zone | leaders elsewhere, of 6 | all in the connected zone after | errors, of about 140,000 requests | slowest request |
+|---|---|---|---|---|---|
+| 1 | C | 4 | 3.6 s | 0 | 3.7 s |
+| 2 | A | 4 | 3.5 s | 0 | 3.7 s |
+| 3 | B | 5 | 3.4 s | 0 | 3.5 s |
+| 4 | C | 5 | 3.5 s | 0 | 3.6 s |
+| 5 | A | 5 | 3.5 s | 0 | 3.5 s |
+| 6 | B | 6 | 3.5 s | 0 | 3.7 s |
+
+The times of the moves are from the servers' logs, whose clocks differed by up to about 0.3 s after the earlier clock steps.
+
 Not measured: the maximum throughput with all leaders in one zone, and more than 43 connections for each gateway. Requests wait about 3.5 s of their 4.5 s
 timeout, so with more connections a gateway should refuse some from 2 s on, when 64 calls wait for one shard.

@@ -146,3 +146,21 @@ their machines lacked the Go modules.
 | The final scrub removed 375 replicas that the extent table did not list, against none on `2511657`. | Not traced. | It repaired nothing, and the status was healthy before and after it. |
 | 221,390 requests failed, against 173,945. | The schedules differ. 23,810 were 403s, under clock steps of an hour. | Allowed. |
 | Compaction logged 351 warnings. | They name an unreachable peer, disk or shard, a timeout or cancellation, or a row that changed during the evacuation. | |
+
+## Runs on commit `2ed9831`
+
+`docs/guarantees.md` has the counts. The faults on 12 machines were three fixed schedules without a gap, whose nodes were drawn with seeds 9501 to 9503.
+They ended 100 s before the loads. The longest availability gap of a probed key was 10.8 s. No node exited, or logged an error, a damaged or
+repaired replica, or a repair that keeps failing. [Six partial partitions](partial-partitions.md#the-fix) then failed no request.
+
+Five mutants were started twice. At first they found no free ports and started no server, because their machines' ephemeral port range included the test's.
+The second start was in a network namespace.
+
+| observation | cause | outcome |
+|---|---|---|
+| Simulation seed 72575 left a shard without a leader after the loss of a zone and a journal disk. | A survivor received nothing while a shard split, the new half split again, and the middle shard was merged away. It got the last shard by snapshot 0.4 s after the loss. It [never had the parent](splits-and-merges.md#splits-conflict-with-restart-recovery), so it polled for five reports, and only four other voters existed. | A broken promise of availability; no wrong answer. Not fixed in this commit. |
+| Simulation seed 72535 ended with `all goroutines are asleep`. | `pebble.Open` holds its mutex while it calls `Stat` with a bare file name, which `isPebblePath` does not exempt from a stall. Another goroutine waited for that mutex, so virtual time could not reach the end of the stall. | A defect of the simulation. Not fixed in this commit. |
+| 13 PUTs got 507, with every disk over 90% free at the end. | Inferred, not reproduced: `allocator.refill` sets `isFull` if placement fails without the reserve and then succeeds with it. Each attempt reads the disks' reachability again. | A wrong error code. Not fixed in this commit. |
+| The final scrub removed no orphan, and a second one a minute later removed five. | Listings before and after it differ by exactly five files: the empty `.fence` files of one extent, on the five nodes that counted one each. Compaction deleted no extent meanwhile. So scrub counts the fences of a deleted row as orphans. | Harmless. The disks held 5,100 fences then, and 70 eight minutes later. Such fences could explain the 375 on `311e2ae`, whose files were not listed. Compaction deleted 12 extents around the first scrub and added no orphan, which does not support the guess of a race with it. |
+| A returning replica lengthened a sealed extent 190 times under the 105 faults, and 7 times afterwards. | Presumably as on `311e2ae`. | The read-back missed nothing. |
+| 55,238 requests failed, against 221,390. | The schedules differ. 28,456 were 403s, under clock steps of an hour. | Allowed. |

@@ -200,17 +200,22 @@ func (a *allocator) refill() {
 		return isObsolete
 	})
 	// Two disks of one node serve only if no pair of zones has two nodes each (I9).
-	hasSpace := a.refillPairs(snapshot, planRules{}) || a.refillPairs(snapshot, planRules{allowSharedNode: true})
-	a.isFull = !hasSpace && (a.refillPairs(snapshot, planRules{mayUseReserve: true}) ||
-		a.refillPairs(snapshot, planRules{mayUseReserve: true, allowSharedNode: true}))
+	for _, rules := range []planRules{{}, {allowSharedNode: true}, {mayUseReserve: true}, {mayUseReserve: true, allowSharedNode: true}} {
+		// A disk can become reachable between two attempts, so success with the reserve does not show that it is needed.
+		best := a.refillPairs(snapshot, rules)
+		if a.isFull = rules.mayUseReserve && best == conditionFull; best < conditionDown {
+			break
+		}
+	}
 	a.needsReserve = false
 }
 
 type planRules struct{ allowSharedNode, mayUseReserve bool }
 
-// refillPairs reports whether rules allow a placement in any pair of zones. The caller holds the mutex.
-func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) bool {
-	isPossible := false
+// refillPairs returns the condition of the best placement that rules allow in any pair of zones, which is that
+// of its worst write disk, or conditionDown if there is none. The caller holds the mutex.
+func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) condition {
+	best := conditionDown
 	for index, first := range snapshot.Zones {
 		for _, second := range snapshot.Zones[index+1:] {
 			zones := [2]string{first, second}
@@ -218,14 +223,14 @@ func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) bo
 				peers := slices.DeleteFunc(slices.Concat(a.standbys, a.creating), func(extent *openExtent) bool { return extent.zones != zones })
 				// Planning ranks every disk, and cannot improve on standbys whose disks are all healthy.
 				if len(a.selectByPenalty(peers, penaltyOwnZone, rules)) >= standbysPerPair {
-					isPossible = true
+					best = conditionHealthy
 					break
 				}
 				row := a.planRow(snapshot, zones, peers, rules)
 				if row == nil {
 					break
 				}
-				isPossible = true
+				best = min(best, a.getWorstCondition(snapshot, row.WriteDisks))
 				peers = a.selectByPenalty(peers, a.getPenalty(row, rules.mayUseReserve), rules)
 				if len(peers) >= standbysPerPair || len(a.creating) >= maxStandbys || rules.mayUseReserve && !a.needsReserve {
 					break
@@ -237,7 +242,15 @@ func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) bo
 			}
 		}
 	}
-	return isPossible
+	return best
+}
+
+func (a *allocator) getWorstCondition(snapshot *topology.Snapshot, disks []topology.DiskID) (worst condition) {
+	for _, id := range disks {
+		disk, _ := snapshot.FindDisk(id)
+		worst = max(worst, a.getCondition(disk, time.Now()))
+	}
+	return worst
 }
 
 func (a *allocator) selectByPenalty(extents []*openExtent, maxPenalty int, rules planRules) []*openExtent {

@@ -104,9 +104,11 @@ type ShardState struct {
 	// The shard never serves again, and waits for its left neighbor to absorb it.
 	IsFrozen bool `protobuf:"varint,7,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
 	// Absent for an initial shard.
-	Origin        *SplitOrigin `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Origin *SplitOrigin `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The origins of the parent, of its parent and so on, up to a fixed number.
+	AncestorOrigins []*SplitOrigin `protobuf:"bytes,9,rep,name=ancestor_origins,json=ancestorOrigins,proto3" json:"ancestor_origins,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -191,6 +193,13 @@ func (x *ShardState) GetIsFrozen() bool {
 func (x *ShardState) GetOrigin() *SplitOrigin {
 	if x != nil {
 		return x.Origin
+	}
+	return nil
+}
+
+func (x *ShardState) GetAncestorOrigins() []*SplitOrigin {
+	if x != nil {
+		return x.AncestorOrigins
 	}
 	return nil
 }
@@ -1444,7 +1453,7 @@ var File_internal_journal_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\xc3\x02\n" +
+	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\x89\x03\n" +
 	"\n" +
 	"ShardState\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12'\n" +
@@ -1454,7 +1463,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x0estart_boundary\x18\x05 \x01(\x04R\rstartBoundary\x12!\n" +
 	"\fend_boundary\x18\x06 \x01(\x04R\vendBoundary\x12\x1b\n" +
 	"\tis_frozen\x18\a \x01(\bR\bisFrozen\x121\n" +
-	"\x06origin\x18\b \x01(\v2\x19.tyto.journal.SplitOriginR\x06origin\"T\n" +
+	"\x06origin\x18\b \x01(\v2\x19.tyto.journal.SplitOriginR\x06origin\x12D\n" +
+	"\x10ancestor_origins\x18\t \x03(\v2\x19.tyto.journal.SplitOriginR\x0fancestorOrigins\"T\n" +
 	"\vSplitOrigin\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1602,27 +1612,28 @@ var file_internal_journal_journal_proto_goTypes = []any{
 var file_internal_journal_journal_proto_depIdxs = []int32{
 	19, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
 	2,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
-	6,  // 2: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
-	3,  // 3: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
-	8,  // 4: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
-	0,  // 5: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
-	3,  // 6: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
-	1,  // 7: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
-	9,  // 8: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
-	1,  // 9: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	1,  // 10: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
-	13, // 11: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
-	12, // 12: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	19, // 13: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	17, // 14: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
-	1,  // 15: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	1,  // 16: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
-	1,  // 17: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 2: tyto.journal.ShardState.ancestor_origins:type_name -> tyto.journal.SplitOrigin
+	6,  // 3: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
+	3,  // 4: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
+	8,  // 5: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
+	0,  // 6: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
+	3,  // 7: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
+	1,  // 8: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
+	9,  // 9: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
+	1,  // 10: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
+	1,  // 11: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	13, // 12: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	12, // 13: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	19, // 14: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	17, // 15: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
+	1,  // 16: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
+	1,  // 17: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
+	1,  // 18: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }

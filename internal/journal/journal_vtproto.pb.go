@@ -43,6 +43,13 @@ func (m *ShardState) CloneVT() *ShardState {
 		copy(tmpContainer, rhs)
 		r.OutgoingVoters = tmpContainer
 	}
+	if rhs := m.AncestorOrigins; rhs != nil {
+		tmpContainer := make([]*SplitOrigin, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.AncestorOrigins = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -509,6 +516,23 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 	}
 	if !this.Origin.EqualVT(that.Origin) {
 		return false
+	}
+	if len(this.AncestorOrigins) != len(that.AncestorOrigins) {
+		return false
+	}
+	for i, vx := range this.AncestorOrigins {
+		vy := that.AncestorOrigins[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SplitOrigin{}
+			}
+			if q == nil {
+				q = &SplitOrigin{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1137,6 +1161,18 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.AncestorOrigins) > 0 {
+		for iNdEx := len(m.AncestorOrigins) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AncestorOrigins[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.Origin != nil {
 		size, err := m.Origin.MarshalToSizedBufferVT(dAtA[:i])
@@ -2389,6 +2425,12 @@ func (m *ShardState) SizeVT() (n int) {
 		l = m.Origin.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.AncestorOrigins) > 0 {
+		for _, e := range m.AncestorOrigins {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3106,6 +3148,40 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				m.Origin = &SplitOrigin{}
 			}
 			if err := m.Origin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorOrigins", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestorOrigins = append(m.AncestorOrigins, &SplitOrigin{})
+			if err := m.AncestorOrigins[len(m.AncestorOrigins)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -6091,6 +6167,40 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Origin = &SplitOrigin{}
 			}
 			if err := m.Origin.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorOrigins", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestorOrigins = append(m.AncestorOrigins, &SplitOrigin{})
+			if err := m.AncestorOrigins[len(m.AncestorOrigins)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

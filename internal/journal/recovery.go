@@ -83,18 +83,30 @@ func (g *group) findInDirectory() *topology.Shard {
 }
 
 // isNewerThanStart reports whether a replica that missed the split that created its shard can skip
-// recovery, for the same reason as one that applied the split.
+// recovery, for the same reason as one that applied the split. A shard is newer than each of its ancestors,
+// so the split that created any of them serves as well.
 func (g *group) isNewerThanStart() bool {
-	origin := g.state.GetOrigin()
-	if origin == nil || !g.recovery.isFirstReplica {
-		return false
-	}
+	return g.recovery.isFirstReplica && slices.ContainsFunc(g.state.listOrigins(), g.store.isSplitAfterStart)
+}
+
+func (s *Store) isSplitAfterStart(origin *SplitOrigin) bool {
 	split := position{origin.Term, origin.Index}
-	if floor, wasRemoved := g.store.removedFloors[origin.ParentId]; wasRemoved && comparePositions(split, floor) > 0 {
+	if floor, wasRemoved := s.removedFloors[origin.ParentId]; wasRemoved && comparePositions(split, floor) > 0 {
 		return true
 	}
-	parent := g.store.groups[origin.ParentId]
+	parent := s.groups[origin.ParentId]
 	return parent != nil && parent.recovery.isCommittedAfterStart(split)
+}
+
+// maxAncestorOrigins is the number of generations of splits that a store can miss and still skip recovery, besides the last.
+const maxAncestorOrigins = 16
+
+// listOrigins returns the splits that created the shard and its ancestors, the latest first.
+func (s *ShardState) listOrigins() []*SplitOrigin {
+	if s.GetOrigin() == nil {
+		return nil
+	}
+	return slices.Concat([]*SplitOrigin{s.Origin}, s.AncestorOrigins)
 }
 
 func (g *group) advanceRecovery() {

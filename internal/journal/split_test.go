@@ -117,6 +117,27 @@ func TestLeaderMeasuresSizeLoadAndMedianKey(t *testing.T) {
 	})
 }
 
+// The follower never has shard 2, which is split off, split itself and merged away while it receives nothing.
+func TestReplicaThatNeverHadTheParentCompletesABareMajority(t *testing.T) {
+	runCluster(t, shortLog, func(t *testing.T, c *testCluster) {
+		follower := c.getFollower()
+		for _, sender := range c.Nodes {
+			c.Network.SetConditions(sender.Name, follower.Name, rpc.Conditions{Loss: 1})
+		}
+		c.split(1, "g", 2)
+		c.split(2, "m", 3)
+		c.merge(1, 2)
+		c.putMany(1, "a", 1000, 1000)
+		time.Sleep(5 * time.Second)
+		for _, node := range c.listOthers(follower, c.WaitForLeader(1), c.WaitForLeader(3))[:4] {
+			c.Crash(node)
+		}
+		c.Network.Heal()
+		time.Sleep(5 * time.Second)
+		c.put(3, "z", "new")
+	})
+}
+
 func TestReplicaThatMissedASplitCompletesABareMajority(t *testing.T) {
 	for name, isParentMerged := range map[string]bool{"the parent exists": false, "the parent was merged": true} {
 		t.Run(name, func(t *testing.T) {

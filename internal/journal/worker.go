@@ -176,7 +176,8 @@ func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
 	state := w.group.state
 	return &ShardState{
 		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
-		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen, Origin: state.Origin,
+		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen,
+		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins,
 	}
 }
 

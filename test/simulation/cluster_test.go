@@ -145,8 +145,9 @@ func (c *cluster) getNormalConditions() rpc.Conditions {
 }
 
 // isPebblePath selects the files that must not be slowed: Pebble holds mutexes while it waits for them.
+// When it opens a database, it also looks up obsolete files by their bare names, which Tyto never does.
 func isPebblePath(path string) bool {
-	return strings.Contains(path, "/state") || strings.Contains(path, "/snapshots")
+	return strings.HasPrefix(path, "MANIFEST-") || strings.HasPrefix(path, "OPTIONS-") || strings.Contains(path, "/state") || strings.Contains(path, "/snapshots")
 }
 
 // start does nothing if the machine is up.

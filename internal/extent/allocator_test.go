@@ -1,0 +1,45 @@
+package extent
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func TestZoneThatReturnsDuringARefillDoesNotMakeTheClusterFull(t *testing.T) {
+	clusterMap := &topology.Map{Version: 1, Epoch: 1}
+	for id := uint32(1); id <= 4; id++ {
+		clusterMap.Nodes = append(clusterMap.Nodes, &topology.Node{Id: id, Zone: fmt.Sprint(id % 2), Disks: []*topology.Disk{{Id: id}}})
+	}
+	view := topology.NewView(1, clusterMap)
+	transport, err := rpc.NewTransport(rpc.Config{Network: rpc.NewMemoryNetwork().Host("node"), ListenAddress: "node", Token: "test"})
+	require.NoError(t, err)
+	defer transport.Close()
+	writer := &Writer{config: WriterConfig{View: view, Clock: clock.NewSimulated()}, health: newHealthTracker(NewClient(transport, view))}
+	a := newAllocator(writer)
+	a.creating = slices.Repeat([]*openExtent{{}}, maxStandbys) // A refill then only plans.
+
+	var isDone atomic.Bool
+	var changes sync.WaitGroup
+	defer changes.Wait()
+	defer isDone.Store(true)
+	changes.Go(func() {
+		for !isDone.Load() {
+			writer.health.markDisk(1, conditionDown, time.Hour)
+			writer.health.markDisk(1, conditionDown, 0)
+		}
+	})
+	for attempt := range 20_000 {
+		a.refill()
+		require.False(t, a.isFull, "refill %d", attempt)
+	}
+}

@@ -113,6 +113,18 @@ answer, and the second if they do not, which also marked the replica as incomple
 unit without a reachable source would have given the same status. The store now reports what it saw: a unit that it read and could not verify.
 Real damage behind a read that timed out is overwritten with verified bytes, and goes uncounted.
 
+## 507 from a cluster that was nearly empty
+
+On 12 machines, 13 PUTs got `507 InsufficientStorage` during faults, with every disk over 90% free. A client retries a 503, and may not retry that. The
+allocator tried a placement without the reserve, then with it, and took the second's success for proof that the disks were full. A zone that became
+reachable between the two gave the same result. That this caused the 13 is inferred. `TestZoneThatReturnsDuringARefillDoesNotMakeTheClusterFull` hit
+the race within 14,000 refills in 5 of 5 runs. The cluster now counts as full only if the best placement includes a disk that is full.
+
+## A simulation seed deadlocked
+
+In seed 72535, Pebble called `Stat` with the bare name of an obsolete manifest while it held its mutex. The simulation spares Pebble's files from stalls by
+their directory, because virtual time cannot advance while a goroutine waits for a mutex. It now spares those two kinds of bare names too.
+
 ## The race detector did not run in CI
 
 A Go configuration file with `CGO_ENABLED=0` made `go test -race` exit at once. Local runs of `.ci/run` had set `GOENV=off`, which hid exactly that. The step

@@ -17,7 +17,10 @@ directed tests had found neither.
 3. One simulation seed in 210 still ended that way: a survivor had missed the split and got the new shard by
    snapshot. The shard's state now names the entry that created it, so the same comparison applies. One seed in
    5,000 then had the parent merged away first, so a store remembers the floors of the replicas that it removes.
-   A store that never had the parent must still poll.
+   A store that never had the parent still had to poll, and seed 72575 hit that: it missed two splits and a merge, and then a zone and a journal
+   disk were lost. A shard is newer than each of its ancestors, so its state now also names the entries that created the last 16 of them, and any one serves.
+   `TestReplicaThatNeverHadTheParentCompletesABareMajority` failed 5 of 5 runs before, and passes 20 of 20. The first attempt failed too, because each
+   applied entry copies the state field by field. A store that had none of those ancestors must still poll.
 
 A split flushes the memtable before the new shard starts. That costs a pause (a full memtable took 150 to
 180 ms to flush) and spares the replay a log that belongs to no replica.

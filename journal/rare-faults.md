@@ -102,6 +102,10 @@ That wait had a fault of its own, which a review predicted and `TestRebuildDoesN
 is alive, but out of the admin node's reach, looks recently leaderless for ever, and the command reported it as a failed rebuild. A shard that looked so
 before the first rebuild too, and looks so to every survivor, is now left out, as it is from the list. Without the second condition, a survivor that kept restarting hid a lost shard. The command still waits 20 s for it.
 
+A shard that was rebuilt with a single voter never had a leader again once that voter restarted, and the command did not list it, since no voter was missing.
+Letting the voter finish recovery alone was rejected: its disk may have been rolled back to before other voters were added. The command now lists
+such a shard, and a rebuild completes the recovery of an only voter, which a survivor that had restarted before the first rebuild needed too (`TestOnlyVoterIsRebuiltAgainAfterItsRestart`).
+
 ## Scrub took a timeout for damage
 
 In the [run on 12 machines](promise-test.md#runs-on-commit-2511657), a node logged a repaired replica just after a pause of 16 s. Twelve pauses of real

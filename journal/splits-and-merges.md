@@ -21,6 +21,8 @@ directed tests had found neither.
    disk were lost. A shard is newer than each of its ancestors, so its state now also names the entries that created the last 16 of them, and any one serves.
    `TestReplicaThatNeverHadTheParentCompletesABareMajority` failed 5 of 5 runs before, and passes 20 of 20. The first attempt failed too, because each
    applied entry copies the state field by field. A store that had none of those ancestors must still poll.
+   A review showed one way to defeat the comparison, for a parent as for an ancestor: a store is rolled back to before a `tyto recover`, and takes its floor
+   from the old majority, which is running again. That violates the command's stated condition and already splits the shard's history, so it is left.
 
 A split flushes the memtable before the new shard starts. That costs a pause (a full memtable took 150 to
 180 ms to flush) and spares the replay a log that belongs to no replica.

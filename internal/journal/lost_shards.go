@@ -182,8 +182,8 @@ func assessShard(state *ShardState, surveys []surveyedReplica) (shard LostShard,
 	}
 	for _, voters := range [][]topology.StoreID{state.Shard.Voters, state.OutgoingVoters} {
 		count := len(slices.DeleteFunc(slices.Clone(voters), func(voter topology.StoreID) bool { return !slices.Contains(shard.Survivors, voter) }))
-		// A bare majority is lost too, once one of it has restarted (I3).
-		isLost = isLost || count < len(voters) && count <= len(voters)/2+1
+		// A bare majority is lost too, once one of it has restarted (I3). So is an only voter, which has none to poll.
+		isLost = isLost || count < len(voters) && count <= len(voters)/2+1 || len(state.Shard.Voters) == 1
 		shard.MayLoseWrites = shard.MayLoseWrites || 2*count < len(voters)
 	}
 	return shard, isLost

@@ -114,7 +114,13 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 		}
 		g.logger.Warn("rebuilt the shard with a new membership", "last_index", previous.AppliedIndex, "voters", state.Shard.Voters)
 	}
-	store.update(func() { g.state, g.rebuild = state, nil })
+	store.update(func() {
+		g.state, g.rebuild = state, nil
+		// An only voter has none to poll (I3). Its term and log are now beyond anything that it promised before.
+		if task.isRebuilt && len(state.Shard.Voters) == 1 {
+			g.recovery.isComplete, g.recovery.floor = true, position{state.AppliedTerm, state.AppliedIndex}
+		}
+	})
 	return w.openMachine()
 }
 

@@ -146,6 +146,26 @@ func TestRebuildDoesNotReportAShardWhoseLeaderItCannotReach(t *testing.T) {
 	})
 }
 
+func TestOnlyVoterIsRebuiltAgainAfterItsRestart(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		survivor := c.Nodes[0]
+		c.put(1, "key", "value")
+		time.Sleep(time.Second)
+		for _, node := range c.listOthers(survivor) {
+			c.Crash(node)
+		}
+		c.rebuildAll(survivor)
+		c.put(1, "key", "new")
+		require.Empty(t, c.findLostShards(survivor))
+
+		c.Crash(survivor)
+		c.Restart(survivor)
+		require.Len(t, c.findLostShards(survivor), 1)
+		c.rebuildWithoutLoss(survivor, 1)
+		c.requireValue(1, "key", "new")
+	})
+}
+
 func (c *testCluster) rebuildWithoutLoss(from *node, expectedCount int) {
 	c.test.Helper()
 	outcomes := journal.RebuildLostShards(c.test.Context(), from.Transport, from.View, func(lost journal.LostShard) bool { return !lost.MayLoseWrites })

@@ -131,7 +131,7 @@ a gap, whose nodes were drawn with seeds 9301 to 9303. They ended 100 s before t
 
 ## Runs on commit `311e2ae`
 
-`docs/guarantees.md` has the counts. The faults on 12 machines were three fixed schedules without a gap, whose nodes were drawn with seeds 9401 to 9403.
+`docs/guarantees.md` had the counts. The faults on 12 machines were three fixed schedules without a gap, whose nodes were drawn with seeds 9401 to 9403.
 They ended about 100 s before the loads. The longest availability gap of a probed key was 8.7 s. No node exited, or logged an error, a damaged or
 repaired replica, or a repair that keeps failing.
 
@@ -149,7 +149,7 @@ their machines lacked the Go modules.
 
 ## Runs on commit `2ed9831`
 
-`docs/guarantees.md` has the counts. The faults on 12 machines were three fixed schedules without a gap, whose nodes were drawn with seeds 9501 to 9503.
+The promise test passed 16 rounds with `-power-loss`, and 42 runs of one round. The faults on 12 machines were three fixed schedules without a gap, whose nodes were drawn with seeds 9501 to 9503.
 They ended 100 s before the loads. The longest availability gap of a probed key was 10.8 s. No node exited, or logged an error, a damaged or
 repaired replica, or a repair that keeps failing. [Six partial partitions](partial-partitions.md#the-fix) then failed no request.
 
@@ -164,3 +164,20 @@ The second start was in a network namespace.
 | The final scrub removed no orphan, and a second one a minute later removed five. | Listings before and after it differ by exactly five files: the empty `.fence` files of one extent, on the five nodes that counted one each. Compaction deleted no extent meanwhile. So scrub counts the fences of a deleted row as orphans. | Harmless. The disks held 5,100 fences then, and 70 eight minutes later. Such fences could explain the 375 on `311e2ae`, whose files were not listed. Compaction deleted 12 extents around the first scrub and added no orphan, which does not support the guess of a race with it. |
 | A returning replica lengthened a sealed extent 190 times under the 105 faults, and 7 times afterwards. | Presumably as on `311e2ae`. | The read-back missed nothing. |
 | 55,238 requests failed, against 221,390. | The schedules differ. 28,456 were 403s, under clock steps of an hour. | Allowed. |
+
+## Runs on commit `adcd4d5`
+
+This commit fixes the three defects above, and `docs/guarantees.md` has the counts. No run failed, and none was repeated. The promise test shared its machine with `.ci/run`,
+on separate cores and in its own network namespace. The faults on 12 machines were three new schedules without a gap, with as many of each kind as before, whose nodes were
+drawn with seeds 9601 to 9603. They ended about 100 s before the loads. No node exited, or logged an error, a damaged or repaired replica, or a repair that keeps failing.
+The 42 runs of one round and the six partial partitions were not repeated. `7ceee85` changed `tyto recover` while the runs went on, so they do not cover it.
+
+| observation | reading |
+|---|---|
+| Seeds 72535 and 72575 pass, with the other 2,998. | A seed need not take the same course after a change of the code. The [directed test](splits-and-merges.md#splits-conflict-with-restart-recovery) is the stronger evidence for 72575. |
+| No request got 507, against 13. | Consistent with [the fix](rare-faults.md#507-from-a-cluster-that-was-nearly-empty), in one run with other schedules. |
+| 89,049 requests failed, against 55,238. | The schedules differ. The 403s rose from 28,456 to 55,118. |
+| The longest availability gap of a probed key was 15.0 s, against 10.8 s. | Inferred: one zone was isolated while another was paused, which removed the majority for 14 s. |
+| Compaction logged 530 warnings. One said that an extent had no verified copy of 48 bytes. | That one names unreachable disks, and a zone was powered off then. The others name an unreachable peer, disk or shard, a timeout, or a row that changed during the evacuation. |
+| The final scrub removed six orphans, and repaired nothing. | Not traced. The status was healthy before and after it. |
+| A returning replica lengthened a sealed extent 161 times. | Presumably as on `311e2ae`. The read-back missed nothing. |

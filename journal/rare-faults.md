@@ -134,6 +134,12 @@ their directory, because virtual time cannot advance while a goroutine waits for
 A Go configuration file with `CGO_ENABLED=0` made `go test -race` exit at once. Local runs of `.ci/run` had set `GOENV=off`, which hid exactly that. The step
 now enables cgo itself, and the script is checked without any override.
 
+## Process tests passed from the cache after a change of the server
+
+Go caches a result by the test binary, and these tests build the server at run time. A blank import was meant to tie the two together, but the linker
+drops unreachable code, so a change within the journal left the test binary identical and `test/cluster` printed `(cached)`. The test binaries now reference
+the server's entry point. A run with an empty cache was never affected.
+
 ## Tests that failed by chance
 
 The tests of `internal/` were also repeated: 2,630 runs of a package on 1, 2 and 4 threads, and then over 450 with the race detector, of which none failed.

@@ -24,7 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/admin"
-	_ "github.com/tyto-store/tyto/internal/cli" // Makes a change to the server invalidate cached test results.
+	"github.com/tyto-store/tyto/internal/cli"
 	"github.com/tyto-store/tyto/internal/devcluster"
 )
 
@@ -46,6 +46,8 @@ var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA
 
 // Main builds the executable, runs the tests and returns the exit code.
 func Main(m *testing.M) int {
+	// Go caches a result by the test binary, so that must contain the server's code. The linker drops an unused import.
+	_ = fmt.Sprintf("%p", cli.Run)
 	if Binary = os.Getenv(BinaryVariable); Binary != "" {
 		return m.Run()
 	}

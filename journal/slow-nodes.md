@@ -154,3 +154,13 @@ responses ends. Test: `TestOneOutlierMarksARecoveredDiskOnlyDuringItsProbation`.
 25 s apart. Counting only ticks with writes would not help under a light background load. The healthy time that ends the
 cooldown now doubles with each handover of a series, which gives three in six. The cost is that a third unconfirmed fault within
 20 minutes can wait 40 s or more. Test: `TestBurstsThatSlowEveryLeaderCauseFewerAndFewerHandovers`.
+
+## After zone silence
+
+Both scripts ran again on `7ceee85`, on a host whose reference GET p99 drifted between 2.4 and 14 ms. No run had an error other than SlowDown, or a wrong answer.
+
+- Overload, three runs: 112 to 134% of the peak, no election, at most 889 MiB. The peak was only 93,000 to 100,000 requests/s, against 137,000 to 149,000
+  on a quiet host. No older commit alternated with it, so the host is the likely cause, but not a proven one.
+- Slow nodes, one run of all scenarios: two exceeded 2×. A leader with +2 ms gave 2.1× for GET, and one stopped for 5 ms of 10 gave 2.8×.
+- Those two, three times in alternation with `e56e85f`: the highest median ratios were 1.4× and 1.1×, against 1.4× and 1.3×, and no run exceeded 1.9×.
+  The onset of the stopped leader was worse, at 4.5× (worst 5.8×) against 2.3× (2.4×). That is not explained.

@@ -23,12 +23,14 @@ linters:
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
         storage:
           list-mode: lax
           files: ["**/internal/journal/**", "**/internal/extent/**", "**/internal/coherence/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology
@@ -38,6 +40,7 @@ linters:
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology
@@ -51,6 +54,7 @@ linters:
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology
@@ -64,6 +68,7 @@ linters:
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/topology
             - github.com/tyto-store/tyto/internal/object
             - github.com/tyto-store/tyto/internal/sigv4

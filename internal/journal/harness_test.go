@@ -321,3 +321,12 @@ func sumCounters(test testing.TB, registry *prometheus.Registry) map[string]floa
 	}
 	return counters
 }
+
+func (c *testCluster) listZoneNodes(zone byte) (nodes []*node) {
+	for _, candidate := range c.Nodes {
+		if candidate.Name[0] == zone {
+			nodes = append(nodes, candidate)
+		}
+	}
+	return nodes
+}

@@ -1232,223 +1232,6 @@ func (x *MergeResponse) GetSuccessor() *topology.Shard {
 	return nil
 }
 
-type SurveyResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Store    uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
-	Replicas []*ReplicaSurvey       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// True for RecoveryWait after the store has started (I3).
-	IsPassive     bool `protobuf:"varint,3,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SurveyResponse) Reset() {
-	*x = SurveyResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SurveyResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SurveyResponse) ProtoMessage() {}
-
-func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
-func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *SurveyResponse) GetStore() uint64 {
-	if x != nil {
-		return x.Store
-	}
-	return 0
-}
-
-func (x *SurveyResponse) GetReplicas() []*ReplicaSurvey {
-	if x != nil {
-		return x.Replicas
-	}
-	return nil
-}
-
-func (x *SurveyResponse) GetIsPassive() bool {
-	if x != nil {
-		return x.IsPassive
-	}
-	return false
-}
-
-type ReplicaSurvey struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	State     *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// The time since the replica last led or heard from a leader, or since it started. It is 0 only on a leader.
-	LeaderlessNanoseconds int64 `protobuf:"varint,5,opt,name=leaderless_nanoseconds,json=leaderlessNanoseconds,proto3" json:"leaderless_nanoseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
-}
-
-func (x *ReplicaSurvey) Reset() {
-	*x = ReplicaSurvey{}
-	mi := &file_internal_journal_journal_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplicaSurvey) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplicaSurvey) ProtoMessage() {}
-
-func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplicaSurvey.ProtoReflect.Descriptor instead.
-func (*ReplicaSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *ReplicaSurvey) GetState() *ShardState {
-	if x != nil {
-		return x.State
-	}
-	return nil
-}
-
-func (x *ReplicaSurvey) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ReplicaSurvey) GetLastTerm() uint64 {
-	if x != nil {
-		return x.LastTerm
-	}
-	return 0
-}
-
-func (x *ReplicaSurvey) GetLastIndex() uint64 {
-	if x != nil {
-		return x.LastIndex
-	}
-	return 0
-}
-
-func (x *ReplicaSurvey) GetLeaderlessNanoseconds() int64 {
-	if x != nil {
-		return x.LeaderlessNanoseconds
-	}
-	return 0
-}
-
-// RebuildRequest makes a replica the origin of a new membership.
-type RebuildRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	ToStore uint64                 `protobuf:"varint,1,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
-	ShardId uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Voters  []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// The replica may have missed splits and merges. These are the newest known states of the next shard
-	// in key order, if there is one, and of the shard itself.
-	Next          *ShardState `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
-	Newest        *ShardState `protobuf:"bytes,5,opt,name=newest,proto3" json:"newest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RebuildRequest) Reset() {
-	*x = RebuildRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RebuildRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RebuildRequest) ProtoMessage() {}
-
-func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
-func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *RebuildRequest) GetToStore() uint64 {
-	if x != nil {
-		return x.ToStore
-	}
-	return 0
-}
-
-func (x *RebuildRequest) GetShardId() uint64 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *RebuildRequest) GetVoters() []uint64 {
-	if x != nil {
-		return x.Voters
-	}
-	return nil
-}
-
-func (x *RebuildRequest) GetNext() *ShardState {
-	if x != nil {
-		return x.Next
-	}
-	return nil
-}
-
-func (x *RebuildRequest) GetNewest() *ShardState {
-	if x != nil {
-		return x.Newest
-	}
-	return nil
-}
-
 var File_internal_journal_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journal_proto_rawDesc = "" +
@@ -1545,25 +1328,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"`\n" +
 	"\rMergeResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x122\n" +
-	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\"~\n" +
-	"\x0eSurveyResponse\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\x04R\x05store\x127\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\x12\x1d\n" +
-	"\n" +
-	"is_passive\x18\x03 \x01(\bR\tisPassive\"\xc6\x01\n" +
-	"\rReplicaSurvey\x12.\n" +
-	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\x125\n" +
-	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\"\xbe\x01\n" +
-	"\x0eRebuildRequest\x12\x19\n" +
-	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
-	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12,\n" +
-	"\x04next\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\x04next\x120\n" +
-	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newest*{\n" +
+	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor*{\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -1586,7 +1351,7 @@ func file_internal_journal_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_journal_journal_proto_goTypes = []any{
 	(Kind)(0),                // 0: tyto.journal.Kind
 	(*ShardState)(nil),       // 1: tyto.journal.ShardState
@@ -1604,13 +1369,10 @@ var file_internal_journal_journal_proto_goTypes = []any{
 	(*Row)(nil),              // 13: tyto.journal.Row
 	(*MergeRequest)(nil),     // 14: tyto.journal.MergeRequest
 	(*MergeResponse)(nil),    // 15: tyto.journal.MergeResponse
-	(*SurveyResponse)(nil),   // 16: tyto.journal.SurveyResponse
-	(*ReplicaSurvey)(nil),    // 17: tyto.journal.ReplicaSurvey
-	(*RebuildRequest)(nil),   // 18: tyto.journal.RebuildRequest
-	(*topology.Shard)(nil),   // 19: tyto.topology.Shard
+	(*topology.Shard)(nil),   // 16: tyto.topology.Shard
 }
 var file_internal_journal_journal_proto_depIdxs = []int32{
-	19, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
+	16, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
 	2,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
 	2,  // 2: tyto.journal.ShardState.ancestor_origins:type_name -> tyto.journal.SplitOrigin
 	6,  // 3: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
@@ -1624,16 +1386,12 @@ var file_internal_journal_journal_proto_depIdxs = []int32{
 	1,  // 11: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
 	13, // 12: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
 	12, // 13: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	19, // 14: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	17, // 15: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
-	1,  // 16: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	1,  // 17: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
-	1,  // 18: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 14: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }
@@ -1647,7 +1405,7 @@ func file_internal_journal_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journal_proto_rawDesc), len(file_internal_journal_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

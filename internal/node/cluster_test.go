@@ -125,3 +125,38 @@ func (c *testCluster) readObject(name, bucket, key string) (object.GetOutput, []
 	require.NoError(c.t, err, key)
 	return output, body
 }
+
+var zoneA, zoneB, zoneC = nineNodes[0:3], nineNodes[3:6], nineNodes[6:9]
+
+func (c *testCluster) stopNodes(names []string) (configs []Config) {
+	for _, name := range names {
+		configs = append(configs, c.stopNode(name))
+	}
+	return configs
+}
+
+// startNodes starts each node on a copy of its disks, so configs can serve again as snapshots.
+func (c *testCluster) startNodes(configs []Config) {
+	for _, config := range configs {
+		c.startNode(cloneDisks(config))
+	}
+}
+
+func (c *testCluster) addGateway(name string) {
+	config := c.newConfig(name)
+	config.Disks, config.JournalDisk = nil, nil
+	c.addNode(config)
+}
+
+func (c *testCluster) getClock(name string) *clock.Simulated {
+	return c.nodes[name].config.Clock.(*clock.Simulated)
+}
+
+// getContentOrError returns the body of a small object, or the text of the error.
+func (c *testCluster) getContentOrError(name, bucket, key string) string {
+	output, err := c.getObjects(name).GetObject(c.t.Context(), object.GetInput{Bucket: bucket, Key: key})
+	if err != nil {
+		return "error: " + err.Error()
+	}
+	return string(output.Data)
+}

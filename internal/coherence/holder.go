@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // Holder is a gateway's side of the lease protocol for one shard. It is safe for concurrent use.
@@ -66,17 +67,23 @@ func (h *Holder) Renew(update *SessionUpdate, sendTime clock.Instant, granted []
 	defer h.mutex.Unlock()
 	current := h.invalidateLocked(update)
 	// I8: after a gap, the renewal would revive a lease whose invalidation was lost.
-	if current == nil || current.processed < update.Sequence {
+	if current == nil || current.processed < update.Sequence && !failpoint.IsEnabled("renew-after-gap") {
 		return
 	}
 	// I6: the leader's clock may run fast and this one slow, so the drift margin applies twice.
 	duration := clock.Shorten(clock.Shorten(time.Duration(update.LeaseNanoseconds)))
+	if failpoint.IsEnabled("omit-drift-margin") {
+		duration = time.Duration(update.LeaseNanoseconds)
+	}
 	if expiry := sendTime.Add(duration); duration > 0 && int64(expiry) > current.expiry.Load() {
+		if failpoint.IsEnabled("keep-expired-leases") {
+			expiry = expiry.Add(time.Hour)
+		}
 		current.expiry.Store(int64(expiry))
 		current.renewalTime.Store(int64(sendTime.Add(duration / 2)))
 	}
 	// I8: a later invalidation, which may be for one of these keys, has overtaken the grants.
-	if current.newest > update.Sequence {
+	if current.newest > update.Sequence && !failpoint.IsEnabled("accept-overtaken-grant") {
 		return
 	}
 	for _, lease := range granted {
@@ -102,7 +109,7 @@ func (h *Holder) invalidateLocked(update *SessionUpdate) *session {
 		case firstSequence+uint64(index) <= current.processed:
 		case hash == allKeys:
 			current.revokeAll()
-		default:
+		case !failpoint.IsEnabled("ignore-invalidations"):
 			current.revoke(hash)
 		}
 	}

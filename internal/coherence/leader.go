@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // minimumQuietPeriod is how long after a write a key gets no lease. It limits a key to one round of
@@ -114,6 +115,9 @@ func (l *Leader) Renew(address string, state *SessionState, questions []Question
 	}
 	update := l.holders.buildUpdate(session, 0)
 	update.LeaseNanoseconds = int64(leaseExpiry.Sub(now))
+	if failpoint.IsEnabled("outlast-leader-lease") {
+		update.LeaseNanoseconds += int64(time.Second)
+	}
 	return update, l.holders.takeInvalidations()
 }
 
@@ -137,7 +141,9 @@ func (l *Leader) BeginWrite(hashes []uint64, resume func()) (invalidations []Inv
 			}
 			l.holders.invalidateKey(hash, now)
 		}
-		write = l.holders.addWaiter(hash, write, resume)
+		if !failpoint.IsEnabled("write-without-waiting-for-holders") {
+			write = l.holders.addWaiter(hash, write, resume)
+		}
 	}
 	return l.holders.takeInvalidations(), write == nil
 }

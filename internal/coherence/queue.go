@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 const (
@@ -59,12 +60,17 @@ type Queue[Record any] struct {
 	inFlightCount    int
 	lastSendTime     clock.Instant
 	isFlushScheduled bool
+	// sent is the batch in flight that the failpoint join-sent-validation shares.
+	sent *Batch[Record]
 }
 
 // Add requests a validation. Its result is batch.Validations[index] once batch.Done is closed.
 func (q *Queue[Record]) Add(validation Validation[Record], now clock.Instant) (batch *Batch[Record], index int, action Action[Record]) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.sent != nil && len(q.sent.Validations) > 0 && q.sent.Validations[0].Key == validation.Key {
+		return q.sent, 0, Action[Record]{}
+	}
 	batch = q.openLocked()
 	batch.isUrgent = batch.isUrgent || !validation.Cached.IsHot(now)
 	for ; index < len(batch.Validations); index++ {
@@ -91,6 +97,7 @@ func (q *Queue[Record]) Finish(now clock.Instant) Action[Record] {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.inFlightCount--
+	q.sent = nil
 	return q.decideLocked(now)
 }
 
@@ -135,5 +142,8 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 	}
 	q.open, q.lastSendTime, batch.SendTime = nil, now, now
 	q.inFlightCount++
+	if failpoint.IsEnabled("join-sent-validation") {
+		q.sent = batch
+	}
 	return Action[Record]{Send: batch}
 }

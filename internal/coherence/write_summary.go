@@ -1,6 +1,9 @@
 package coherence
 
-import "github.com/tyto-store/tyto/internal/clock"
+import (
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
+)
 
 // writeSlotCount trades memory (12 bytes a slot) against storage reads: a write to any key of a slot
 // makes the leader read that slot's other keys from storage once more for each gateway.
@@ -36,7 +39,7 @@ func (w *writeSummary) reset() {
 // isUnchangedSince reports whether no write to the key is in progress or has finished after time.
 func (w *writeSummary) isUnchangedSince(hash uint64, time clock.Instant) bool {
 	slot := hash % writeSlotCount
-	return time >= w.oldestValidTime && w.pendingCounts[slot] == 0 && w.finishTimes[slot] <= time
+	return time >= w.oldestValidTime && (w.pendingCounts[slot] == 0 || failpoint.IsEnabled("lease-during-write")) && w.finishTimes[slot] <= time
 }
 
 func (w *writeSummary) getLastWriteTime(hash uint64) clock.Instant {

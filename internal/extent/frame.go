@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math/bits"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // A frame is a header, the payload in blocks, and the owner's key. Each of these units ends with
@@ -82,6 +84,9 @@ func appendUnit[T []byte | string](buffer []byte, seed uint32, content T) []byte
 // verifyUnit reports whether unit ends with the checksum of its other bytes.
 func verifyUnit(unit []byte, seed uint32) bool {
 	end := len(unit) - checksumSize
+	if failpoint.IsEnabled("skip-checksums") {
+		return end >= 0
+	}
 	return end >= 0 && crc32.Update(seed, castagnoli, unit[:end]) == binary.LittleEndian.Uint32(unit[end:])
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -316,6 +317,9 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	latency := time.Since(attempt.startedAt)
 	attempt.acknowledged = append(attempt.acknowledged, result.disk)
 	attempt.latencies = append(attempt.latencies, latency)
+	if failpoint.IsEnabled("acknowledge-three-copies") && len(attempt.acknowledged) == writeReplicaCount-1 && !attempt.extent.hasOutlivedLease() {
+		return true, nil
+	}
 	if len(attempt.acknowledged) < writeReplicaCount {
 		// The replicas that have answered show what the current load allows.
 		attempt.hedgeAt = attempt.startedAt.Add(max(l.getMinHedgeDelay(), 4*latency))

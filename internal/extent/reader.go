@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -274,6 +275,9 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 	}
 	hedgeDelay := min(hedgeFactor*time.Duration(meanLatency.Load())+margin, maxHedgeDelay)
 	startedAt := time.Now()
+	if failpoint.IsEnabled("read-from-one-zone") {
+		disks = disks[:min(2, len(disks))]
+	}
 	disks, bypassed := r.rankReplicas(disks, blocks.segment, startedAt)
 	if bypassed != 0 && isSmall {
 		r.probeReplica(bypassed, request, startedAt)

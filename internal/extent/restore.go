@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -35,6 +36,9 @@ type restorer struct {
 
 // serveRestore is one step of copying a new replica, completing a short one, or scrubbing one.
 func (s *Store) serveRestore(ctx context.Context, target *volume, request *RestoreRequest, response *ReplicaResponse) error {
+	if failpoint.IsEnabled("never-copy-replicas") {
+		return ErrUnavailable
+	}
 	id := ID(request.ExtentId)
 	if err := errors.Join(checkAligned(request.Offset, request.Length), target.checkPrefix(id, request.Offset)); err != nil {
 		return err

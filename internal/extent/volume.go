@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 const (
@@ -168,6 +169,9 @@ func (v *volume) write(id ID, offset int64, data []byte, level syncLevel) error 
 			data = append((*buffer)[:0], data...)
 		}
 		_, err = file.WriteAt(data, offset)
+	}
+	if failpoint.IsEnabled("skip-extent-fsync") && level.data {
+		level.data, level.name = false, false
 	}
 	if err == nil && level.data {
 		err = file.SyncData()

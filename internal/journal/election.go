@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -85,7 +86,8 @@ func (g *group) advanceElection() {
 }
 
 func (g *group) mayCampaign() bool {
-	return g.recovery.isCurrentEnough(g.log.getLast()) && g.isMember() && !g.needsSnapshot // I3
+	isCurrentEnough := g.recovery.isCurrentEnough(g.log.getLast()) || failpoint.IsEnabled("campaign-below-floor")
+	return isCurrentEnough && g.isMember() && !g.needsSnapshot // I3
 }
 
 func (g *group) startCandidacy() {
@@ -133,17 +135,19 @@ func (g *group) acceptVoteRequest(message *Message) bool {
 		_ = g.node.ForgetLeader()
 		g.processReady(nil)
 	}
-	return g.recovery.isCurrentEnough(position{message.LogTerm, message.Index}) // I3
+	return g.recovery.isCurrentEnough(position{message.LogTerm, message.Index}) || failpoint.IsEnabled("vote-below-floor") // I3
 }
 
 func (g *group) acceptVoteResponse(message *Message) bool {
 	if g.role != raft.StateCandidate || message.Term != g.log.term || message.Reject {
 		return true
 	}
-	if g.isTooOld(g.election.candidateSince) {
+	if g.isTooOld(g.election.candidateSince) && !failpoint.IsEnabled("count-old-vote") {
 		return false
 	}
-	g.noteSilence(time.Duration(message.SilenceNanoseconds))
+	if !failpoint.IsEnabled("ignore-voter-contact") {
+		g.noteSilence(time.Duration(message.SilenceNanoseconds))
+	}
 	return true
 }
 

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -218,7 +219,7 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	if isFromLeader {
 		g.election.lastHeard, g.recovery.lastSender = g.store.now, from
 	}
-	if !g.recovery.isComplete {
+	if !g.recovery.isComplete && !failpoint.IsEnabled("answer-during-recovery") {
 		return // I3
 	}
 	isAccepted := true
@@ -237,6 +238,9 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	converted := message.convertToRaft(from, g.store.ID())
 	if message.isRaft(raftpb.MsgHeartbeat) {
 		converted.Commit = new(min(message.Commit, g.recovery.getVerifiedIndex(message.Term))) // I3
+		if failpoint.IsEnabled("commit-unverified-entries") {
+			converted.Commit = new(min(message.Commit, g.log.getLast().index))
+		}
 	}
 	_ = g.node.Step(converted) // It refuses only responses from stores that are not members.
 	g.processReady(message)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // maxWaitingActions bounds the Raft responses that wait for a stalled log. Raft tolerates their loss.
@@ -39,7 +41,7 @@ func (g *group) enqueueRecord(entries []*raftpb.Entry, isReset bool) {
 
 // runAfterSync runs action once every queued record is durable.
 func (q *logQueue) runAfterSync(action func()) {
-	if len(q.records) == 0 && !q.isWriting {
+	if len(q.records) == 0 && !q.isWriting || failpoint.IsEnabled("acknowledge-unwritten-entry") {
 		action()
 	} else {
 		q.actions = append(q.actions, action)

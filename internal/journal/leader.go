@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -115,7 +116,9 @@ func (g *group) listUncommitted() []appendTime {
 // isEstablished reports whether the leader has satisfied I4.
 func (g *group) isEstablished() bool {
 	l := g.leadership
-	return g.store.now >= l.serveAfter && g.state.AppliedIndex >= l.firstIndex && g.replica != nil
+	haveLeasesEnded := g.store.now >= l.serveAfter || failpoint.IsEnabled("serve-during-earlier-lease")
+	hasApplied := g.state.AppliedIndex >= l.firstIndex || failpoint.IsEnabled("serve-before-first-entry")
+	return haveLeasesEnded && hasApplied && g.replica != nil
 }
 
 func (g *group) isLive(f *follower) bool {
@@ -124,7 +127,7 @@ func (g *group) isLive(f *follower) bool {
 
 // checkLeaderDeadlines resigns, and returns false, if an acknowledgment has become too old to count (I3).
 func (g *group) checkLeaderDeadlines() bool {
-	if uncommitted := g.listUncommitted(); len(uncommitted) > 0 && g.isTooOld(uncommitted[0].time) {
+	if uncommitted := g.listUncommitted(); len(uncommitted) > 0 && g.isTooOld(uncommitted[0].time) && !failpoint.IsEnabled("count-old-acknowledgment") {
 		g.resign(0, "an entry is not committed in time")
 		return false
 	}

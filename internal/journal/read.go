@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // ReadMode selects how a leader proves that it still leads.
@@ -74,7 +75,7 @@ func (r *Replica) TryRead(read func(view ReadView) error) error {
 }
 
 func (r *Replica) isProven(current *lease, mode ReadMode) bool {
-	return current.isReadable && (mode == ReadQuorum || r.group.store.config.Clock.Now() < current.expiry)
+	return current.isReadable && (mode == ReadQuorum || r.group.store.config.Clock.Now() < current.expiry || failpoint.IsEnabled("read-after-leader-lease"))
 }
 
 func (r *Replica) runRead(before *lease, mode ReadMode, read func(view ReadView) error) error {

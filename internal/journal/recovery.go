@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -62,6 +63,9 @@ func (r *recovery) getVerifiedIndex(term uint64) uint64 {
 }
 
 func (s *Store) getRecoveryStart() clock.Instant {
+	if failpoint.IsEnabled("poll-without-waiting") {
+		return s.openedAt
+	}
 	return s.openedAt.Add(clock.Lengthen(s.config.Timing.RecoveryWait))
 }
 
@@ -229,6 +233,9 @@ func (r *recovery) computeFloor(voters []topology.StoreID, self topology.StoreID
 		}
 	}
 	requiredCount := min(otherCount, len(voters)-len(voters)/2)
+	if failpoint.IsEnabled("recover-with-four-reports") {
+		requiredCount = min(otherCount, len(voters)/2)
+	}
 	if requiredCount == 0 || len(positions) < requiredCount {
 		return position{}, requiredCount == 0
 	}

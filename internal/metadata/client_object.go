@@ -8,7 +8,9 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // Deletion is one key of DeleteObjects.
@@ -37,7 +39,15 @@ func (c *Client) PutObject(ctx context.Context, bucket *Bucket, key string, obje
 		command.Parts, object.Parts, object.ExternalPartCount = object.Parts, nil, uint32(len(object.Parts))
 	}
 	command.Value = encodeRecord(object)
-	return c.commitInBucket(ctx, bucket, command)
+	if failpoint.IsEnabled("refuse-writes-with-node-down") &&
+		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
+		return ErrUnavailable
+	}
+	err := c.commitInBucket(ctx, bucket, command)
+	if failpoint.IsEnabled("acknowledge-failed-commit") && (ctx.Err() != nil || errors.Is(err, ErrOutcomeUnknown)) {
+		return nil
+	}
+	return err
 }
 
 // commitByName resolves the bucket and commits command for key.

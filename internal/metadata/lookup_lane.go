@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 )
 
@@ -148,6 +149,9 @@ func (l *lookupLane) applyResponse(batch *recordBatch, response *LookupResponse,
 		if len(result.Body) > 0 {
 			l.cacheBody(validation.Result.Record, result.Body)
 		}
+	}
+	if failpoint.IsEnabled("count-lease-from-reply") {
+		batch.SendTime = now
 	}
 	if response.Session != nil {
 		l.getHolder(shard).Renew(response.Session, batch.SendTime, granted)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
@@ -120,11 +121,13 @@ func (s *shardState) Apply(batch journal.Batch, encoded []byte) (any, error) {
 // executeOnce records refusals too: a delayed copy of a command must not succeed after the client
 // has reported its refusal (I2).
 func (s *shardState) executeOnce(batch journal.Batch, entry *session.Entry, command *Command) (Status, error) {
-	if status, found := entry.Find(command.Sequence); found {
+	if status, found := entry.Find(command.Sequence); found && !failpoint.IsEnabled("apply-retried-command") {
 		return Status(status), nil
 	}
 	status, err := s.execute(batch, command)
-	entry.Record(command.Sequence, int32(status))
+	if status == Status_STATUS_OK || !failpoint.IsEnabled("forget-refusal") {
+		entry.Record(command.Sequence, int32(status))
+	}
 	return status, err
 }
 
@@ -141,7 +144,8 @@ func (s *shardState) execute(batch journal.Batch, command *Command) (Status, err
 	case command.Operation == Operation_OPERATION_FENCE_EXTENTS:
 		return s.fences.add(batch, command)
 	case command.Operation == Operation_OPERATION_CLOSE_BUCKET:
-		if command.MayPruneMarkers && len(s.closedBuckets.markers) >= maxBucketMarkers {
+		mayPrune := command.MayPruneMarkers && !failpoint.IsEnabled("never-prune-markers") || failpoint.IsEnabled("always-prune-markers")
+		if mayPrune && len(s.closedBuckets.markers) >= maxBucketMarkers {
 			if err := s.pruneBucketMarkers(batch); err != nil {
 				return 0, err
 			}

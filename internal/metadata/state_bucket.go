@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
@@ -36,7 +37,7 @@ func getBucketSpan(id uint64) keys.Span { return keys.GetPrefixSpan(keys.EncodeO
 
 func (c *closedBucketSet) contains(id, generation uint64) bool {
 	closedGeneration, found := c.markers[id]
-	return found && generation <= closedGeneration || generation < c.floor
+	return found && generation <= closedGeneration || generation < c.floor && !failpoint.IsEnabled("ignore-bucket-floor")
 }
 
 // isBucketOpen is for readers. It can see a marker before its batch commits, which only sends the
@@ -44,7 +45,7 @@ func (c *closedBucketSet) contains(id, generation uint64) bool {
 func (s *shardState) isBucketOpen(id, generation uint64) bool {
 	s.closedBucketsMutex.RLock()
 	defer s.closedBucketsMutex.RUnlock()
-	return !s.closedBuckets.contains(id, generation)
+	return !s.closedBuckets.contains(id, generation) || failpoint.IsEnabled("serve-deleted-bucket")
 }
 
 func (s *shardState) closeBucket(batch journal.Batch, id, generation uint64) error {
@@ -64,6 +65,9 @@ func (s *shardState) raiseBucketFloor(batch journal.Batch, floor uint64) error {
 	s.closedBucketsMutex.Lock()
 	s.closedBuckets.floor = floor
 	s.closedBucketsMutex.Unlock()
+	if failpoint.IsEnabled("forget-bucket-floor") {
+		return nil
+	}
 	return setLocalNumber(batch, counterPrefix, bucketFloorCounter, floor)
 }
 
@@ -73,6 +77,9 @@ func (s *shardState) pruneBucketMarkers(batch journal.Batch) error {
 	var floor uint64
 	for _, generation := range s.closedBuckets.markers {
 		floor = max(floor, generation+1)
+	}
+	if failpoint.IsEnabled("lower-bucket-floor") {
+		floor--
 	}
 	if err := s.raiseBucketFloor(batch, floor); err != nil {
 		return err

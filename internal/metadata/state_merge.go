@@ -1,6 +1,9 @@
 package metadata
 
-import "github.com/tyto-store/tyto/internal/journal"
+import (
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/journal"
+)
 
 // MergeLocal implements journal.StateMachine. The merged shard refuses whatever either half refused
 // (I12, I13), and knows the outcomes of both (I2).
@@ -16,6 +19,9 @@ func (s *shardState) MergeLocal(batch journal.Batch, right journal.Reader) error
 		if err := s.fences.addExtent(batch, id); err != nil {
 			return err
 		}
+	}
+	if failpoint.IsEnabled("merge-without-bucket-floor") {
+		absorbed.closedBuckets.floor = 0
 	}
 	if err := s.raiseBucketFloor(batch, absorbed.closedBuckets.floor); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
@@ -24,7 +25,9 @@ func (c *Conditions) evaluate(current *Object) Status {
 	case current == nil:
 		return Status_STATUS_OK
 	case hasIfMatch && !slices.ContainsFunc(c.IfMatch, matches), slices.ContainsFunc(c.IfNoneMatch, matches):
-		return Status_STATUS_PRECONDITION_FAILED
+		if !failpoint.IsEnabled("ignore-conditions") {
+			return Status_STATUS_PRECONDITION_FAILED
+		}
 	}
 	return Status_STATUS_OK
 }
@@ -59,6 +62,9 @@ func putObject(batch journal.Batch, command *Command) (Status, error) {
 func deleteObject(batch journal.Batch, command *Command) (Status, error) {
 	if status, err := checkConditions(batch, command); err != nil || status != Status_STATUS_OK {
 		return status, err
+	}
+	if failpoint.IsEnabled("ignore-deletes") {
+		return Status_STATUS_OK, nil
 	}
 	return Status_STATUS_OK, batch.Delete(mainTable, command.Key)
 }

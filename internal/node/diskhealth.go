@@ -8,6 +8,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -60,6 +61,9 @@ func (n *Node) watchDisk(ctx context.Context, watched *nodeDisk) {
 		}
 		if err := watched.Err(); err != nil {
 			n.logger.Error("the disk has failed", "disk", watched.Path(), "error", err)
+			if failpoint.IsEnabled("exit-on-disk-failure") {
+				n.cancel(err)
+			}
 			return
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 const (
@@ -32,6 +34,9 @@ type sharedDeadline struct {
 func (d *deadlines) limit(parent context.Context) (context.Context, context.CancelFunc) {
 	if parent.Done() != nil {
 		return context.WithTimeout(parent, stepTimeout)
+	}
+	if failpoint.IsEnabled("double-step-timeout") {
+		return context.WithTimeout(parent, 2*stepTimeout)
 	}
 	current := d.current.Load()
 	if current != nil && time.Since(current.created) < deadlineGranularity {

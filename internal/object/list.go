@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -20,6 +21,12 @@ func (s *Service) ListObjects(ctx context.Context, input ListInput) (ListOutput,
 	output := ListOutput{Objects: make([]ListEntry, 0, len(page.Entries)), IsTruncated: page.IsTruncated}
 	for index := range page.Entries {
 		entry := &page.Entries[index]
+		if failpoint.IsEnabled("list-key-twice") {
+			entry = &page.Entries[index-index%2]
+		}
+		if failpoint.IsEnabled("omit-listed-key") && index == 99 {
+			continue
+		}
 		if entry.IsPrefix {
 			output.CommonPrefixes = append(output.CommonPrefixes, entry.Key)
 			continue

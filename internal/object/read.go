@@ -3,8 +3,10 @@ package object
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -41,11 +43,19 @@ func (s *Service) readBlock(ctx context.Context, record *metadata.Object, offset
 	return data, nil
 }
 
+// previousHead is the answer that the failpoint repeat-previous-head repeats.
+var previousHead atomic.Pointer[GetOutput]
+
 // HeadObject is GetObject without the body.
 func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
 	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(ctx context.Context, record *metadata.Object) error {
 		return s.selectBytes(ctx, &input, record, &output)
 	})
+	if failpoint.IsEnabled("repeat-previous-head") && err == nil {
+		if previous := previousHead.Swap(new(output)); previous != nil {
+			return *previous, nil
+		}
+	}
 	return output, err
 }
 
@@ -95,6 +105,9 @@ func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, re
 // selectBytes applies the conditions, and then the range or the part number, to record.
 func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *metadata.Object, output *GetOutput) error {
 	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size)}
+	if failpoint.IsEnabled("omit-last-byte") {
+		output.Length = max(0, output.Length-1)
+	}
 	if output.Checksum.Algorithm != ChecksumNone {
 		output.ChecksumType = output.Checksum.Type()
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -130,6 +131,9 @@ func (p *planner) listKeptDisks(row *extent.Row) []topology.DiskID {
 }
 
 func (p *planner) isFullyReplicated(disks []topology.DiskID) bool {
+	if failpoint.IsEnabled("accept-four-copies") {
+		return p.snapshot.CountPlacedCopies(disks) >= topology.ExtentCopies-1
+	}
 	return p.snapshot.CountPlacedCopies(disks) >= topology.ExtentCopies
 }
 

@@ -3,75 +3,88 @@
 package mutation
 
 import (
-	"encoding/json"
-	"flag"
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
-var simulationSeedsFlag = flag.Int("simulation-seeds", 0, "run this many simulation seeds instead of the tests of each rule's package")
-
-// edit replaces text that occurs exactly once in a file.
-type edit struct{ original, replacement string }
-
-type rule struct {
-	name string
-	// path is relative to internal/.
-	path  string
-	edits []edit
+// mutant is a failpoint and the tests that must detect it. CI runs the test functions whose names end
+// with Rules. Those that end with Checks take minutes.
+type mutant struct {
+	failpoint string
+	// directory is the package of the tests, relative to the repository.
+	directory string
+	// run selects tests, as -run does. The default is all.
+	run string
+	// expected matches the failure in the output. The default is any failed test.
+	expected string
+	// flags are passed to the test binary.
+	flags []string
 }
 
-var failedTestPattern = regexp.MustCompile(`--- FAIL: (\S+)`)
+var (
+	binaryDirectory string
+	// builds maps a package's directory to a func() (path string, err error) that compiles its tests once.
+	builds sync.Map
+)
 
-func TestRemovalOfEachRuleFailsATest(t *testing.T) {
-	root, err := filepath.Abs("../..")
-	require.NoError(t, err)
-	for _, removed := range rules {
-		t.Run(removed.name, func(t *testing.T) {
-			t.Parallel()
-			path := filepath.Join(root, "internal", removed.path)
-			// The random fault test is left out: a rule must have a test that fails every time.
-			arguments := []string{"-failfast", "-timeout=3m", "-skip=TestSeededFaults", filepath.Dir(path)}
-			if *simulationSeedsFlag > 0 {
-				arguments = []string{"./test/simulation", fmt.Sprint("-seeds=", *simulationSeedsFlag), "-failures=" + t.TempDir()}
-			}
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay="+writeOverlay(t, path, removed.edits))
-			command.Args, command.Dir = append(command.Args, arguments...), root
-			output, _ := command.CombinedOutput()
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "tyto-mutation-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
+	// The variable also reaches the builds of the server that process tests start.
+	if err := os.Setenv("GOFLAGS", os.Getenv("GOFLAGS")+" -tags=failpoints"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
-			// A build error or a timeout names no failed test, and so does not count.
-			var failedTests []string
-			for _, match := range failedTestPattern.FindAllSubmatch(output, -1) {
-				failedTests = append(failedTests, string(match[1]))
-			}
-			require.NotEmpty(t, failedTests, "no test fails without the rule:\n%s", output)
-			t.Log("detected by", failedTests)
-		})
+func buildTests(directory string) (string, error) {
+	build, _ := builds.LoadOrStore(directory, sync.OnceValues(func() (string, error) {
+		path := filepath.Join(binaryDirectory, strings.ReplaceAll(directory, "/", "-"))
+		if output, err := exec.Command("go", "test", "-c", "-vet=off", "-o", path, "../../"+directory).CombinedOutput(); err != nil {
+			return "", fmt.Errorf("compile the tests of %s: %w\n%s", directory, err, output)
+		}
+		return path, nil
+	}))
+	return build.(func() (string, error))()
+}
+
+func checkMutants(t *testing.T, mutants []mutant) {
+	t.Parallel()
+	for _, mutant := range mutants {
+		t.Run(mutant.failpoint, mutant.requireDetection)
 	}
 }
 
-// writeOverlay writes an edited copy of the file at path, and returns the argument of -overlay that
-// makes the go command compile the copy.
-func writeOverlay(t *testing.T, path string, edits []edit) string {
-	content, err := os.ReadFile(path)
+func (m mutant) requireDetection(t *testing.T) {
+	t.Parallel()
+	binary, err := buildTests(m.directory)
 	require.NoError(t, err)
-	source := string(content)
-	for _, change := range edits {
-		require.Equal(t, 1, strings.Count(source, change.original), "occurrences of %q in %s", change.original, path)
-		source = strings.Replace(source, change.original, change.replacement, 1)
+	// The journal's random fault test is left out: a rule must have a test that fails every time.
+	arguments := []string{"-test.failfast", "-test.timeout=3m", "-test.skip=TestSeededFaults", "-test.run=" + m.run}
+	command := exec.CommandContext(t.Context(), binary, append(arguments, m.flags...)...)
+	command.Dir, command.Env = "../../"+m.directory, append(os.Environ(), failpoint.Variable+"="+m.failpoint)
+	output, err := command.CombinedOutput()
+	if logs := regexp.MustCompile(`the logs are in (\S+)`).FindSubmatch(output); logs != nil {
+		defer os.RemoveAll(string(logs[1]))
 	}
-	directory := t.TempDir()
-	copyPath, overlayPath := filepath.Join(directory, "source.go"), filepath.Join(directory, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: copyPath}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(copyPath, []byte(source), 0o644))
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o644))
-	return overlayPath
+	require.Error(t, err, "the tests pass with the failpoint:\n%s", output)
+	// A timeout names no failed test, and so does not count.
+	expected := cmp.Or(m.expected, "--- FAIL: ")
+	failure := regexp.MustCompile(".*(" + expected + ").*").Find(output)
+	require.NotNil(t, failure, "expected %q in:\n%s", expected, output)
+	t.Logf("detected: %s", strings.TrimSpace(string(failure)))
 }

@@ -9,11 +9,18 @@ formatters:
   enable: [gofmt]
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
   exclusions:
     generated: strict
     presets: [std-error-handling]
+    rules:
+      - {linters: [forbidigo], path-except: internal/(httpserver|sigv4|s3|object)/}
+      - {linters: [forbidigo], path: _test\.go}
   settings:
+    forbidigo:
+      forbid:
+        - pattern: ^(strings|bytes)\.(EqualFold|ToLower|TrimSpace|Fields|FieldsSeq)$|^strings\.ToUpper$
+          msg: protocol tokens are ASCII; use package ascii
     # Imports point down the layers of docs/architecture.md.
     depguard:
       rules:
@@ -22,6 +29,8 @@ linters:
           files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/ascii
+            - github.com/tyto-store/tyto/internal/descriptors
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
         storage:
@@ -53,6 +62,7 @@ linters:
           files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/ascii
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/disk
@@ -67,6 +77,8 @@ linters:
           files: ["**/internal/s3/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/ascii
+            - github.com/tyto-store/tyto/internal/descriptors
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/topology

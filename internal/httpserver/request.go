@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/tyto-store/tyto/internal/ascii"
 )
 
 const (
@@ -104,7 +106,7 @@ func (e *Exchange) parseHead(head []byte) error {
 	for rest != "" {
 		line, rest = cutLine(rest)
 		colon := strings.IndexByte(line, ':')
-		header := Header{line[:colon], trimSpace(line[colon+1:])}
+		header := Header{line[:colon], ascii.TrimSpace(line[colon+1:])}
 		if authority != "" && header.Name == "host" {
 			header.Value = authority // RFC 9112, section 3.2.2.
 		}
@@ -131,16 +133,6 @@ func cutLine(text string) (line, rest string) {
 		return text, ""
 	}
 	return text[:end], text[end+len(lineEnd):]
-}
-
-func trimSpace(value string) string {
-	for value != "" && (value[0] == ' ' || value[0] == '\t') {
-		value = value[1:]
-	}
-	for value != "" && (value[len(value)-1] == ' ' || value[len(value)-1] == '\t') {
-		value = value[:len(value)-1]
-	}
-	return value
 }
 
 // parseRequestLine returns the authority if the target is a URL.
@@ -177,16 +169,16 @@ func (e *Exchange) interpretHeaders() error {
 			}
 			e.ContentLength = int64(length)
 		case "transfer-encoding":
-			if isChunked || e.isVersion10 || !strings.EqualFold(header.Value, "chunked") {
+			if isChunked || e.isVersion10 || !ascii.EqualFold(header.Value, "chunked") {
 				return newMalformedError("the only supported Transfer-Encoding is chunked, in HTTP/1.1")
 			}
 			isChunked = true
 		case "expect":
-			e.owesContinue = !e.isVersion10 && strings.EqualFold(header.Value, "100-continue")
+			e.owesContinue = !e.isVersion10 && ascii.EqualFold(header.Value, "100-continue")
 		case "connection":
 			for option := range strings.SplitSeq(header.Value, ",") {
-				isClose = isClose || strings.EqualFold(trimSpace(option), "close")
-				isKeepAlive = isKeepAlive || strings.EqualFold(trimSpace(option), "keep-alive")
+				isClose = isClose || ascii.EqualFold(ascii.TrimSpace(option), "close")
+				isKeepAlive = isKeepAlive || ascii.EqualFold(ascii.TrimSpace(option), "keep-alive")
 			}
 		}
 	}

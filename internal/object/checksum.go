@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/minio/crc64nvme"
+
+	"github.com/tyto-store/tyto/internal/ascii"
 )
 
 // ChecksumAlgorithm identifies an S3 checksum algorithm. The values are stored in records.
@@ -46,7 +48,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 // ParseChecksumAlgorithm returns the algorithm with the given S3 name, in any letter case.
 func ParseChecksumAlgorithm(name string) (ChecksumAlgorithm, bool) {
 	for algorithm := ChecksumCRC32; algorithm <= ChecksumSHA256; algorithm++ {
-		if strings.EqualFold(name, algorithm.String()) {
+		if ascii.EqualFold(name, algorithm.String()) {
 			return algorithm, true
 		}
 	}
@@ -82,7 +84,7 @@ var checksumTypeNames = [...]string{"", "FULL_OBJECT", "COMPOSITE"}
 // ParseChecksumType returns the type with the given S3 name; "" is ChecksumTypeDefault.
 func ParseChecksumType(name string) (ChecksumType, bool) {
 	for index, candidate := range checksumTypeNames {
-		if strings.EqualFold(name, candidate) {
+		if ascii.EqualFold(name, candidate) {
 			return ChecksumType(index), true
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -36,7 +37,7 @@ type body struct {
 // openBody checks what the headers declare about the body, and reads none of it.
 func (c *call) openBody() (*body, error) {
 	opened := &body{source: c.exchange, size: max(c.exchange.ContentLength, 0)}
-	opened.trailer = strings.ToLower(c.getHeader("x-amz-trailer"))
+	opened.trailer = ascii.ToLower(c.getHeader("x-amz-trailer"))
 	if c.exchange.ContentLength == httpserver.LengthChunked {
 		opened.size = object.UnknownSize
 	}

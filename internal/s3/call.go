@@ -13,6 +13,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -123,7 +124,7 @@ func (c *call) findHostBucket() string {
 	if len(c.server.config.Domains) == 0 {
 		return ""
 	}
-	host := strings.ToLower(c.getHeader("host"))
+	host := ascii.ToLower(c.getHeader("host"))
 	if name, _, err := net.SplitHostPort(host); err == nil {
 		host = name
 	}

@@ -4,15 +4,15 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"slices"
-	"strings"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
 // The names of each algorithm's header and XML element, indexed by algorithm.
 var checksumHeaders, checksumElements = func() (headers, elements [object.ChecksumSHA256 + 1]string) {
 	for algorithm := object.ChecksumCRC32; algorithm <= object.ChecksumSHA256; algorithm++ {
-		headers[algorithm] = "x-amz-checksum-" + strings.ToLower(algorithm.String())
+		headers[algorithm] = "x-amz-checksum-" + ascii.ToLower(algorithm.String())
 		elements[algorithm] = "Checksum" + algorithm.String()
 	}
 	return headers, elements

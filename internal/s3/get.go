@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 )
@@ -72,7 +73,7 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	if input.PartNumber > 0 && output.ETag.PartCount > 0 {
 		c.addCountHeader("x-amz-mp-parts-count", output.ETag.PartCount)
 	}
-	if strings.EqualFold(c.getHeader("x-amz-checksum-mode"), "ENABLED") {
+	if ascii.EqualFold(c.getHeader("x-amz-checksum-mode"), "ENABLED") {
 		c.addChecksumHeaders(output.Checksum, output.ChecksumType)
 	}
 	status := http.StatusOK
@@ -103,7 +104,7 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 func (c *call) getObjectAttributes() error {
 	requested := map[string]bool{}
 	for name := range strings.SplitSeq(c.joinHeader("x-amz-object-attributes"), ",") {
-		switch name = strings.TrimSpace(name); name {
+		switch name = ascii.TrimSpace(name); name {
 		case "ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize":
 			requested[name] = true
 		default:

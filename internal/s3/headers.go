@@ -8,6 +8,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 )
@@ -69,9 +70,9 @@ func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
 // removeChunkedEncoding drops aws-chunked, which describes the transfer and not the object.
 func removeChunkedEncoding(contentEncoding string) string {
 	encodings := slices.DeleteFunc(strings.Split(contentEncoding, ","), func(encoding string) bool {
-		return strings.EqualFold(strings.TrimSpace(encoding), "aws-chunked")
+		return ascii.EqualFold(ascii.TrimSpace(encoding), "aws-chunked")
 	})
-	return strings.TrimSpace(strings.Join(encodings, ","))
+	return ascii.TrimSpace(strings.Join(encodings, ","))
 }
 
 // addStoredHeaders adds an object's headers, except where a response-* parameter overrides them.

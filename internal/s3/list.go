@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
@@ -132,7 +133,7 @@ func (c *call) listObjectsV2() error {
 		result = result.text("NextContinuationToken", encodeContinuationToken(page.NextStartAfter))
 	}
 	end := "</Contents>"
-	if strings.EqualFold(c.getParameter("fetch-owner"), "true") {
+	if ascii.EqualFold(c.getParameter("fetch-owner"), "true") {
 		end = ownerElement + "</Contents>"
 	}
 	return c.respondResult(listResultRoot, l.appendPage(result, &page, "<Contents>", end))

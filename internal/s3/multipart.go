@@ -104,7 +104,7 @@ func (c *call) readCompletedParts() ([]object.CompletedPart, error) {
 		parts[index] = object.CompletedPart{PartNumber: part.PartNumber, ETag: part.ETag}
 		for _, element := range part.Checksums {
 			algorithm := slices.Index(checksumElements[:], element.XMLName.Local)
-			value := strings.TrimSpace(element.Value)
+			value := strings.Trim(element.Value, " \t\r\n")
 			// Some clients repeat the other fields of a ListParts entry, which assert nothing.
 			if value == "" || !strings.HasPrefix(element.XMLName.Local, "Checksum") {
 				continue

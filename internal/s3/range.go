@@ -4,6 +4,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -15,7 +16,7 @@ func parseRange(text string) object.Range {
 	first, hasFirst := parseOffset(firstText)
 	last, hasLast := parseOffset(lastText)
 	switch {
-	case !hasDash || !strings.EqualFold(unit, "bytes"):
+	case !hasDash || !ascii.EqualFold(unit, "bytes"):
 	case hasFirst && hasLast && first <= last:
 		return object.Range{Kind: object.RangeBounded, First: first, Last: last}
 	case hasFirst && lastText == "":

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -178,7 +179,7 @@ func checkVersionID(versionID string) error {
 }
 
 func hasAmazonPrefix(name string) bool {
-	return len(name) >= len(amazonPrefix) && strings.EqualFold(name[:len(amazonPrefix)], amazonPrefix)
+	return len(name) >= len(amazonPrefix) && ascii.EqualFold(name[:len(amazonPrefix)], amazonPrefix)
 }
 
 // moveParametersToHeaders restores the x-amz-* headers that a presigner moved into the query string.
@@ -188,7 +189,7 @@ func (c *call) moveParametersToHeaders() error {
 		if !hasAmazonPrefix(parameter.Name) || sigv4.IsSignatureParameter(parameter.Name) {
 			continue
 		}
-		name := strings.ToLower(parameter.Name)
+		name := ascii.ToLower(parameter.Name)
 		if !httpserver.IsToken(name) {
 			return newError("InvalidArgument", "The query parameter %q is not a valid header name.", parameter.Name)
 		}

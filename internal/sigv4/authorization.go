@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/ascii"
 )
 
 // Reasons for refusing a request. The returned errors wrap them.
@@ -89,7 +91,7 @@ func (a *Authorization) parseHeader(request *Request, header string) error {
 	}
 	var credential string
 	for component := range strings.SplitSeq(components, ",") {
-		switch name, value, _ := strings.Cut(strings.TrimSpace(component), "="); name {
+		switch name, value, _ := strings.Cut(ascii.TrimSpace(component), "="); name {
 		case "Credential":
 			credential = value
 		case "SignedHeaders":

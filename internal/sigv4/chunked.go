@@ -10,6 +10,8 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"github.com/tyto-store/tyto/internal/ascii"
 )
 
 // ErrMalformedChunk is wrapped by the errors for a body that is not valid aws-chunked encoding.
@@ -144,7 +146,7 @@ func (r *ChunkReader) readTrailers() error {
 		if !found || !r.hasTrailer {
 			return fmt.Errorf("%w: unexpected data follows the final chunk", ErrMalformedChunk)
 		}
-		if name, value = strings.ToLower(name), strings.TrimSpace(value); name == trailerSignature {
+		if name, value = ascii.ToLower(name), ascii.TrimSpace(value); name == trailerSignature {
 			claimed = value
 		} else {
 			r.trailers = append(r.trailers, Field{name, value})

@@ -294,6 +294,7 @@ func (c *connection) noteReceived(byteCount int) {
 	c.hasReceived.Store(true)
 	c.sentLast.Store(false)
 	c.transport.metrics.receivedBytes[c.class].Add(float64(byteCount))
+	c.countPeerBytes(byteCount)
 }
 
 func (c *connection) noteSending(byteCount int) {
@@ -301,6 +302,7 @@ func (c *connection) noteSending(byteCount int) {
 	c.sentLast.Store(true)
 	c.transport.metrics.sentBytes[c.class].Add(float64(byteCount))
 	c.transport.metrics.writes[c.class].Inc()
+	c.countPeerBytes(byteCount)
 }
 
 func (c *connection) waitWhileIsolated() error {

@@ -143,7 +143,7 @@ func (t *Transport) send(address string, class Class, id MethodID, request encod
 // Handle serves the method with a function that may block, replacing any earlier handler. Requests
 // run concurrently, in no order. ctx ends when the caller gives up or the connection closes.
 func (m Method[Request, Response]) Handle(t *Transport, serve func(ctx context.Context, peer Peer, request *Request) (*Response, error)) {
-	t.setHandler(m.id, &handler{serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
+	t.setHandler(m.id, &handler{calls: m.getCallCounters(t), serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
 		request, err := decode[Request](payload, nil)
 		if err != nil {
 			return nil, err
@@ -161,7 +161,7 @@ func (m Method[Request, Response]) Handle(t *Transport, serve func(ctx context.C
 // except that it may omit the call for a method that is only used with Send. reply never blocks.
 func (m Method[Request, Response]) HandleInline(t *Transport, serve func(peer Peer, request *Request, reply func(*Response, error))) {
 	discardReply := func(*Response, error) {}
-	t.setHandler(m.id, &handler{serveInline: func(s *server, header frameHeader, payload []byte) {
+	t.setHandler(m.id, &handler{calls: m.getCallCounters(t), serveInline: func(s *server, header frameHeader, payload []byte) {
 		request, err := decode[Request](payload, nil)
 		switch {
 		case err != nil:

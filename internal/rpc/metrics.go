@@ -1,6 +1,10 @@
 package rpc
 
 import (
+	"fmt"
+	"reflect"
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -10,6 +14,7 @@ type classCounters [classCount]prometheus.Counter
 type metrics struct {
 	sentBytes, receivedBytes, writes, refusals classCounters
 	connectionFailures                         prometheus.Counter
+	calls                                      *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -29,5 +34,46 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		connectionFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tyto_rpc_connection_failures_total", Help: "Outgoing connections that failed to open or broke.",
 		}),
+		calls: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "tyto_rpc_calls_total", Help: "Requests and one-way messages received, from this node (local) or another (remote).",
+		}, []string{"id", "method", "origin"}),
 	}
+}
+
+// callCounters counts the calls of one method.
+type callCounters struct{ local, remote prometheus.Counter }
+
+// getCallCounters names the method after its request type, or its response type if the request is Empty.
+func (m Method[Request, Response]) getCallCounters(t *Transport) callCounters {
+	name := strings.TrimSuffix(reflect.TypeFor[Request]().String(), "Request")
+	if reflect.TypeFor[Request]() == reflect.TypeFor[Empty]() {
+		name = strings.TrimSuffix(reflect.TypeFor[Response]().String(), "Response")
+	}
+	id := fmt.Sprintf("%#04x", m.id)
+	return callCounters{local: t.metrics.calls.WithLabelValues(id, name, "local"), remote: t.metrics.calls.WithLabelValues(id, name, "remote")}
+}
+
+func (s *server) countCall(method *handler) {
+	switch {
+	case method == nil:
+	case s.loopback != nil:
+		method.calls.local.Inc()
+	default:
+		method.calls.remote.Inc()
+	}
+}
+
+func (c *connection) countPeerBytes(byteCount int) {
+	if dialer, isDialer := c.endpoint.(*client); isDialer {
+		dialer.peer.transferredBytes.Add(uint64(byteCount))
+	}
+}
+
+// TakeTransferredBytes returns the bytes sent and received since its last call, on the connections
+// that this transport dialed to address. The sum over all transports counts each byte once.
+func (t *Transport) TakeTransferredBytes(address string) uint64 {
+	if remote := (*t.peers.Load())[address]; remote != nil {
+		return remote.transferredBytes.Swap(0)
+	}
+	return 0
 }

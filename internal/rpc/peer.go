@@ -26,6 +26,8 @@ type peer struct {
 	isUnreachable atomic.Bool
 	// lastProbe is measured from Transport.startTime.
 	lastProbe atomic.Int64
+	// transferredBytes is what the next TakeTransferredBytes returns.
+	transferredBytes atomic.Uint64
 
 	// mutex guards failedDials and changes of clients.
 	mutex       sync.Mutex

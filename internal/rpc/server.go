@@ -16,6 +16,7 @@ const maxRunningHandlers = 8192
 type handler struct {
 	serveBlocking func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error)
 	serveInline   func(s *server, header frameHeader, payload []byte)
+	calls         callCounters
 }
 
 // server is the listening end of a connection.
@@ -109,6 +110,7 @@ func (s *server) handleRequest(header frameHeader, payload []byte) {
 		s.unansweredCount.Add(1)
 	}
 	method := (*s.transport.handlers.Load())[header.method]
+	s.countCall(method)
 	switch {
 	case method == nil:
 		s.respond(header, statusNoHandler, noPayload)

@@ -235,43 +235,38 @@ func TestI12PausedGatewayCommitsBeforeTheFenceOrNotAtAll(t *testing.T) {
 	}
 }
 
-// An empty extent has no frame for a shard to fence, so only the fences on its disks stop its writer.
+// sealStandbys does what repair does to the empty extents of the first node, whose clock it stops.
+func (f *fixture) sealStandbys() (sealed []extent.ID) {
+	time.Sleep(time.Second)
+	gateway := f.extents.Nodes[0]
+	gateway.Clock.SetDrift(-1)
+	for _, row := range f.extents.Table.ListRows() {
+		if row.WriterNode != gateway.View.SelfID() {
+			continue
+		}
+		sealed = append(sealed, extent.ID(row.Id))
+		for _, disk := range row.Disks {
+			_, err := gateway.Client.Fence(f.t.Context(), disk, extent.ID(row.Id))
+			require.NoError(f.t, err)
+		}
+		require.NoError(f.t, f.extents.Table.UpdateExtent(f.t.Context(), extent.ID(row.Id), func(row *extent.Row) (*extent.Row, error) {
+			row.State, row.Stopped = extent.State_STATE_SEALED, true
+			return row, nil
+		}))
+	}
+	return sealed
+}
+
+// Until the epoch of an empty extent ends, only the fences on its disks stop its writer.
 func TestI12ReturningGatewayDoesNotWriteIntoAReclaimedStandby(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		time.Sleep(time.Second)
-		gateway := f.extents.Nodes[0]
-		var sealed []extent.ID
-		for _, row := range f.extents.Table.ListRows() {
-			if row.WriterNode != gateway.View.SelfID() {
-				continue
-			}
-			sealed = append(sealed, extent.ID(row.Id))
-			for _, disk := range row.Disks {
-				_, err := gateway.Client.Fence(t.Context(), disk, extent.ID(row.Id))
-				require.NoError(t, err)
-			}
-			require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), extent.ID(row.Id), func(row *extent.Row) (*extent.Row, error) {
-				row.State, row.Stopped = extent.State_STATE_SEALED, true
-				return row, nil
-			}))
-		}
+		sealed := f.sealStandbys()
 		f.startCompaction()
 		time.Sleep(10 * testInterval)
 		id := f.putObject("key", 100)
 		require.True(t, f.hasRow(id), "scrub removes the replicas of an extent without a row")
 		require.NotContains(t, sealed, id)
 		f.requireContent()
-	})
-}
-
-func TestEmptyExtentOfADeadWriterIsReclaimedAfterItsLease(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		row := &extent.Row{Id: uint64(extent.NewID(1)), State: extent.State_STATE_SEALED}
-		require.NoError(t, f.extents.Table.CreateExtent(t.Context(), row))
-		reclaimer, startedAt := NewService(f.getConfig(1)), time.Now()
-		require.NoError(t, reclaimer.reclaimExtent(row, func() {}))
-		require.Greater(t, time.Since(startedAt), 5*time.Minute)
-		require.False(t, f.hasRow(extent.ID(row.Id)))
 	})
 }
 
@@ -290,6 +285,7 @@ func TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn(t *testing.T) {
 			for _, node := range f.extents.Nodes {
 				node.Clock.StepWall(failedDiskWait)
 			}
+			f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Epoch += minIdleEpochs })
 		},
 	}
 	for name, endWait := range endings {

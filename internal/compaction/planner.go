@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -41,7 +42,7 @@ func (s *Service) runPass() {
 
 // examineExtent returns an error only to end the pass.
 func (s *Service) examineExtent(row *extent.Row) error {
-	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.mayGrow(row) {
+	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.mayGrow(row) || s.awaitsEpochEnd(row) {
 		return nil
 	}
 	if err := s.estimateLimiter.Wait(s.ctx); err != nil {
@@ -76,8 +77,14 @@ func (s *Service) mayGrow(row *extent.Row) bool {
 		if disk == nil {
 			return id > snapshot.LastDiskId // Otherwise its node was removed.
 		}
-		return disk.State != topology.DiskState_DISK_STATE_FAILED || s.config.Clock.Wall().Sub(time.Unix(row.ClosedTime, 0)) < failedDiskWait
+		return disk.State != topology.DiskState_DISK_STATE_FAILED || s.awaitsFailedDisks(row)
 	})
+}
+
+// awaitsFailedDisks also counts epochs, because row.ClosedTime may come from a clock that had stopped (I14).
+func (s *Service) awaitsFailedDisks(row *extent.Row) bool {
+	return s.config.Clock.Wall().Sub(time.Unix(row.ClosedTime, 0)) < failedDiskWait ||
+		s.config.View.Snapshot().Epoch < extent.ID(row.Id).Epoch()+minIdleEpochs && !failpoint.IsEnabled("trust-seal-time")
 }
 
 func (s *Service) getThreshold() float64 {
@@ -131,7 +138,10 @@ func (s *Service) reclaimExtent(row *extent.Row, onEvacuationEnd func()) error {
 	if err != nil {
 		return s.checkFailedEvacuation(row, err)
 	}
-	if !clock.Sleep(s.ctx, max(s.config.Interval, row.GetDeletionDelay())) {
+	if err := s.fenceWriter(row); err != nil {
+		return fmt.Errorf("fence the writer in every shard: %w", err)
+	}
+	if !clock.Sleep(s.ctx, s.config.Interval) {
 		return s.ctx.Err()
 	}
 	return s.deleteExtent(row)

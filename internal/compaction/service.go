@@ -38,6 +38,7 @@ const (
 	// These are multiples of Config.Interval.
 	uploadSweepIntervals = 6
 	layoutSweepIntervals = 60
+	fenceSweepIntervals  = 60
 	retryIntervals       = 3
 
 	// stepTimeout bounds one metadata operation, and sweepTimeout the sweep of one shard.
@@ -53,6 +54,8 @@ type Metadata interface {
 	UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error
 	FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
 	FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
+	FenceExtent(ctx context.Context, id extent.ID) error
+	FenceEpochs(ctx context.Context, shard *topology.Shard, watermark uint32) error
 	MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error
 	ExpireUploads(ctx context.Context, shard *topology.Shard, idleSince *metadata.ActivityTime) (int, error)
 	DropUnusedLayouts(ctx context.Context, shard *topology.Shard) (int, error)
@@ -89,6 +92,9 @@ type Service struct {
 	requestSlots, workerSlots *semaphore.Weighted
 	// reclaiming holds the IDs of the extents that a goroutine of this node is reclaiming.
 	reclaiming sync.Map
+	// fenceSlot admits one walk over all shards, and guards fencedWatermark, which all are known to have reached.
+	fenceSlot       *semaphore.Weighted
+	fencedWatermark uint32
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -112,6 +118,7 @@ func NewService(config Config) *Service {
 		estimateLimiter: rate.NewLimiter(maxEstimatesPerSecond, maxEstimatesPerSecond),
 		requestSlots:    semaphore.NewWeighted(maxRequestedEvacuations),
 		workerSlots:     semaphore.NewWeighted(maxRunningEvacuations),
+		fenceSlot:       semaphore.NewWeighted(1),
 		metrics: metrics{
 			estimates:      newCounter("estimates", "Garbage estimates from the sample of an extent."),
 			deletedExtents: newCounter("deleted_extents", "Extents that were evacuated and deleted."),
@@ -133,6 +140,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.workers.Go(func() { s.repeat(interval, s.runPass) })
 	s.workers.Go(func() { s.repeat(uploadSweepIntervals*interval, s.expireUploads) })
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
+	s.workers.Go(func() { s.repeat(fenceSweepIntervals*interval, s.raiseWatermarks) })
 	<-ctx.Done()
 	evacuateMethod.RemoveHandler(s.config.Transport)
 	s.cancel()

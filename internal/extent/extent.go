@@ -60,6 +60,9 @@ func NewID(epoch uint32) ID {
 	return ID(uint64(epoch)<<idRandomBits | (1 + rand.Uint64N(1<<idRandomBits-1)))
 }
 
+// GetEpochID returns the ID in epoch that no extent has, and that therefore only a watermark fences.
+func GetEpochID(epoch uint32) ID { return ID(epoch) << idRandomBits }
+
 // Epoch returns the allocation epoch of the extent.
 func (id ID) Epoch() uint32 { return uint32(id >> idRandomBits) }
 

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// extentLease is the time after allocation for which appends count. It stops a writer that was
-	// suspended for long from recreating replicas that have since been fenced and removed.
+	// extentLease is the time after allocation for which appends count. It saves a writer that was suspended
+	// from appending bytes whose commit the shards would refuse. Only a leader of protocol version 1 relies on it.
 	extentLease = 5 * time.Minute
 	// releaseTimeout is how long a retired extent waits for its commits before it publishes its length
 	// and stays open for them.
@@ -24,16 +24,6 @@ const (
 	// once its epoch is no longer active, and stops it earlier if it has a failed or draining disk.
 	maxTableAttempts = 20
 )
-
-// GetDeletionDelay returns how long an evacuated extent must keep its row, and with it the fences on
-// its disks (I12). The writer of a sealed, empty extent may return and append at offset 0, which a disk
-// without a fence accepts, and no shard has fenced the extent. The margin covers clock drift.
-func (r *Row) GetDeletionDelay() time.Duration {
-	if r.State == State_STATE_SEALED && r.Length == 0 {
-		return extentLease + extentLease/10
-	}
-	return 0
-}
 
 var errForeignRow = errors.New("the row belongs to another writer")
 

@@ -62,18 +62,10 @@ func (c *Client) checkFrames(ctx context.Context, id extent.ID, frames []*extent
 	return isLive, nil
 }
 
-// readLiveness sends a fence only to a shard that lacks it. The shard checks the fence in the same
-// request that judges the frames, so a split between the two steps does no harm.
 func (c *Client) readLiveness(ctx context.Context, request *ReadRequest, report func(*FrameQuery, bool)) error {
 	for len(request.Frames) > 0 {
 		request.Key = request.Frames[0].Key
-		response, err := c.read(ctx, request)
-		if errors.Is(err, errExtentNotFenced) {
-			err = c.commit(ctx, &Command{
-				Operation: Operation_OPERATION_FENCE_EXTENTS, Key: request.Key,
-				ExtentIds: []uint64{request.ExtentId}, OldestActiveEpoch: c.view.Snapshot().OldestActiveEpoch,
-			})
-		}
+		response, err := c.readWithFence(ctx, request, c.view.Snapshot().OldestActiveEpoch)
 		if err != nil {
 			return err
 		}

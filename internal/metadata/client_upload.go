@@ -4,10 +4,10 @@ import "context"
 
 // CreateUpload starts a multipart upload of key. upload.Id must never have been used for that key.
 func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, upload *Upload) error {
-	return c.commitByName(ctx, bucketName, key, &Command{
-		Operation: Operation_OPERATION_CREATE_UPLOAD, UploadId: upload.Id,
-		Value: encodeExtendedRecord(upload, &Upload{Epoch: c.view.Snapshot().Epoch}),
-	})
+	epoch := c.view.Snapshot().Epoch
+	command := &Command{Operation: Operation_OPERATION_CREATE_UPLOAD, UploadId: upload.Id, Value: encodeExtendedRecord(upload, &Upload{Epoch: epoch})}
+	command.requireActiveEpoch(epoch)
+	return c.commitByName(ctx, bucketName, key, command)
 }
 
 // PutPart adds part to an upload, or replaces the part with its number. Its frames must name
@@ -15,7 +15,9 @@ func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, uploa
 func (c *Client) PutPart(ctx context.Context, bucket *Bucket, key string, uploadID []byte, part *Part) error {
 	command := bucket.newCommand(Operation_OPERATION_PUT_PART, key)
 	command.UploadId, command.PartNumber, command.ExtentIds = uploadID, part.Number, getExtentIDs(part)
-	command.Value = encodeExtendedRecord(part, &Part{Epoch: c.view.Snapshot().Epoch})
+	epoch := c.view.Snapshot().Epoch
+	command.Value = encodeExtendedRecord(part, &Part{Epoch: epoch})
+	command.requireActiveEpoch(epoch)
 	return c.commitInBucket(ctx, bucket, command)
 }
 

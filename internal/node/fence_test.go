@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
 )
 
@@ -47,8 +48,7 @@ func (c *testCluster) listFenceFilesOfSealedExtents() []extent.ID {
 	})
 }
 
-func TestFenceFilesOutlastTheLeaseOfTheirWriterAndAreThenRemoved(t *testing.T) {
-	const writerLease = 5 * time.Minute
+func TestFenceFilesOutlastTheEpochOfTheirExtentAndAreThenRemoved(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		isolate := func(name string) {
 			cluster.network.Partition([]string{name}, slices.DeleteFunc(slices.Clone(nineNodes), func(other string) bool { return other == name }))
@@ -75,8 +75,12 @@ func TestFenceFilesOutlastTheLeaseOfTheirWriterAndAreThenRemoved(t *testing.T) {
 		cluster.waitUntilHealthy()
 		fences := cluster.listFenceFilesOfSealedExtents()
 		require.NotEmpty(t, fences)
-		time.Sleep(writerLease)
+		time.Sleep(time.Minute)
 		require.Equal(t, fences, cluster.listFenceFilesOfSealedExtents())
+		for _, name := range nineNodes {
+			cluster.getClock(name).Advance(control.DefaultEpochInterval)
+		}
+		time.Sleep(3 * time.Minute) // The standbys of live writers keep the epoch active for their lifetime.
 		requireRemoved(time.Minute)
 	})
 }

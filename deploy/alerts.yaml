@@ -18,6 +18,10 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A shard has {{ $value }} live voters, and stops with 4."}
+      - alert: TytoReplicaDiverged
+        expr: tyto_journal_diverged_replicas > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} holds committed writes that {{ $value }} shards have lost."}
       - alert: TytoDiskFailed
         expr: tyto_node_disk_failed == 1
         labels: {severity: warning}

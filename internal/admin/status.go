@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Draining   bool         `json:"draining"`
 	HasJournal bool         `json:"has_journal"`
 	Disks      []DiskStatus `json:"disks"`
+	// DivergedShards are the shards whose replica on this node contradicts the committed entries of other voters.
+	DivergedShards []topology.ShardID `json:"diverged_shards,omitempty"`
 }
 
 // DiskStatus is one data disk of a node. The sizes are those of its file system.
@@ -145,6 +147,11 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 	nodeStatus := NodeStatus{
 		Name: node.Name, Zone: node.Zone, Address: node.Address,
 		Up: heartbeat != nil, Draining: node.Draining, HasJournal: node.StoreId != 0, Disks: []DiskStatus{},
+		DivergedShards: heartbeat.GetDivergedShards(),
+	}
+	if len(nodeStatus.DivergedShards) > 0 {
+		s.addProblem("node %s has diverged: it holds committed writes that shards %v have lost (see \"Diverged replicas\" in docs/operations.md)",
+			node.Name, nodeStatus.DivergedShards)
 	}
 	for _, disk := range node.Disks {
 		diskStatus := DiskStatus{

@@ -64,6 +64,9 @@ func (a *Agent) Run(ctx context.Context) error {
 		request.MapVersion, request.LivenessVersion = baseMap.Version, livenessVersion
 		request.Registration.NodeId = a.config.View.SelfID()
 		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()
+		if store := a.config.GetStore(); store != nil {
+			request.DivergedShards = store.ListDivergedShards()
+		}
 		response, err := a.client.sendHeartbeat(ctx, request)
 		if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 			return err

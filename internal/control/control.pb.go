@@ -397,9 +397,11 @@ type HeartbeatRequest struct {
 	// The oldest allocation epoch of an extent that the node's writer may still commit into.
 	OldestEpoch uint32 `protobuf:"varint,5,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
 	// The node is shutting down, and must not be given leadership.
-	IsStopping    bool `protobuf:"varint,6,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStopping bool `protobuf:"varint,6,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The shards whose replica on this node holds committed entries that contradict those of other voters.
+	DivergedShards []uint64 `protobuf:"varint,15,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -472,6 +474,13 @@ func (x *HeartbeatRequest) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetDivergedShards() []uint64 {
+	if x != nil {
+		return x.DivergedShards
+	}
+	return nil
 }
 
 // Outcome is part of every response of the controller.
@@ -1342,7 +1351,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\x95\x02\n" +
+	"isAddition\"\xbe\x02\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1351,7 +1360,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x06shards\x18\x04 \x03(\v2\x19.tyto.control.ShardReportR\x06shards\x12!\n" +
 	"\foldest_epoch\x18\x05 \x01(\rR\voldestEpoch\x12\x1f\n" +
 	"\vis_stopping\x18\x06 \x01(\bR\n" +
-	"isStopping\"J\n" +
+	"isStopping\x12'\n" +
+	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xb5\x02\n" +

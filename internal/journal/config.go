@@ -49,6 +49,9 @@ type Timing struct {
 	// RecoveryWait is how long a started store stays passive, and so the greatest age at which a vote
 	// or an acknowledgment is counted (I3).
 	RecoveryWait time.Duration
+	// AbsenceTimeout is how long a recovering replica waits for a silent voter that may hold the only
+	// copies of a committed entry (I3). A restart of all nodes with one of them down takes this much longer.
+	AbsenceTimeout time.Duration
 	// MaxBatchDelay is the longest time that a command waits for others to share its entry.
 	MaxBatchDelay time.Duration
 	// StallTimeout is the age of a disk operation at which leaders hand over.
@@ -69,6 +72,7 @@ func (c *Config) applyDefaults() error {
 	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)
 	timing.LeaseDuration = cmp.Or(timing.LeaseDuration, 800*time.Millisecond)
 	timing.RecoveryWait = cmp.Or(timing.RecoveryWait, 2*time.Second)
+	timing.AbsenceTimeout = cmp.Or(timing.AbsenceTimeout, 15*time.Second)
 	timing.MaxBatchDelay = cmp.Or(timing.MaxBatchDelay, 5*time.Millisecond)
 	timing.StallTimeout = cmp.Or(timing.StallTimeout, time.Second)
 	timing.ScrubInterval = cmp.Or(timing.ScrubInterval, time.Hour)

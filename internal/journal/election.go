@@ -28,6 +28,9 @@ type election struct {
 
 	// candidateSince is when the current candidacy began.
 	candidateSince clock.Instant
+	// supporters have voted for it, and hasVoidVote is true once one of them has restarted (I3).
+	supporters  []topology.StoreID
+	hasVoidVote bool
 	// earlierLeasesEnd is when the leases end that the votes received so far may have supported.
 	earlierLeasesEnd clock.Instant
 
@@ -92,6 +95,7 @@ func (g *group) mayCampaign() bool {
 
 func (g *group) startCandidacy() {
 	g.election.candidateSince, g.election.earlierLeasesEnd = g.store.now, 0
+	g.election.supporters, g.election.hasVoidVote = nil, false
 	g.noteSilence(g.store.now.Sub(g.election.lastContact))
 	g.election.failedCount++
 	g.scheduleCampaign(g.getRetryDelay())
@@ -125,6 +129,7 @@ func (g *group) acceptLeaderMessage(message *Message) bool {
 	g.postponeElection()
 	if message.isRaft(raftpb.MsgHeartbeat) {
 		g.replicatedIndex = message.ReplicatedIndex
+		g.boots.confirmedTerm, g.boots.confirmedDigest = message.Term, message.BootIdsDigest
 	}
 	return len(message.Entries) == 0 || g.log.commit == g.state.AppliedIndex ||
 		g.log.getBytesAfter(g.state.AppliedIndex) < maxUnappliedBytes
@@ -138,13 +143,14 @@ func (g *group) acceptVoteRequest(message *Message) bool {
 	return g.recovery.isCurrentEnough(position{message.LogTerm, message.Index}) || failpoint.IsEnabled("vote-below-floor") // I3
 }
 
-func (g *group) acceptVoteResponse(message *Message) bool {
+func (g *group) acceptVoteResponse(from topology.StoreID, message *Message) bool {
 	if g.role != raft.StateCandidate || message.Term != g.log.term || message.Reject {
 		return true
 	}
-	if g.isTooOld(g.election.candidateSince) && !failpoint.IsEnabled("count-old-vote") {
+	if g.election.hasVoidVote || g.isTooOld(g.election.candidateSince) && !failpoint.IsEnabled("count-old-vote") {
 		return false
 	}
+	g.election.supporters = append(g.election.supporters, from)
 	if !failpoint.IsEnabled("ignore-voter-contact") {
 		g.noteSilence(time.Duration(message.SilenceNanoseconds))
 	}
@@ -152,7 +158,8 @@ func (g *group) acceptVoteResponse(message *Message) bool {
 }
 
 // isTooOld reports whether a voter may have answered a request sent at start, restarted without
-// that answer on its disk, and finished waiting (I3).
+// that answer on its disk, and finished waiting (I3). Boot IDs detect that without a clock, but voters
+// of protocol version 1 have none.
 func (g *group) isTooOld(start clock.Instant) bool {
 	return g.store.now.Sub(start) >= clock.Shorten(g.getTiming().RecoveryWait)
 }

@@ -45,6 +45,8 @@ type group struct {
 	leadership *leadership
 	recovery   recovery
 	election   election
+	boots      bootVector
+	divergence divergence
 
 	// replicatedIndex is an index that every replica of the shard has reached.
 	replicatedIndex uint64
@@ -78,7 +80,7 @@ type group struct {
 func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	g := &group{
 		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
-		state: state, log: log, recovery: newRecovery(), wake: make(chan struct{}, 1),
+		state: state, log: log, recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
 		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
 	s.groups[g.id] = g
@@ -141,6 +143,7 @@ func (g *group) tick(pause time.Duration) {
 	if g.node != nil {
 		g.tickMerge()
 	}
+	g.tickDivergence()
 	if len(g.applyQueue) > 0 {
 		signal(g.wake)
 	}
@@ -197,6 +200,9 @@ func (g *group) signalChange() {
 
 func (g *group) handleMessage(from topology.StoreID, message *Message) {
 	if g.node == nil {
+		if message.Kind == Kind_KIND_POLL {
+			g.store.send(from, &Message{ShardId: g.id, Kind: Kind_KIND_OPENING})
+		}
 		return
 	}
 	switch message.Kind {
@@ -207,7 +213,10 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 	case Kind_KIND_REPORT:
 		g.handleReport(from, message)
 	case Kind_KIND_MISSING:
+		g.recordMissing(from, message)
 		g.handleMissing(from)
+	case Kind_KIND_OPENING:
+		g.recovery.evidence.lastOpening = g.store.now
 	case Kind_KIND_RESIGNATION:
 		g.handleResignation(from, message)
 	}
@@ -222,13 +231,16 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	if !g.recovery.isComplete && !failpoint.IsEnabled("answer-during-recovery") {
 		return // I3
 	}
+	if g.divergence.peers[from] || !g.acceptBootIDs(from, message) {
+		return
+	}
 	isAccepted := true
 	if isFromLeader {
-		isAccepted = g.acceptLeaderMessage(message)
+		isAccepted = g.acceptHistory(from, message) && g.acceptLeaderMessage(message)
 	} else if message.isRaft(raftpb.MsgVote) || message.isRaft(raftpb.MsgPreVote) {
 		isAccepted = g.acceptVoteRequest(message)
 	} else if message.isRaft(raftpb.MsgVoteResp) {
-		isAccepted = g.acceptVoteResponse(message)
+		isAccepted = g.acceptVoteResponse(from, message)
 	} else if g.leadership != nil && g.checkLeaderDeadlines() && message.Term == g.log.term {
 		isAccepted = g.acceptFollowerResponse(from, message)
 	}
@@ -267,6 +279,7 @@ func (g *group) processReady(cause *Message) {
 		}
 		// A new commit index alone is not worth an fsync. It is stored with the next entries.
 		if isVoteChanged || len(ready.Entries) > 0 {
+			g.logReplacedEntries(ready.Entries)
 			g.enqueueRecord(ready.Entries, false)
 		}
 		if ready.SoftState != nil {
@@ -320,9 +333,11 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		converted.Round, converted.ReplicatedIndex = int64(g.leadership.sentRound), g.replicatedIndex
+		converted.BootIdsDigest = g.leadership.getFollower(message.GetTo()).bootIDsDigest
 	case raftpb.MsgHeartbeatResp:
 		converted.Round, converted.IsUnverified = cause.Round, cause.Commit > g.log.commit
 		converted.IsStalled, converted.Latencies = g.store.isDiskStalled, g.store.latencyMeter.latencies
+		g.boots.stampResponse(converted)
 	}
 	g.store.send(message.GetTo(), converted)
 }
@@ -340,6 +355,9 @@ func (g *group) handleStorageResponse(response *raftpb.Message) {
 		return
 	}
 	to, converted := response.GetTo(), convertMessageFromRaft(g.id, response)
+	if to != g.store.ID() {
+		g.boots.stampResponse(converted)
+	}
 	switch {
 	case converted.Reject:
 	case response.GetType() == raftpb.MsgAppResp:

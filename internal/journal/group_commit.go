@@ -29,7 +29,7 @@ type logQueue struct {
 func (g *group) enqueueRecord(entries []*raftpb.Entry, isReset bool) {
 	queue, log := &g.store.logQueue, g.log
 	record := &LogRecord{ShardId: g.id, Term: log.term, Vote: log.vote, Commit: log.commit, IsReset: isReset}
-	record.Entries = convertEntriesFromRaft(entries)
+	record.Entries, log.storedCommit = convertEntriesFromRaft(entries), log.commit
 	for _, entry := range entries {
 		log.appendEntry(entry, queue.location)
 	}

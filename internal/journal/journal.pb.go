@@ -26,7 +26,7 @@ type Kind int32
 
 const (
 	Kind_KIND_RAFT Kind = 0
-	// Asks for a KIND_REPORT.
+	// Asks for a KIND_REPORT. From protocol version 2 it also has the fields of one.
 	Kind_KIND_POLL Kind = 1
 	// The sender's term, last log position and applied state.
 	Kind_KIND_REPORT Kind = 2
@@ -37,18 +37,21 @@ const (
 	// Measure the round trip between two stores. A pong echoes the ping's round, which is its send time.
 	Kind_KIND_PING Kind = 5
 	Kind_KIND_PONG Kind = 6
+	// Answers a poll while the store or the replica is being opened.
+	Kind_KIND_OPENING Kind = 15
 )
 
 // Enum value maps for Kind.
 var (
 	Kind_name = map[int32]string{
-		0: "KIND_RAFT",
-		1: "KIND_POLL",
-		2: "KIND_REPORT",
-		3: "KIND_MISSING",
-		4: "KIND_RESIGNATION",
-		5: "KIND_PING",
-		6: "KIND_PONG",
+		0:  "KIND_RAFT",
+		1:  "KIND_POLL",
+		2:  "KIND_REPORT",
+		3:  "KIND_MISSING",
+		4:  "KIND_RESIGNATION",
+		5:  "KIND_PING",
+		6:  "KIND_PONG",
+		15: "KIND_OPENING",
 	}
 	Kind_value = map[string]int32{
 		"KIND_RAFT":        0,
@@ -58,6 +61,7 @@ var (
 		"KIND_RESIGNATION": 4,
 		"KIND_PING":        5,
 		"KIND_PONG":        6,
+		"KIND_OPENING":     15,
 	}
 )
 
@@ -107,8 +111,10 @@ type ShardState struct {
 	Origin *SplitOrigin `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The origins of the parent, of its parent and so on, up to a fixed number.
 	AncestorOrigins []*SplitOrigin `protobuf:"bytes,9,rep,name=ancestor_origins,json=ancestorOrigins,proto3" json:"ancestor_origins,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest large steps between the terms of consecutive entries, oldest first.
+	TermGaps      []*TermGap `protobuf:"bytes,15,rep,name=term_gaps,json=termGaps,proto3" json:"term_gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -204,6 +210,74 @@ func (x *ShardState) GetAncestorOrigins() []*SplitOrigin {
 	return nil
 }
 
+func (x *ShardState) GetTermGaps() []*TermGap {
+	if x != nil {
+		return x.TermGaps
+	}
+	return nil
+}
+
+// TermGap says that the entry after the one at last_term and last_index has next_term.
+type TermGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastTerm      uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	NextTerm      uint64                 `protobuf:"varint,3,opt,name=next_term,json=nextTerm,proto3" json:"next_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermGap) Reset() {
+	*x = TermGap{}
+	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermGap) ProtoMessage() {}
+
+func (x *TermGap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermGap.ProtoReflect.Descriptor instead.
+func (*TermGap) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TermGap) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *TermGap) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *TermGap) GetNextTerm() uint64 {
+	if x != nil {
+		return x.NextTerm
+	}
+	return 0
+}
+
 // SplitOrigin identifies the log entry that created a shard.
 type SplitOrigin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +290,7 @@ type SplitOrigin struct {
 
 func (x *SplitOrigin) Reset() {
 	*x = SplitOrigin{}
-	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	mi := &file_internal_journal_journal_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +302,7 @@ func (x *SplitOrigin) String() string {
 func (*SplitOrigin) ProtoMessage() {}
 
 func (x *SplitOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[1]
+	mi := &file_internal_journal_journal_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +315,7 @@ func (x *SplitOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrigin.ProtoReflect.Descriptor instead.
 func (*SplitOrigin) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{1}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SplitOrigin) GetParentId() uint64 {
@@ -279,7 +353,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_journal_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +365,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +378,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{2}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -346,7 +420,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_internal_journal_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +432,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +445,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{3}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SplitCommand) GetKey() []byte {
@@ -400,7 +474,7 @@ type LogFrame struct {
 
 func (x *LogFrame) Reset() {
 	*x = LogFrame{}
-	mi := &file_internal_journal_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +486,7 @@ func (x *LogFrame) String() string {
 func (*LogFrame) ProtoMessage() {}
 
 func (x *LogFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +499,7 @@ func (x *LogFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogFrame.ProtoReflect.Descriptor instead.
 func (*LogFrame) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogFrame) GetRecords() []*LogRecord {
@@ -460,7 +534,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_internal_journal_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +546,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +559,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{5}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogRecord) GetShardId() uint64 {
@@ -542,7 +616,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_journal_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +628,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +641,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{6}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetFromStore() uint64 {
@@ -615,7 +689,7 @@ type Message struct {
 	IsStalled bool `protobuf:"varint,15,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
 	// In a vote response: the time since the sender last led or heard from a leader.
 	SilenceNanoseconds int64 `protobuf:"varint,16,opt,name=silence_nanoseconds,json=silenceNanoseconds,proto3" json:"silence_nanoseconds,omitempty"`
-	// In a report.
+	// In a poll or a report.
 	State *ShardState `protobuf:"bytes,17,opt,name=state,proto3" json:"state,omitempty"`
 	// In a resignation: the store that campaigns first, or 0.
 	Successor uint64 `protobuf:"varint,18,opt,name=successor,proto3" json:"successor,omitempty"`
@@ -624,14 +698,29 @@ type Message struct {
 	// In a heartbeat response.
 	Latencies *StoreLatencies `protobuf:"bytes,20,opt,name=latencies,proto3" json:"latencies,omitempty"`
 	// In a resignation: the leader is slower than its followers.
-	IsSlow        bool `protobuf:"varint,21,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	IsSlow bool `protobuf:"varint,21,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// In a report: the sender has recovered, and its log has reached its floor.
+	IsRestored bool `protobuf:"varint,30,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// In a poll or a report: the most current log that another voter has recently described to the sender.
+	RelayedTerm  uint64 `protobuf:"varint,31,opt,name=relayed_term,json=relayedTerm,proto3" json:"relayed_term,omitempty"`
+	RelayedIndex uint64 `protobuf:"varint,32,opt,name=relayed_index,json=relayedIndex,proto3" json:"relayed_index,omitempty"`
+	// In a poll: the receiver should poll the other voters, since the sender may not reach them.
+	IsRelayRequested bool `protobuf:"varint,33,opt,name=is_relay_requested,json=isRelayRequested,proto3" json:"is_relay_requested,omitempty"`
+	// In KIND_MISSING: the generation of the shard's tombstone, or 0.
+	RemovalGeneration uint64 `protobuf:"varint,34,opt,name=removal_generation,json=removalGeneration,proto3" json:"removal_generation,omitempty"`
+	// In a poll, a report or a Raft response: the sender's boot ID. It is 0 in protocol version 1.
+	BootId uint64 `protobuf:"fixed64,35,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// With boot_id: the highest boot ID that the sender knows of each other store, unless the leader has confirmed them.
+	BootIds map[uint64]uint64 `protobuf:"bytes,36,rep,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// In a heartbeat: the digest of the last boot_ids that the leader has received from the recipient in this term.
+	BootIdsDigest uint64 `protobuf:"fixed64,37,opt,name=boot_ids_digest,json=bootIdsDigest,proto3" json:"boot_ids_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_journal_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journal_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +732,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journal_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +745,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{7}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Message) GetShardId() uint64 {
@@ -806,6 +895,62 @@ func (x *Message) GetIsSlow() bool {
 	return false
 }
 
+func (x *Message) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
+}
+
+func (x *Message) GetRelayedTerm() uint64 {
+	if x != nil {
+		return x.RelayedTerm
+	}
+	return 0
+}
+
+func (x *Message) GetRelayedIndex() uint64 {
+	if x != nil {
+		return x.RelayedIndex
+	}
+	return 0
+}
+
+func (x *Message) GetIsRelayRequested() bool {
+	if x != nil {
+		return x.IsRelayRequested
+	}
+	return false
+}
+
+func (x *Message) GetRemovalGeneration() uint64 {
+	if x != nil {
+		return x.RemovalGeneration
+	}
+	return 0
+}
+
+func (x *Message) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *Message) GetBootIds() map[uint64]uint64 {
+	if x != nil {
+		return x.BootIds
+	}
+	return nil
+}
+
+func (x *Message) GetBootIdsDigest() uint64 {
+	if x != nil {
+		return x.BootIdsDigest
+	}
+	return 0
+}
+
 // StoreLatencies is what a store has measured of itself in the last second or so. 0 means unknown.
 type StoreLatencies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -825,7 +970,7 @@ type StoreLatencies struct {
 
 func (x *StoreLatencies) Reset() {
 	*x = StoreLatencies{}
-	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +982,7 @@ func (x *StoreLatencies) String() string {
 func (*StoreLatencies) ProtoMessage() {}
 
 func (x *StoreLatencies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +995,7 @@ func (x *StoreLatencies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLatencies.ProtoReflect.Descriptor instead.
 func (*StoreLatencies) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StoreLatencies) GetRoundTripNanoseconds() int64 {
@@ -905,7 +1050,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1062,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1075,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotRequest) GetToStore() uint64 {
@@ -985,7 +1130,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1142,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1155,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotResponse) GetIsInstalled() bool {
@@ -1031,7 +1176,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1188,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1201,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeCommand) GetRight() *ShardState {
@@ -1084,7 +1229,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1241,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1254,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1137,7 +1282,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1294,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1307,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MergeRequest) GetCommand() *MergeCommand {
@@ -1190,7 +1335,7 @@ type MergeResponse struct {
 
 func (x *MergeResponse) Reset() {
 	*x = MergeResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1347,7 @@ func (x *MergeResponse) String() string {
 func (*MergeResponse) ProtoMessage() {}
 
 func (x *MergeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1360,7 @@ func (x *MergeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeResponse.ProtoReflect.Descriptor instead.
 func (*MergeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeResponse) GetIsLeader() bool {
@@ -1236,7 +1381,7 @@ var File_internal_journal_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\x89\x03\n" +
+	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\xbd\x03\n" +
 	"\n" +
 	"ShardState\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12'\n" +
@@ -1247,7 +1392,13 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\fend_boundary\x18\x06 \x01(\x04R\vendBoundary\x12\x1b\n" +
 	"\tis_frozen\x18\a \x01(\bR\bisFrozen\x121\n" +
 	"\x06origin\x18\b \x01(\v2\x19.tyto.journal.SplitOriginR\x06origin\x12D\n" +
-	"\x10ancestor_origins\x18\t \x03(\v2\x19.tyto.journal.SplitOriginR\x0fancestorOrigins\"T\n" +
+	"\x10ancestor_origins\x18\t \x03(\v2\x19.tyto.journal.SplitOriginR\x0fancestorOrigins\x122\n" +
+	"\tterm_gaps\x18\x0f \x03(\v2\x15.tyto.journal.TermGapR\btermGaps\"b\n" +
+	"\aTermGap\x12\x1b\n" +
+	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tnext_term\x18\x03 \x01(\x04R\bnextTerm\"T\n" +
 	"\vSplitOrigin\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1274,7 +1425,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xcd\x05\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xcf\b\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1299,7 +1450,19 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tsuccessor\x18\x12 \x01(\x04R\tsuccessor\x12*\n" +
 	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\x12:\n" +
 	"\tlatencies\x18\x14 \x01(\v2\x1c.tyto.journal.StoreLatenciesR\tlatencies\x12\x17\n" +
-	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\"\x8b\x02\n" +
+	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\x12\x1f\n" +
+	"\vis_restored\x18\x1e \x01(\bR\n" +
+	"isRestored\x12!\n" +
+	"\frelayed_term\x18\x1f \x01(\x04R\vrelayedTerm\x12#\n" +
+	"\rrelayed_index\x18  \x01(\x04R\frelayedIndex\x12,\n" +
+	"\x12is_relay_requested\x18! \x01(\bR\x10isRelayRequested\x12-\n" +
+	"\x12removal_generation\x18\" \x01(\x04R\x11removalGeneration\x12\x17\n" +
+	"\aboot_id\x18# \x01(\x06R\x06bootId\x12=\n" +
+	"\bboot_ids\x18$ \x03(\v2\".tyto.journal.Message.BootIdsEntryR\abootIds\x12&\n" +
+	"\x0fboot_ids_digest\x18% \x01(\x06R\rbootIdsDigest\x1a:\n" +
+	"\fBootIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8b\x02\n" +
 	"\x0eStoreLatencies\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x12)\n" +
 	"\x10sync_nanoseconds\x18\x02 \x01(\x03R\x0fsyncNanoseconds\x121\n" +
@@ -1328,7 +1491,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"`\n" +
 	"\rMergeResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x122\n" +
-	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor*{\n" +
+	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor*\x8d\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -1336,7 +1499,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\fKIND_MISSING\x10\x03\x12\x14\n" +
 	"\x10KIND_RESIGNATION\x10\x04\x12\r\n" +
 	"\tKIND_PING\x10\x05\x12\r\n" +
-	"\tKIND_PONG\x10\x06B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\tKIND_PONG\x10\x06\x12\x10\n" +
+	"\fKIND_OPENING\x10\x0fB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_journal_proto_rawDescOnce sync.Once
@@ -1351,47 +1515,51 @@ func file_internal_journal_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_journal_journal_proto_goTypes = []any{
 	(Kind)(0),                // 0: tyto.journal.Kind
 	(*ShardState)(nil),       // 1: tyto.journal.ShardState
-	(*SplitOrigin)(nil),      // 2: tyto.journal.SplitOrigin
-	(*Entry)(nil),            // 3: tyto.journal.Entry
-	(*SplitCommand)(nil),     // 4: tyto.journal.SplitCommand
-	(*LogFrame)(nil),         // 5: tyto.journal.LogFrame
-	(*LogRecord)(nil),        // 6: tyto.journal.LogRecord
-	(*Envelope)(nil),         // 7: tyto.journal.Envelope
-	(*Message)(nil),          // 8: tyto.journal.Message
-	(*StoreLatencies)(nil),   // 9: tyto.journal.StoreLatencies
-	(*SnapshotRequest)(nil),  // 10: tyto.journal.SnapshotRequest
-	(*SnapshotResponse)(nil), // 11: tyto.journal.SnapshotResponse
-	(*MergeCommand)(nil),     // 12: tyto.journal.MergeCommand
-	(*Row)(nil),              // 13: tyto.journal.Row
-	(*MergeRequest)(nil),     // 14: tyto.journal.MergeRequest
-	(*MergeResponse)(nil),    // 15: tyto.journal.MergeResponse
-	(*topology.Shard)(nil),   // 16: tyto.topology.Shard
+	(*TermGap)(nil),          // 2: tyto.journal.TermGap
+	(*SplitOrigin)(nil),      // 3: tyto.journal.SplitOrigin
+	(*Entry)(nil),            // 4: tyto.journal.Entry
+	(*SplitCommand)(nil),     // 5: tyto.journal.SplitCommand
+	(*LogFrame)(nil),         // 6: tyto.journal.LogFrame
+	(*LogRecord)(nil),        // 7: tyto.journal.LogRecord
+	(*Envelope)(nil),         // 8: tyto.journal.Envelope
+	(*Message)(nil),          // 9: tyto.journal.Message
+	(*StoreLatencies)(nil),   // 10: tyto.journal.StoreLatencies
+	(*SnapshotRequest)(nil),  // 11: tyto.journal.SnapshotRequest
+	(*SnapshotResponse)(nil), // 12: tyto.journal.SnapshotResponse
+	(*MergeCommand)(nil),     // 13: tyto.journal.MergeCommand
+	(*Row)(nil),              // 14: tyto.journal.Row
+	(*MergeRequest)(nil),     // 15: tyto.journal.MergeRequest
+	(*MergeResponse)(nil),    // 16: tyto.journal.MergeResponse
+	nil,                      // 17: tyto.journal.Message.BootIdsEntry
+	(*topology.Shard)(nil),   // 18: tyto.topology.Shard
 }
 var file_internal_journal_journal_proto_depIdxs = []int32{
-	16, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
-	2,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
-	2,  // 2: tyto.journal.ShardState.ancestor_origins:type_name -> tyto.journal.SplitOrigin
-	6,  // 3: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
-	3,  // 4: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
-	8,  // 5: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
-	0,  // 6: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
-	3,  // 7: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
-	1,  // 8: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
-	9,  // 9: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
-	1,  // 10: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	1,  // 11: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
-	13, // 12: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
-	12, // 13: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	16, // 14: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
+	3,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
+	3,  // 2: tyto.journal.ShardState.ancestor_origins:type_name -> tyto.journal.SplitOrigin
+	2,  // 3: tyto.journal.ShardState.term_gaps:type_name -> tyto.journal.TermGap
+	7,  // 4: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
+	4,  // 5: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
+	9,  // 6: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
+	0,  // 7: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
+	4,  // 8: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
+	1,  // 9: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
+	10, // 10: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
+	17, // 11: tyto.journal.Message.boot_ids:type_name -> tyto.journal.Message.BootIdsEntry
+	1,  // 12: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
+	1,  // 13: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	14, // 14: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	13, // 15: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	18, // 16: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }
@@ -1405,7 +1573,7 @@ func file_internal_journal_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journal_proto_rawDesc), len(file_internal_journal_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

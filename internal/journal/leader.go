@@ -62,6 +62,8 @@ type follower struct {
 	latencies         *StoreLatencies // May be nil.
 	// hasLostEntries is true if the follower's log is shorter than the library has recorded.
 	hasLostEntries bool
+	// bootIDsDigest identifies the last boot IDs that the follower has sent.
+	bootIDsDigest uint64
 }
 
 func (g *group) startLeadership() {

@@ -42,6 +42,9 @@ func (r *Replica) Merge(ctx context.Context, maxBytes int) error {
 		if !g.isMembershipSettled() || g.leadership.isChangingVoters {
 			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
 		}
+		if g.hasUnreplicatedTermGap() {
+			return fmt.Errorf("%w: shard %d has recovered without a voter that is still absent", ErrBusy, g.id)
+		}
 		return nil
 	}
 	// The first check of the size spares a large shard the suspension.
@@ -121,14 +124,17 @@ func isMergedInto(shard, other *topology.Shard) bool {
 }
 
 func (g *group) removeIfMerged(other *topology.Shard) {
-	if isMergedInto(g.state.Shard, other) {
+	if isMergedInto(g.state.Shard, other) && !g.mayHaveDiverged() {
 		g.startRemoval(math.MaxUint64)
 	}
 }
 
 func (g *group) tickMerge() {
 	store, shard := g.store, g.state.Shard
-	if g.removeIfMerged(store.config.View.Snapshot().FindShard(shard.StartKey)); !g.state.IsFrozen || g.node == nil {
+	if listed := store.config.View.Snapshot().FindShard(shard.StartKey); isMergedInto(shard, listed) && g.areAncestorsCurrent() {
+		g.removeIfMerged(listed)
+	}
+	if !g.state.IsFrozen || g.node == nil {
 		return
 	}
 	// The leader offers at once. The others do so later, in case the shard has no leader any more.
@@ -277,7 +283,10 @@ func (w *worker) applyMerge(entry *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
-	store.update(func() { g.noteRangeChange(merged, entry) })
+	store.update(func() {
+		store.tombstones[right.Id] = math.MaxUint64
+		g.noteRangeChange(merged, entry)
+	})
 	store.metrics.merges.Inc()
 	g.logger.Info("applied a merge", "absorbed_shard", right.Id)
 	return w.openMachine()

@@ -103,7 +103,7 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 				group.handleMessage(envelope.FromStore, message)
 			}
 			if (group == nil || group.needsSnapshot) && (message.isRaft(raftpb.MsgHeartbeat) || message.Kind == Kind_KIND_POLL) {
-				s.send(envelope.FromStore, &Message{ShardId: message.ShardId, Kind: Kind_KIND_MISSING})
+				s.send(envelope.FromStore, s.describeMissing(message))
 			}
 		}
 	})

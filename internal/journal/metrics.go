@@ -10,7 +10,7 @@ type metrics struct {
 	logBytes, elections, snapshots         prometheus.Counter
 	splits, merges                         prometheus.Counter
 	syncSeconds                            prometheus.Histogram
-	roundTripSeconds                       prometheus.Gauge
+	roundTripSeconds, divergedReplicas     prometheus.Gauge
 	registerer                             prometheus.Registerer
 	collectors                             []prometheus.Collector
 }
@@ -41,7 +41,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "tyto_journal_round_trip_seconds",
 		Help: "Round trip to the slowest of the four nearest voters, with this node's scheduling delay.",
 	})
-	m.collectors = append(m.collectors, m.syncSeconds, m.roundTripSeconds)
+	m.divergedReplicas = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "tyto_journal_diverged_replicas",
+		Help: "Local replicas whose committed entries contradict those of other voters.",
+	})
+	m.collectors = append(m.collectors, m.syncSeconds, m.roundTripSeconds, m.divergedReplicas)
 	return m
 }
 

@@ -97,7 +97,7 @@ func (s *script) report(term uint64, lastIndexes ...uint64) {
 	nonce := s.waitFor(0, isPoll).Round
 	for peer, index := range lastIndexes {
 		s.send(peer, &message{
-			Kind: journal.Kind_KIND_REPORT, Round: nonce, Term: term, LogTerm: 1, Index: index,
+			Kind: journal.Kind_KIND_REPORT, Round: nonce, Term: term, LogTerm: 1, Index: index, IsRestored: true,
 			State: &journal.ShardState{Shard: s.Map.Shards[0]},
 		})
 	}

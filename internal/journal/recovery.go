@@ -22,8 +22,10 @@ type recovery struct {
 	isFirstReplica bool
 	// nonce identifies the reports that answer this group's polls.
 	nonce int64
-	// reports holds each store's latest report.
-	reports map[topology.StoreID]*Message
+	// evidence is what the floor is computed from.
+	evidence floorEvidence
+	// lastPoll is when the replica last polled all voters, or 0.
+	lastPoll clock.Instant
 	// floor is at least as current as every committed entry that the replica may have acknowledged.
 	floor position
 	// verified is the highest index at which the log has matched the leader of verified.term.
@@ -35,10 +37,15 @@ type recovery struct {
 }
 
 func newRecovery() recovery {
-	return recovery{nonce: rand.Int64(), reports: make(map[topology.StoreID]*Message)}
+	return recovery{nonce: rand.Int64(), evidence: newFloorEvidence()}
 }
 
 func (r *recovery) isCurrentEnough(last position) bool { return comparePositions(last, r.floor) >= 0 }
+
+// isRestored reports whether the log holds every committed entry that the replica ever acknowledged.
+func (g *group) isRestored() bool {
+	return g.recovery.isComplete && g.recovery.isCurrentEnough(g.log.getLast())
+}
 
 // isCommittedAfterStart is false for every entry that was committed before the store started. A shard
 // that a later entry splits off cannot have existed on this store, so its replica has nothing to
@@ -113,9 +120,16 @@ func (s *ShardState) listOrigins() []*SplitOrigin {
 	return slices.Concat([]*SplitOrigin{s.Origin}, s.AncestorOrigins)
 }
 
+// skipRecovery activates the store's first replica of a shard.
+func (g *group) skipRecovery() {
+	if g.recovery.isComplete = true; g.recovery.lastPoll == 0 {
+		g.boots.own = firstBootID
+	}
+}
+
 func (g *group) advanceRecovery() {
 	if g.isNewerThanStart() {
-		g.recovery.isComplete = true
+		g.skipRecovery()
 		g.postponeElection()
 	} else if start := g.store.getRecoveryStart(); g.store.now < start {
 		g.advanceAt(start)
@@ -125,7 +139,7 @@ func (g *group) advanceRecovery() {
 }
 
 func (g *group) tickRecovery() {
-	if g.recovery.isComplete && !g.recovery.isCurrentEnough(g.log.getLast()) {
+	if g.recovery.isComplete && !g.isRestored() {
 		g.sendPolls() // More reports can lower the floor.
 	}
 	// A member hears from its leader. The wait also outlasts any count of this replica's answers, in
@@ -137,68 +151,25 @@ func (g *group) tickRecovery() {
 
 func (g *group) isMember() bool { return g.getNewestState().isMember(g.store.ID()) }
 
-func (g *group) sendPolls() {
-	state := g.getNewestState()
-	targets := slices.Concat(state.Shard.Voters, state.OutgoingVoters, g.findInDirectory().GetVoters())
-	if g.recovery.lastSender != 0 {
-		targets = append(targets, g.recovery.lastSender)
-	}
-	slices.Sort(targets)
-	for _, target := range slices.Compact(targets) {
-		g.sendPoll(target)
-	}
-}
-
-func (g *group) sendPoll(to topology.StoreID) {
-	g.store.send(to, &Message{ShardId: g.id, Kind: Kind_KIND_POLL, Round: g.recovery.nonce})
-}
-
-func (g *group) handlePoll(from topology.StoreID, poll *Message) {
-	if !g.isMember() {
+// updateFloor completes the recovery once the evidence gives a floor. Later evidence can only lower it.
+func (g *group) updateFloor() {
+	if g.isRestored() {
 		return
 	}
-	last := g.log.getLast()
-	g.store.send(from, &Message{
-		ShardId: g.id, Kind: Kind_KIND_REPORT, Round: poll.Round,
-		Term: g.log.term, LogTerm: last.term, Index: last.index, State: g.state,
-	})
-	// The sender may have been created since this replica's last poll, as after a split.
-	if !g.recovery.isComplete && g.recovery.reports[from] == nil && g.store.now >= g.store.getRecoveryStart() &&
-		g.getNewestState().isVoter(from) {
-		g.sendPoll(from)
-	}
-}
-
-func (g *group) handleReport(from topology.StoreID, report *Message) {
 	recovery := &g.recovery
-	if report.Round != recovery.nonce || report.State.GetShard() == nil {
-		return
-	}
-	if report.State.Shard.Generation > g.getNewestState().Shard.Generation {
-		recovery.newest = report.State.CloneVT()
-	}
-	g.adoptCommit(from, report.State)
-	state := g.getNewestState()
-	if !state.isVoter(from) {
-		return
-	}
-	recovery.reports[from] = &Message{Term: report.Term, LogTerm: report.LogTerm, Index: report.Index}
-	var floor position
-	for _, voters := range [][]topology.StoreID{state.Shard.Voters, state.OutgoingVoters} {
-		partialFloor, isKnown := recovery.computeFloor(voters, g.store.ID())
-		if !isKnown {
-			return
-		}
-		if comparePositions(partialFloor, floor) > 0 {
-			floor = partialFloor
-		}
-	}
-	if !recovery.isComplete {
+	floor, basis := recovery.evidence.computeFloor(g.getFloorQuery())
+	switch {
+	case basis == basisNone:
+	case !recovery.isComplete:
 		recovery.floor = floor
-		g.completeRecovery()
-	} else if !recovery.isCurrentEnough(floor) {
+		g.completeRecovery(basis)
+	case !recovery.isCurrentEnough(floor):
 		recovery.floor = floor
 	}
+}
+
+func (g *group) getFloorQuery() floorQuery {
+	return floorQuery{state: g.getNewestState(), self: g.store.ID(), now: g.store.now, timing: g.getTiming()}
 }
 
 // adoptCommit commits the log up to the applied position of a newer membership, if the log has that
@@ -217,38 +188,15 @@ func (g *group) adoptCommit(from topology.StoreID, reported *ShardState) {
 	g.processReady(heartbeat)
 }
 
-// computeFloor returns the fifth-lowest report of nine voters. Any five of the others include one
-// that holds each entry that a majority held, even if this replica was in that majority. The highest
-// report would be safe too, but no candidate may reach it once its owner has died.
-func (r *recovery) computeFloor(voters []topology.StoreID, self topology.StoreID) (position, bool) {
-	var positions []position
-	otherCount := 0
-	for _, voter := range voters {
-		if voter == self {
-			continue
-		}
-		otherCount++
-		if report := r.reports[voter]; report != nil {
-			positions = append(positions, position{report.LogTerm, report.Index})
-		}
-	}
-	requiredCount := min(otherCount, len(voters)-len(voters)/2)
-	if failpoint.IsEnabled("recover-with-four-reports") {
-		requiredCount = min(otherCount, len(voters)/2)
-	}
-	if requiredCount == 0 || len(positions) < requiredCount {
-		return position{}, requiredCount == 0
-	}
-	slices.SortFunc(positions, comparePositions)
-	return positions[requiredCount-1], true
-}
-
 // completeRecovery adopts the highest reported term. The replica may have voted in it, so it spends
 // that vote on itself, which is not a candidate.
-func (g *group) completeRecovery() {
-	term, self := g.log.term, g.store.ID()
-	for _, report := range g.recovery.reports {
-		term = max(term, report.Term)
+func (g *group) completeRecovery(basis floorBasis) {
+	term, self := max(g.log.term, g.recovery.evidence.highestTerm), g.store.ID()
+	if basis == basisTimeout {
+		g.logger.Warn("recovering without the voters that do not answer", "stores", g.recovery.evidence.listSilentVoters(g.getFloorQuery()))
+		if g.store.now.Sub(g.election.lastHeard) > g.getTiming().ElectionTimeout {
+			term += drawTermGap()
+		}
 	}
 	_ = g.node.Step(&raftpb.Message{
 		Type: raftpb.MsgVote.Enum(), From: &self, To: &self, Term: &term, LogTerm: new(uint64(math.MaxUint64)),

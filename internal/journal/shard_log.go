@@ -29,6 +29,8 @@ type logSlot struct {
 // It does no I/O, and is guarded by the store's mutex.
 type shardLog struct {
 	term, vote, commit uint64
+	// storedCommit is the highest commit index in a log record or a commit hint of this process.
+	storedCommit uint64
 	// base precedes the first slot.
 	base  position
 	slots []logSlot

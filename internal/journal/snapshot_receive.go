@@ -94,6 +94,9 @@ func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSn
 		switch overlap := store.findOverlap(state.Shard, g); {
 		case g != nil && (!g.isIdle()):
 			err = fmt.Errorf("%w: shard %d is being opened or removed", ErrBusy, g.id)
+		case g != nil && g.contradictsState(state):
+			g.refreshPolls()
+			err = fmt.Errorf("journal: the snapshot of shard %d contradicts the committed entries of store %d", g.id, store.ID())
 		case g != nil && g.state.AppliedIndex >= state.AppliedIndex:
 			isInstalled = true
 		case overlap != nil:
@@ -174,6 +177,7 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 		// The entries applied since checkSnapshot may have split off a shard that the snapshot has merged
 		// back. Removing that replica later would delete keys of this one.
 		if isInstallable = snapshot.state.AppliedIndex > previous.AppliedIndex && store.findOverlap(snapshot.state.Shard, g) == nil; isInstallable {
+			g.logDiscardedSuffix(snapshot.state.TermGaps...)
 			g.closeNode()
 		} else {
 			g.incoming = nil

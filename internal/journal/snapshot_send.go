@@ -46,7 +46,7 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) err
 func (g *group) handleMissing(from topology.StoreID) {
 	leaderlessFor := g.store.now.Sub(max(g.election.lastHeard, g.store.getRecoveryStart()))
 	isLeaderless := leaderlessFor > g.getTiming().ElectionTimeout+4*g.getRankDelay()
-	if g.leadership != nil || isLeaderless && g.getNewestState() == g.state {
+	if g.leadership != nil || isLeaderless && g.getNewestState() == g.state && !g.mayHaveDiverged() {
 		g.startSnapshot(from)
 	}
 }

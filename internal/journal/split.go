@@ -89,7 +89,9 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 		g.noteRangeChange(left, entry)
 		if !wasRemoved {
 			child := store.addGroup(right, &shardLog{})
-			child.recovery.isComplete = g.recovery.isCommittedAfterStart(position{entry.GetTerm(), entry.GetIndex()})
+			if g.recovery.isCommittedAfterStart(position{entry.GetTerm(), entry.GetIndex()}) {
+				child.skipRecovery()
+			}
 			created = append(created, child)
 		}
 	})

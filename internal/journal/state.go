@@ -216,6 +216,14 @@ func setTombstone(batch *pebble.Batch, shard topology.ShardID, generation uint64
 	return batch.Set(makeTombstoneKey(shard), binary.AppendUvarint(nil, generation), nil)
 }
 
+func readTombstones(source pebble.Reader) (map[topology.ShardID]uint64, error) {
+	generations := make(map[topology.ShardID]uint64)
+	return generations, scanSpan(source, makePrefixSpan([]byte{tombstonePrefix}), func(key, value []byte) error {
+		generations[binary.BigEndian.Uint64(key[1:])], _ = binary.Uvarint(value)
+		return nil
+	})
+}
+
 // checkTombstone returns an error if the store's replica was removed in or after shard's generation.
 func checkTombstone(source pebble.Reader, shard *topology.Shard) error {
 	value, found, err := getValue(source, makeTombstoneKey(shard.Id))

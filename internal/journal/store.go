@@ -57,7 +57,9 @@ type Store struct {
 	// groups own disjoint ranges.
 	groups map[topology.ShardID]*group
 	// removedFloors keeps the recovery floor of each replica removed since the start, for its splits.
-	removedFloors     map[topology.ShardID]position
+	removedFloors map[topology.ShardID]position
+	// tombstones has the generation of each tombstone in the database.
+	tombstones        map[topology.ShardID]uint64
 	logQueue          logQueue
 	outbox            outbox
 	lastTick          clock.Instant
@@ -86,6 +88,7 @@ func Open(config Config) (*Store, error) {
 	s.snapshotLimiter = newSnapshotLimiter()
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.replicas.Store(&map[topology.ShardID]*Replica{})
+	deliverMethod.HandleInline(config.Transport, s.handleEnvelopeWhileOpening)
 	err := config.Disk.MakeDirectory(config.Directory)
 	if err == nil {
 		s.db, err = openDatabase(&s.config, s.fail)
@@ -114,6 +117,10 @@ func (s *Store) start() error {
 	if err != nil {
 		return err
 	}
+	if s.tombstones, err = readTombstones(s.db); err != nil {
+		return err
+	}
+	s.applyCommitHints(logs)
 	writer := &logWriter{
 		files:      s.logFiles,
 		hardStates: make(map[topology.ShardID]*LogRecord),
@@ -137,6 +144,7 @@ func (s *Store) start() error {
 	s.startWorker(func() error { return s.runLogWriter(writer) })
 	s.startWorker((&logReclaimer{store: s, spare: writer.spare}).run)
 	s.startWorker(s.runInspections)
+	s.startWorker(s.runCommitHintWriter)
 	deliverMethod.HandleInline(s.config.Transport, s.handleEnvelope)
 	snapshotMethod.Handle(s.config.Transport, s.snapshots.handleRequest)
 	mergeMethod.Handle(s.config.Transport, s.handleMerge)
@@ -316,6 +324,7 @@ func (s *Store) tick(isDiskStalled bool) {
 	for _, group := range s.groups {
 		group.tick(pause)
 	}
+	s.metrics.divergedReplicas.Set(float64(len(s.listDivergedShardsLocked())))
 }
 
 // findOverlap returns a group other than except that owns, or is about to own, a key of shard.

@@ -150,10 +150,10 @@ func holdsCommands(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && (len(entry.Data) == 0 || entry.Data[0] == commandsEntry)
 }
 
-// applyPrefix applies at least one of entries, and returns how many.
+// applyPrefix applies at least one of entries, all of one term, and returns how many.
 func (w *worker) applyPrefix(entries []*raftpb.Entry) (int, error) {
 	count := 0
-	for count < len(entries) && holdsCommands(entries[count]) {
+	for count < len(entries) && holdsCommands(entries[count]) && entries[count].GetTerm() == entries[0].GetTerm() {
 		count++
 	}
 	switch first := entries[0]; {
@@ -177,7 +177,7 @@ func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
 	return &ShardState{
 		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
 		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen,
-		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins,
+		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins, TermGaps: state.extendTermGaps(entry.GetTerm()),
 	}
 }
 
@@ -310,6 +310,7 @@ func (w *worker) removeReplica(generation uint64) error {
 		*g.log = shardLog{}
 		g.enqueueRecord(nil, true)
 		delete(store.groups, g.id)
+		store.tombstones[g.id] = generation
 		if g.recovery.isComplete {
 			store.removedFloors[g.id] = g.recovery.floor
 		}

@@ -1,0 +1,103 @@
+package journal
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// firstBootID belongs to a replica that had no predecessor on its store, and so announces no boot ID.
+const firstBootID = 1
+
+// bootVector keeps a vote or an acknowledgment from counting once its sender has restarted, without any
+// clock (I3). Every majority includes a voter that answered the restarted replica's poll. If it did so
+// after its own vote or acknowledgment, the report covers that. Otherwise its response carries the new
+// boot ID, which voids the responses of earlier boots. See journal/boot-ids.md.
+type bootVector struct {
+	// own exceeds the boot IDs of the store's earlier replicas of the shard. The wall clock is only the
+	// first guess: a replica that learns of a higher one raises its own and polls again.
+	own uint64
+	// others has the highest known boot ID of each other store. It is replaced, never modified.
+	others map[topology.StoreID]uint64
+	digest uint64
+	// The leader of confirmedTerm has the boot IDs with confirmedDigest.
+	confirmedTerm, confirmedDigest uint64
+}
+
+func newBootVector(now time.Time) bootVector {
+	return bootVector{own: uint64(max(now.UnixMicro(), firstBootID+1))}
+}
+
+// computeBootDigest changes whenever a boot ID rises.
+func computeBootDigest(bootIDs map[topology.StoreID]uint64) (sum uint64) {
+	for _, bootID := range bootIDs {
+		sum += bootID
+	}
+	return sum
+}
+
+func (b *bootVector) stampResponse(response *Message) {
+	if response.BootId = b.own; response.Term != b.confirmedTerm || b.digest != b.confirmedDigest {
+		response.BootIds = b.others
+	}
+}
+
+// acceptBootIDs merges the boot IDs of message, and returns false if its sender has restarted since.
+func (g *group) acceptBootIDs(from topology.StoreID, message *Message) bool {
+	if message.BootId == 0 {
+		return true
+	}
+	if message.BootId < g.boots.others[from] && !failpoint.IsEnabled("accept-response-of-earlier-boot") {
+		g.sendPoll(from) // If the sender still runs, it must raise its boot ID.
+		return false
+	}
+	g.mergeBootIDs(from, message)
+	if g.leadership != nil && len(message.BootIds) > 0 && g.state.isMember(from) {
+		g.leadership.getFollower(from).bootIDsDigest = computeBootDigest(message.BootIds)
+	}
+	return true
+}
+
+func (g *group) mergeBootIDs(from topology.StoreID, message *Message) {
+	g.recordBootID(from, message.BootId)
+	for store, bootID := range message.BootIds {
+		// Leaving out former members bounds the vector.
+		if store != g.store.ID() && (g.state.isMember(store) || g.getNewestState().isMember(store)) {
+			g.recordBootID(store, bootID)
+		}
+	}
+	if earlier := message.BootIds[g.store.ID()]; earlier > g.boots.own && !failpoint.IsEnabled("boot-id-trusts-wall-clock") {
+		g.boots.own, g.recovery.nonce = earlier+1+rand.Uint64N(1<<20), rand.Int64()
+		clear(g.recovery.evidence.answers)
+		if g.recovery.isComplete {
+			g.sendPolls()
+		}
+	}
+}
+
+func (g *group) recordBootID(store topology.StoreID, bootID uint64) {
+	boots := &g.boots
+	if bootID <= boots.others[store] {
+		return
+	}
+	others := make(map[topology.StoreID]uint64, len(boots.others)+1)
+	maps.Copy(others, boots.others)
+	others[store] = bootID
+	boots.others, boots.digest = others, computeBootDigest(others)
+	if failpoint.IsEnabled("keep-responses-of-earlier-boot") {
+		return
+	}
+	delete(g.recovery.evidence.answers, store)
+	// The library cannot take back a vote or an acknowledgment that it has counted.
+	if g.role == raft.StateCandidate && slices.Contains(g.election.supporters, store) {
+		g.election.hasVoidVote = true
+	} else if g.leadership != nil && g.getProgress()[store].Match > g.log.commit {
+		g.resign(0, "a follower has restarted after it acknowledged an uncommitted entry")
+	}
+}

@@ -1,0 +1,193 @@
+package journal
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// A recovery that gives up on silent voters skips at least minTermGap terms, and at most termGapRange more.
+	minTermGap   = 1 << 10
+	termGapRange = 1 << 15
+	// maxTermGaps is the number of such recoveries that a shard's state records.
+	maxTermGaps = 32
+)
+
+// divergence tracks the replicas whose committed entries contradict this one's. That happens if a shard
+// recovers from rolled-back disks while every holder of a committed entry is absent. The two sides
+// ignore each other and keep their data until an operator chooses. See journal/divergence.md.
+type divergence struct {
+	// peers are the stores of the other history.
+	peers map[topology.StoreID]bool
+	// isReported is true while the replica counts as diverged.
+	isReported bool
+}
+
+// drawTermGap keeps a new history from reusing a term of one that only silent voters know. Raft takes
+// two entries with the same term and index to be equal.
+func drawTermGap() uint64 {
+	if failpoint.IsEnabled("recovery-reuses-terms") {
+		return 0
+	}
+	return minTermGap + rand.Uint64N(termGapRange)
+}
+
+func (s *ShardState) getApplied() position { return position{s.AppliedTerm, s.AppliedIndex} }
+
+// extendTermGaps returns the gaps of the state that follows s by an entry of nextTerm.
+func (s *ShardState) extendTermGaps(nextTerm uint64) []*TermGap {
+	if nextTerm < s.AppliedTerm+minTermGap {
+		return s.TermGaps
+	}
+	gap := &TermGap{LastTerm: s.AppliedTerm, LastIndex: s.AppliedIndex, NextTerm: nextTerm}
+	return slices.Concat(s.TermGaps[max(0, len(s.TermGaps)+1-maxTermGaps):], []*TermGap{gap})
+}
+
+// isInTermGap reports whether a history with gaps cannot contain entry.
+func isInTermGap(entry position, gaps []*TermGap) bool {
+	return slices.ContainsFunc(gaps, func(gap *TermGap) bool {
+		return entry.term < gap.NextTerm && comparePositions(entry, position{gap.LastTerm, gap.LastIndex}) > 0
+	})
+}
+
+// getCommitted returns the last entry that the replica knows to be committed.
+func (g *group) getCommitted() position {
+	if slot := g.log.getSlot(g.log.commit); slot != nil {
+		return position{slot.term, g.log.commit}
+	}
+	return g.state.getApplied()
+}
+
+// contradictsEntry reports whether no log can hold both entry and the replica's committed entries.
+func (g *group) contradictsEntry(entry position) bool {
+	committed := g.getCommitted()
+	if entry.index > committed.index {
+		return entry.term < committed.term
+	}
+	if slot := g.log.getSlot(entry.index); slot != nil {
+		return entry.term != slot.term
+	}
+	return entry.term > committed.term
+}
+
+func (g *group) contradictsState(other *ShardState) bool {
+	return !failpoint.IsEnabled("ignore-divergence") && (g.contradictsEntry(other.getApplied()) ||
+		isInTermGap(g.getCommitted(), other.TermGaps) || isInTermGap(other.getApplied(), g.state.TermGaps))
+}
+
+// compareHistory records and returns whether the applied state of another store belongs to this replica's history.
+func (g *group) compareHistory(store topology.StoreID, state *ShardState) bool {
+	if g.contradictsState(state) {
+		g.divergence.addPeer(store)
+		return false
+	}
+	delete(g.divergence.peers, store)
+	return true
+}
+
+func (d *divergence) addPeer(store topology.StoreID) {
+	if d.peers == nil {
+		d.peers = make(map[topology.StoreID]bool)
+	}
+	d.peers[store] = true
+}
+
+// acceptHistory returns false for an append that contradicts a committed entry. The library would
+// acknowledge its commit index without comparing anything.
+func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
+	if !message.isRaft(raftpb.MsgApp) || message.Index >= g.log.commit || message.Term < g.log.term || failpoint.IsEnabled("ignore-divergence") {
+		return true
+	}
+	if g.contradictsEntry(position{message.LogTerm, message.Index}) ||
+		slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return g.contradictsEntry(position{entry.Term, entry.Index}) }) {
+		g.divergence.addPeer(from)
+		return false
+	}
+	return true
+}
+
+// isExcluded is true on the side of a divergence that has no leader.
+func (g *group) isExcluded() bool { return len(g.divergence.peers) > 0 && g.leader == 0 }
+
+// listAncestors returns the local replicas of the shards from which this one was split.
+func (g *group) listAncestors() (ancestors []*group) {
+	for _, origin := range g.state.listOrigins() {
+		if ancestor := g.store.groups[origin.ParentId]; ancestor != nil {
+			ancestors = append(ancestors, ancestor)
+		}
+	}
+	return ancestors
+}
+
+// mayHaveDiverged is also true of a shard that may exist only in an excluded history. Such a replica
+// is neither deleted nor sent to another store.
+func (g *group) mayHaveDiverged() bool {
+	return g.isExcluded() || slices.ContainsFunc(g.listAncestors(), (*group).isExcluded)
+}
+
+// areAncestorsCurrent reports whether the splits that created the shard are part of the leaders' history.
+// Otherwise a directory without the shard does not prove a merge.
+func (g *group) areAncestorsCurrent() bool {
+	return !slices.ContainsFunc(g.listAncestors(), func(ancestor *group) bool {
+		return ancestor.leader == 0 || ancestor.log.getLast().term != ancestor.log.term
+	})
+}
+
+// hasUnreplicatedTermGap reports whether a voter of the leader's shard may still turn out to have diverged.
+// After a merge it would have nothing to compare its replica with, and would delete it.
+func (g *group) hasUnreplicatedTermGap() bool {
+	gaps := g.state.TermGaps
+	return len(gaps) > 0 && g.replicatedIndex <= gaps[len(gaps)-1].LastIndex
+}
+
+func (g *group) tickDivergence() {
+	d := &g.divergence
+	// The delay outlasts an election on the side that has a majority.
+	leaderlessFor := g.store.now.Sub(max(g.election.lastContact, g.store.getRecoveryStart()))
+	isDiverged := g.isExcluded() && leaderlessFor > g.getTiming().RecoveryWait
+	if isDiverged && !d.isReported {
+		committed := g.getCommitted()
+		g.logger.Error("the replica has diverged: its committed entries contradict those of other voters, so it keeps its data and takes no part",
+			"committed_term", committed.term, "committed_index", committed.index, "stores", slices.Sorted(maps.Keys(d.peers)))
+	}
+	d.isReported = isDiverged
+}
+
+// logReplacedEntries must precede the addition of entries to the log.
+func (g *group) logReplacedEntries(entries []*raftpb.Entry) {
+	if last := g.log.getLast(); len(entries) > 0 && entries[0].GetIndex() <= last.index && g.log.term >= last.term+minTermGap {
+		g.logDiscardedSuffix(&TermGap{NextTerm: g.log.term})
+	}
+}
+
+// logDiscardedSuffix reports the loss of the entries after the commit index, if the log ends in one of gaps.
+// Usually they were in flight at a crash, and nothing distinguishes them from ones whose commit the replica missed.
+func (g *group) logDiscardedSuffix(gaps ...*TermGap) {
+	if last := g.log.getLast(); isInTermGap(last, gaps) {
+		g.logger.Warn("discarding entries that are not known to be committed, because the shard recovered without them",
+			"commit_index", g.log.commit, "last_term", last.term, "last_index", last.index)
+	}
+}
+
+// ListDivergedShards returns the sorted IDs of the shards whose local replica holds committed entries
+// that contradict those of other voters.
+func (s *Store) ListDivergedShards() (shards []topology.ShardID) {
+	s.update(func() { shards = s.listDivergedShardsLocked() })
+	return shards
+}
+
+func (s *Store) listDivergedShardsLocked() (shards []topology.ShardID) {
+	for _, g := range s.groups {
+		if g.divergence.isReported {
+			shards = append(shards, g.id)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}

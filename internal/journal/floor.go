@@ -1,0 +1,191 @@
+package journal
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// openingTimeoutFactor times AbsenceTimeout bounds the wait for a store that is being opened, which may never succeed.
+const openingTimeoutFactor = 8
+
+// unreachablePosition is more current than any log.
+var unreachablePosition = position{math.MaxUint64, math.MaxUint64}
+
+// floorBasis says why a floor covers the committed entries that a replica has lost.
+type floorBasis int
+
+const (
+	// basisNone means that there is no floor yet.
+	basisNone floorBasis = iota
+	// basisProof means that no silent voter can hold the only copies of such an entry.
+	basisProof
+	// basisTimeout means that some can, but have been silent for AbsenceTimeout.
+	basisTimeout
+)
+
+// pollAnswer is a store's latest answer to a poll of this replica.
+type pollAnswer struct {
+	last position
+	// hasReplica is false if the store has no replica of the shard, or one of another history.
+	hasReplica bool
+	// isRestored is false if the store may have lost entries too.
+	isRestored bool
+	time       clock.Instant
+}
+
+// logSighting is the latest description of a store's log in any message. It may precede this replica's
+// start, so it can only raise a floor.
+type logSighting struct {
+	last position
+	// relayed is the most current log that the store has seen of another voter.
+	relayed position
+	time    clock.Instant
+}
+
+// floorEvidence is what a replica knows of the other voters' logs (I3). It does no I/O.
+// See journal/zone-rollback.md.
+type floorEvidence struct {
+	answers   map[topology.StoreID]pollAnswer
+	sightings map[topology.StoreID]logSighting
+	// highestTerm is the highest term in any report.
+	highestTerm uint64
+	// committed is the highest position that any other replica has applied.
+	committed position
+	// quorumSince is when enough voters for an election began to answer without interruption. Silence
+	// counts only from then, so that neither a pause nor a partition of this replica shortens the wait.
+	quorumSince clock.Instant
+	// lastOpening is when a store last answered that it is being opened, or 0.
+	lastOpening clock.Instant
+}
+
+// floorQuery is the context in which evidence is evaluated.
+type floorQuery struct {
+	// state has the newest known membership.
+	state  *ShardState
+	self   topology.StoreID
+	now    clock.Instant
+	timing *Timing
+}
+
+func newFloorEvidence() floorEvidence {
+	return floorEvidence{answers: make(map[topology.StoreID]pollAnswer), sightings: make(map[topology.StoreID]logSighting)}
+}
+
+func findHighestPosition(positions ...position) position {
+	return slices.MaxFunc(positions, comparePositions)
+}
+
+func (q floorQuery) hasExpired(time clock.Instant) bool {
+	return q.now.Sub(time) >= q.timing.AbsenceTimeout && !failpoint.IsEnabled("floor-outlives-its-holder")
+}
+
+func (e *floorEvidence) recordAnswer(query floorQuery, from topology.StoreID, answer pollAnswer) {
+	isRecent := func(answer pollAnswer) bool {
+		return answer.hasReplica && query.now.Sub(answer.time) < query.timing.RecoveryWait
+	}
+	if _, hasQuorum := e.findQuorumPosition(query, isRecent); !hasQuorum {
+		e.quorumSince = query.now
+	}
+	answer.time = query.now
+	e.answers[from] = answer
+}
+
+// computeFloor returns the lower of two bounds on the committed entries that the replica may have
+// acknowledged: that of a quorum of restored voters, and the most current reachable log.
+func (e *floorEvidence) computeFloor(query floorQuery) (position, floorBasis) {
+	if _, hasQuorum := e.findQuorumPosition(query, func(answer pollAnswer) bool { return answer.hasReplica }); !hasQuorum {
+		return position{}, basisNone
+	}
+	restoredFloor, isProven := e.findQuorumPosition(query, func(answer pollAnswer) bool {
+		return answer.isRestored || answer.hasReplica && failpoint.IsEnabled("recovery-trusts-five-reports")
+	})
+	floor, basis := e.findHighestReachable(query), basisNone
+	if len(e.listSilentVoters(query)) == 0 {
+		basis = basisProof
+	} else if e.hasTimedOut(query) {
+		basis = basisTimeout
+	}
+	if isProven && (basis == basisNone || comparePositions(restoredFloor, floor) <= 0) {
+		return restoredFloor, basisProof
+	}
+	return floor, basis
+}
+
+// findQuorumPosition returns the fifth-lowest log among the eligible answers of nine voters. Any five
+// of the others include one of each majority, even if this replica was in that majority.
+func (e *floorEvidence) findQuorumPosition(query floorQuery, isEligible func(pollAnswer) bool) (highest position, hasQuorum bool) {
+	for _, voters := range [][]topology.StoreID{query.state.Shard.Voters, query.state.OutgoingVoters} {
+		var positions []position
+		otherCount := 0
+		for _, voter := range voters {
+			if voter == query.self {
+				continue
+			}
+			otherCount++
+			if answer, found := e.answers[voter]; found && isEligible(answer) {
+				positions = append(positions, answer.last)
+			}
+		}
+		requiredCount := min(otherCount, len(voters)-len(voters)/2)
+		if failpoint.IsEnabled("recover-with-four-reports") {
+			requiredCount = min(otherCount, len(voters)/2)
+		}
+		if len(positions) < requiredCount {
+			return position{}, false
+		}
+		if requiredCount > 0 {
+			slices.SortFunc(positions, comparePositions)
+			highest = findHighestPosition(highest, positions[requiredCount-1])
+		}
+	}
+	return highest, true
+}
+
+func (e *floorEvidence) listSilentVoters(query floorQuery) []topology.StoreID {
+	return slices.DeleteFunc(slices.Concat(query.state.Shard.Voters, query.state.OutgoingVoters), func(voter topology.StoreID) bool {
+		answer, found := e.answers[voter]
+		return voter == query.self || found && !query.hasExpired(answer.time)
+	})
+}
+
+// hasTimedOut reports whether the replica has waited long enough for the silent voters.
+func (e *floorEvidence) hasTimedOut(query floorQuery) bool {
+	timeout := query.timing.AbsenceTimeout
+	if e.lastOpening != 0 && query.now.Sub(e.lastOpening) < query.timing.RecoveryWait && !failpoint.IsEnabled("recovery-ignores-opening-store") {
+		timeout *= openingTimeoutFactor
+	}
+	return query.now.Sub(e.quorumSince) >= timeout || failpoint.IsEnabled("recovery-ignores-silent-voters")
+}
+
+// findHighestSighting returns the most current log that a voter has recently described as its own.
+func (e *floorEvidence) findHighestSighting(query floorQuery) (highest position) {
+	for store, sighting := range e.sightings {
+		if query.state.isVoter(store) && !query.hasExpired(sighting.time) {
+			highest = findHighestPosition(highest, sighting.last)
+		}
+	}
+	return highest
+}
+
+// findHighestReachable forgets the log of a voter that has fallen silent, because no candidate may ever
+// reach it. It never forgets an entry that is known to be committed.
+func (e *floorEvidence) findHighestReachable(query floorQuery) position {
+	highest := e.findHighestSighting(query)
+	if !failpoint.IsEnabled("floor-forgets-applied-entries") {
+		highest = findHighestPosition(highest, e.committed)
+	}
+	for store, answer := range e.answers {
+		if !query.state.isVoter(store) || query.hasExpired(answer.time) {
+			continue
+		}
+		highest = findHighestPosition(highest, answer.last)
+		if !failpoint.IsEnabled("recovery-ignores-relayed-logs") {
+			highest = findHighestPosition(highest, e.sightings[store].relayed)
+		}
+	}
+	return highest
+}

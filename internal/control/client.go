@@ -16,7 +16,7 @@ import (
 
 var (
 	heartbeatMethod = rpc.NewMethod[HeartbeatRequest, HeartbeatResponse](0x0401, rpc.ClassControl)
-	joinMethod      = rpc.NewMethod[JoinRequest, JoinResponse](0x0402, rpc.ClassControl)
+	joinMethod      = rpc.NewMethod[JoinRequest, JoinResponse](0x0402, rpc.ClassJoin)
 	changeMethod    = rpc.NewMethod[ChangeRequest, ChangeResponse](0x0403, rpc.ClassMetadata)
 	discoveryMethod = rpc.NewMethod[DiscoveryRequest, DiscoveryResponse](0x0420, rpc.ClassMetadata)
 	reportsMethod   = rpc.NewMethod[ReportsRequest, ReportsResponse](0x0404, rpc.ClassMetadata)

@@ -125,9 +125,13 @@ func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*top
 		err      error
 	}
 	answers := make(chan answer, len(j.seeds))
-	for _, seed := range j.seeds {
+	for index, err := range j.checkSeeds(ctx) {
+		seed := j.seeds[index]
 		calls.Go(func() {
-			response, err := joinMethod.Call(ctx, j.transport, seed, &JoinRequest{Registration: registration, Seeds: j.seeds})
+			var response *JoinResponse
+			if err == nil {
+				response, err = joinMethod.Call(ctx, j.transport, seed, &JoinRequest{Registration: registration, Seeds: j.seeds})
+			}
 			if err != nil {
 				err = fmt.Errorf("--join address %s: %w", seed, err)
 			}

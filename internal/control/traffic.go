@@ -67,7 +67,7 @@ func (c *Client) CollectTraffic(ctx context.Context, nodes []*topology.Node) map
 	collected := map[string]*Traffic{}
 	for _, node := range nodes {
 		calls.Go(func() {
-			if traffic, err := trafficMethod.Call(ctx, c.transport, node.Address, &rpc.Empty{}); err == nil {
+			if traffic, err := trafficMethod.CallNode(ctx, c.transport, node.Id, node.Address, &rpc.Empty{}); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				collected[node.Name] = traffic

@@ -19,7 +19,7 @@ func SurveyNodes(ctx context.Context, transport *rpc.Transport, view *topology.V
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			responses[index], _ = surveyMethod.Call(ctx, transport, view.GetAddress(node.Id), &rpc.Empty{})
+			responses[index], _ = surveyMethod.CallNode(ctx, transport, node.Id, view.GetAddress(node.Id), &rpc.Empty{})
 		})
 	}
 	calls.Wait()

@@ -85,6 +85,7 @@ func (n *Node) start() (err error) {
 	}
 	n.identity.name = cmp.Or(n.identity.name, n.transport.Address())
 	n.identity.clusterID = cmp.Or(n.identity.clusterID, savedMap.GetClusterId())
+	n.updateTransportIdentity(savedMap)
 	n.writeLabels()
 	if len(n.disks) > 0 {
 		n.storeDirectory.Store(n.chooseStoreDirectory(savedMap.FindNodeByName(n.identity.name)))
@@ -93,6 +94,11 @@ func (n *Node) start() (err error) {
 	n.transport.Start()
 	n.startTask(func(context.Context) error { return n.joinAndServe(joiner, savedMap) })
 	return nil
+}
+
+// updateTransportIdentity accepts a clusterMap that is nil or does not list the node.
+func (n *Node) updateTransportIdentity(clusterMap *topology.Map) {
+	n.transport.SetIdentity(rpc.Identity{ClusterID: n.identity.clusterID, NodeID: clusterMap.FindNodeByName(n.identity.name).GetId()})
 }
 
 // startTask runs task until the node closes. An error from task stops the node.
@@ -118,6 +124,7 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 			n.saveMap(target, clusterMap)
 		}
 		n.writeLabels()
+		n.updateTransportIdentity(clusterMap)
 	}
 	view := topology.NewView(clusterMap.FindNodeByName(n.identity.name).Id, clusterMap)
 	n.logger.Info("joined the cluster", "cluster", clusterMap.ClusterId, "name", n.identity.name, "node_id", view.SelfID())

@@ -106,7 +106,7 @@ func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScru
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
-			report, err := scrubMethod.Call(ctx, s.config.Transport, node.Address, &rpc.Empty{})
+			report, err := scrubMethod.CallNode(ctx, s.config.Transport, node.Id, node.Address, &rpc.Empty{})
 			results[index] = NodeScrub{Node: node, Report: report, Err: err}
 		})
 	}

@@ -98,7 +98,7 @@ func (w *writerChecker) getProcessStatus(ctx context.Context, row *extent.Row) w
 	if !isKnown {
 		ctx, cancel := context.WithTimeout(ctx, incarnationTimeout)
 		defer cancel()
-		response, _ = incarnationMethod.Call(ctx, config.Transport, node.Address, &rpc.Empty{})
+		response, _ = incarnationMethod.CallNode(ctx, config.Transport, node.Id, node.Address, &rpc.Empty{})
 		w.incarnations[node.Id] = response
 	}
 	if response == nil || response.Incarnation == row.WriterIncarnation {

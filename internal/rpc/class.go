@@ -15,6 +15,8 @@ const (
 	ClassBulk
 	// ClassBackground is for repair and compaction.
 	ClassBackground
+	// ClassJoin is the only class between a member and a node that has not joined a cluster.
+	ClassJoin
 
 	classCount = iota
 )
@@ -34,6 +36,7 @@ var settingsByClass = [classCount]classSettings{
 	ClassData:       {"data", 64 << 20, 128 << 10},
 	ClassBulk:       {"bulk", 128 << 20, 256 << 10},
 	ClassBackground: {"background", 64 << 20, 256 << 10},
+	ClassJoin:       {"join", 64 << 20, 64 << 10},
 }
 
 func (c Class) String() string { return settingsByClass[c].name }

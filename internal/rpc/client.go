@@ -35,6 +35,8 @@ type client struct {
 	connection
 	peer       *peer
 	lastCallID atomic.Uint64
+	// established is closed once isEstablished is set.
+	established chan struct{}
 
 	// Guarded by connection.mutex.
 	isEstablished bool
@@ -48,17 +50,17 @@ type client struct {
 }
 
 func newClient(transport *Transport, remote *peer, class Class) *client {
-	c := &client{peer: remote, pending: map[uint64]pendingCall{}}
+	c := &client{peer: remote, established: make(chan struct{}), pending: map[uint64]pendingCall{}}
 	c.initialize(transport, c, class)
 	return c
 }
 
 func (c *client) run() {
-	if c.loopback == nil {
-		if err := c.dial(); err != nil {
-			c.close(fmt.Errorf("connect to %s: %w", c.peer.address, err))
-			return
-		}
+	if c.loopback != nil {
+		c.remote = *c.transport.identity.Load()
+	} else if err := c.dial(); err != nil {
+		c.close(fmt.Errorf("connect to %s: %w", c.peer.address, err))
+		return
 	}
 	c.mutex.Lock()
 	isOpen := c.err == nil
@@ -67,6 +69,7 @@ func (c *client) run() {
 	if !isOpen {
 		return
 	}
+	close(c.established)
 	c.peer.setReachable(true)
 	if c.loopback == nil {
 		c.transport.goroutines.Go(c.runReader)
@@ -89,12 +92,7 @@ func (c *client) dial() error {
 		return err
 	}
 	c.socket.peerAddress.Store(&c.peer.address)
-	address := text(c.transport.address)
-	hello, err := appendFrame(nil, frameHeader{kind: kindHello, status: uint8(c.class)}, address, len(address))
-	if err != nil {
-		return err
-	}
-	return c.writeBatch([]*buffer{{data: hello}})
+	return c.exchangeIdentities()
 }
 
 // send queues a request and, unless call.completion is nil, registers it under the returned ID.

@@ -38,6 +38,8 @@ type connection struct {
 	socket   *socket
 	stream   *tls.Conn
 	loopback *connection
+	// remote is set by the handshake.
+	remote Identity
 
 	// hasReceived and hasSent are set by traffic and cleared by the liveness check.
 	hasReceived, hasSent atomic.Bool

@@ -18,7 +18,7 @@ const headerBytes = 16
 type frameKind uint8
 
 const (
-	kindHello     frameKind = iota + 1 // First frame of the dialer: status is the Class, payload its address.
+	kindHello     frameKind = iota + 1 // First frame of each end; see writeHello.
 	kindRequest                        // Expects one kindResponse with the same call ID.
 	kindOneWay                         // A request without a response.
 	kindResponse                       // The status says what the payload is.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // MethodID names a method on the wire. The high byte names the package that owns it.
@@ -73,10 +75,16 @@ func decode[T any](payload []byte, err error) (*T, error) {
 // Call sends request and waits for the response. When ctx ends, it returns ctx.Err() and the
 // handler's context is cancelled.
 func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, address string, request *Request) (*Response, error) {
-	return decode[Response](t.call(ctx, address, m.class, m.id, any(request).(encodable)))
+	return m.CallNode(ctx, t, 0, address, request)
 }
 
-func (t *Transport) call(ctx context.Context, address string, class Class, id MethodID, request encodable) ([]byte, error) {
+// CallNode is Call for a response that describes the node that sends it. It discards the response of
+// another member, which may have taken over the address and has then run the handler. Node 0 matches any.
+func (m Method[Request, Response]) CallNode(ctx context.Context, t *Transport, node uint32, address string, request *Request) (*Response, error) {
+	return decode[Response](t.call(ctx, node, address, m.class, m.id, any(request).(encodable)))
+}
+
+func (t *Transport) call(ctx context.Context, node uint32, address string, class Class, id MethodID, request encodable) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, wrapNotSent(err)
 	}
@@ -100,7 +108,13 @@ func (t *Transport) call(ctx context.Context, address string, class Class, id Me
 		}
 		result = <-results
 	}
-	return result.payload, result.err
+	if result.err != nil {
+		return nil, result.err
+	}
+	if actual := connection.remote.NodeID; node != 0 && actual != 0 && actual != node && !failpoint.IsEnabled("accept-response-of-other-node") {
+		return nil, fmt.Errorf("rpc: %s is the address of node %d, expected node %d", address, actual, node)
+	}
+	return result.payload, nil
 }
 
 // Go sends request, in the order of the calls, and returns at once. done runs exactly once, never
@@ -143,7 +157,7 @@ func (t *Transport) send(address string, class Class, id MethodID, request encod
 // Handle serves the method with a function that may block, replacing any earlier handler. Requests
 // run concurrently, in no order. ctx ends when the caller gives up or the connection closes.
 func (m Method[Request, Response]) Handle(t *Transport, serve func(ctx context.Context, peer Peer, request *Request) (*Response, error)) {
-	t.setHandler(m.id, &handler{calls: m.getCallCounters(t), serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
+	t.setHandler(m.id, &handler{class: m.class, calls: m.getCallCounters(t), serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
 		request, err := decode[Request](payload, nil)
 		if err != nil {
 			return nil, err
@@ -161,7 +175,7 @@ func (m Method[Request, Response]) Handle(t *Transport, serve func(ctx context.C
 // except that it may omit the call for a method that is only used with Send. reply never blocks.
 func (m Method[Request, Response]) HandleInline(t *Transport, serve func(peer Peer, request *Request, reply func(*Response, error))) {
 	discardReply := func(*Response, error) {}
-	t.setHandler(m.id, &handler{calls: m.getCallCounters(t), serveInline: func(s *server, header frameHeader, payload []byte) {
+	t.setHandler(m.id, &handler{class: m.class, calls: m.getCallCounters(t), serveInline: func(s *server, header frameHeader, payload []byte) {
 		request, err := decode[Request](payload, nil)
 		switch {
 		case err != nil:

@@ -74,7 +74,7 @@ func (p *peer) removeClient(closed *client, cause error, wasEstablished bool) {
 		p.failedDials[closed.class] = failedDial{time.Now(), wrapNotSent(cause)}
 	}
 	p.mutex.Unlock()
-	if errors.Is(cause, errIdle) || errors.Is(cause, ErrClosed) {
+	if errors.Is(cause, errIdle) || errors.Is(cause, ErrClosed) || closed.class == ClassJoin {
 		return
 	}
 	p.transport.metrics.connectionFailures.Inc()

@@ -14,7 +14,7 @@ import (
 
 // protocolName is negotiated with ALPN. An incompatible change of the framing takes a new name, and
 // a node offers every name that it implements.
-const protocolName = "tyto/1"
+const protocolName = "tyto/2"
 
 var errWrongToken = errors.New("the peer has a different join token")
 
@@ -38,7 +38,7 @@ func newTLSConfig(token string) (*tls.Config, error) {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
-		NextProtos:   []string{protocolName},
+		NextProtos:   []string{protocolName, version1ProtocolName},
 		ClientAuth:   tls.RequireAnyClientCert,
 		// VerifyConnection replaces the verification of the chain and the host name.
 		InsecureSkipVerify:          true,
@@ -48,7 +48,7 @@ func newTLSConfig(token string) (*tls.Config, error) {
 			if len(state.PeerCertificates) == 0 || !publicKey.Equal(state.PeerCertificates[0].PublicKey) {
 				return errWrongToken
 			}
-			if state.NegotiatedProtocol != protocolName {
+			if state.NegotiatedProtocol != protocolName && state.NegotiatedProtocol != version1ProtocolName {
 				return fmt.Errorf("the peer's protocol is %q, expected %q", state.NegotiatedProtocol, protocolName)
 			}
 			return nil

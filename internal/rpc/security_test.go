@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"crypto/tls"
-	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -50,7 +49,7 @@ func TestListenerServesOnlyClientsThatHoldTheKey(t *testing.T) {
 		"no certificate":          {withTLS(nil, protocolName), 0},
 		"wrong token":             {withTLS(outsider.Certificates, protocolName), 0},
 		"certificate without key": {withTLS(copiedCertificate, protocolName), 0},
-		"other protocol version":  {withTLS(member, "tyto/2"), 0},
+		"other protocol version":  {withTLS(member, "tyto/3"), 0},
 		"no protocol version":     {withTLS(member), 0},
 	}
 	frames := encodeFrames(t, frameHeader{kind: kindHello}, frameHeader{kind: kindRequest, method: customMethod.id, callID: 1})
@@ -60,7 +59,9 @@ func TestListenerServesOnlyClientsThatHoldTheKey(t *testing.T) {
 		stream := testCase.wrap(raw)
 		if _, err := stream.Write(frames); err == nil {
 			// Either the response or the end of the connection follows the listener's decision.
-			_, _ = io.ReadFull(stream, make([]byte, headerBytes))
+			for header := (frameHeader{}); err == nil && header.kind != kindResponse; {
+				header, _, err = (&frameReader{source: stream}).readFrame()
+			}
 		}
 		require.NoError(t, raw.Close())
 		require.Equal(t, testCase.expectedCount, servedCount.Swap(0), name)

@@ -14,6 +14,8 @@ const maxRunningHandlers = 8192
 
 // handler serves one method. Exactly one of its functions is set.
 type handler struct {
+	// class is the one that the method was declared with.
+	class         Class
 	serveBlocking func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error)
 	serveInline   func(s *server, header frameHeader, payload []byte)
 	calls         callCounters
@@ -23,6 +25,8 @@ type handler struct {
 type server struct {
 	connection
 	peer Peer
+	// isJoinOnly restricts the connection to the methods of ClassJoin.
+	isJoinOnly bool
 	// isReady is set once the hello frame has fixed peer and class.
 	isReady atomic.Bool
 	// unansweredCount is the number of requests whose response is not yet queued.
@@ -46,8 +50,8 @@ func newServer(transport *Transport, class Class) *server {
 
 func (s *server) run(raw net.Conn) {
 	if err := s.acceptHello(raw); err != nil {
-		if errors.Is(err, errWrongToken) {
-			s.transport.logger.Warn("refused a connection", "remote", raw.RemoteAddr(), "error", err)
+		if errors.Is(err, errWrongToken) || errors.Is(err, errOtherCluster) {
+			s.transport.refusalLog.Do(func() { s.transport.logger.Warn("refused a connection", "remote", raw.RemoteAddr(), "error", err) })
 		}
 		s.close(err)
 		return
@@ -61,18 +65,7 @@ func (s *server) acceptHello(raw net.Conn) error {
 	if err := s.startTLS(raw, tls.Server); err != nil {
 		return err
 	}
-	header, address, err := (&frameReader{source: s.stream}).readFrame()
-	if err != nil {
-		return err
-	}
-	if header.kind != kindHello || header.status >= classCount {
-		return fmt.Errorf("invalid first frame: kind %d, class %d", header.kind, header.status)
-	}
-	s.peer.Address = string(address)
-	s.socket.peerAddress.Store(&s.peer.Address)
-	s.setClass(Class(header.status))
-	s.sentLast.Store(false)
-	return nil
+	return s.exchangeIdentities()
 }
 
 func (s *server) handleFrame(header frameHeader, payload []byte) error {
@@ -81,6 +74,9 @@ func (s *server) handleFrame(header frameHeader, payload []byte) error {
 	}
 	switch header.kind {
 	case kindRequest, kindOneWay:
+		if s.isJoinOnly && !s.transport.isJoinMethod(header.method) {
+			return errNotMember
+		}
 		s.handleRequest(header, payload)
 	case kindPing:
 		s.sendSignal(frameHeader{kind: kindKeepalive})

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 )
 
 // Liveness is counted in ticks rather than measured, so that a process that was itself paused does
@@ -57,7 +58,10 @@ type Transport struct {
 	logger    *slog.Logger
 	metrics   metrics
 	startTime time.Time
+	// refusalLog limits the warnings about refused peers, which redial continuously.
+	refusalLog rate.Sometimes
 
+	identity         atomic.Pointer[Identity]
 	handlers         atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
 	peers            atomic.Pointer[map[string]*peer]      // Copied on write, under mutex.
 	lastConnectionID atomic.Uint64
@@ -90,6 +94,7 @@ func NewTransport(config Config) (*Transport, error) {
 		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics:     newMetrics(config.Registerer),
 		startTime:   time.Now(),
+		refusalLog:  rate.Sometimes{Interval: time.Second},
 		closed:      make(chan struct{}),
 		connections: map[*connection]struct{}{},
 	}
@@ -99,6 +104,7 @@ func NewTransport(config Config) (*Transport, error) {
 		}
 		t.address = cmp.Or(t.address, t.listener.Addr().String())
 	}
+	t.identity.Store(&Identity{})
 	t.handlers.Store(&map[MethodID]*handler{})
 	t.peers.Store(&map[string]*peer{})
 	t.lastConnectionID.Store(rand.Uint64() >> 1)
@@ -180,6 +186,11 @@ func (t *Transport) setHandler(id MethodID, method *handler) {
 	handlers := maps.Clone(*t.handlers.Load())
 	handlers[id] = method
 	t.handlers.Store(&handlers)
+}
+
+func (t *Transport) isJoinMethod(id MethodID) bool {
+	method := (*t.handlers.Load())[id]
+	return method != nil && method.class == ClassJoin
 }
 
 // addConnection starts run on a new goroutine, unless the transport is closed.

@@ -1,0 +1,148 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+)
+
+var (
+	errOtherCluster    = errors.New("the peer belongs to another cluster")
+	errNotMember       = errors.New("one end of the connection has not joined a cluster")
+	errIdentityChanged = errors.New("the local node has joined a cluster")
+)
+
+// Identity names one end of a connection, and is constant while the connection lasts. The token does not
+// suffice: clusters may share one, and they all use the same node, disk and shard IDs.
+type Identity struct {
+	// ClusterID is empty until the node has joined a cluster.
+	ClusterID string
+	// NodeID is 0 if it is unknown.
+	NodeID uint32
+}
+
+// checkPeer returns nil if a connection of class may exist between the two identities. Both ends apply it.
+func (local Identity) checkPeer(remote Identity, class Class) error {
+	switch {
+	case local.ClusterID == remote.ClusterID || failpoint.IsEnabled("connect-to-other-cluster"):
+		return nil
+	case local.ClusterID != "" && remote.ClusterID != "":
+		return fmt.Errorf("%w: %s, expected %s", errOtherCluster, remote.ClusterID, local.ClusterID)
+	case class != ClassJoin:
+		return errNotMember
+	}
+	return nil
+}
+
+// SetIdentity closes the connections that were admitted under the previous identity.
+func (t *Transport) SetIdentity(identity Identity) {
+	t.identity.Store(&identity)
+	// A connection is listed before it loads the identity.
+	for _, open := range t.listConnections() {
+		open.close(errIdentityChanged)
+	}
+}
+
+// GetClusterID returns the cluster of the node at address, or "" if that node has joined none. It fails if
+// the local node belongs to another cluster.
+func (t *Transport) GetClusterID(ctx context.Context, address string) (string, error) {
+	c, err := t.getPeer(address).getClient(ClassJoin)
+	if err != nil {
+		return "", err
+	}
+	select {
+	case <-c.established:
+	case <-c.ctx.Done():
+	case <-ctx.Done():
+		return "", ctx.Err()
+	}
+	c.mutex.Lock()
+	isEstablished, err := c.isEstablished, c.err
+	c.mutex.Unlock()
+	if !isEstablished {
+		return "", err
+	}
+	if c.isVersion1() {
+		c.close(errIdle) // Such a peer keeps its connections when it joins, so the next call must query it again.
+	}
+	return c.remote.ClusterID, nil
+}
+
+// writeFrame sends a frame of the handshake, before the writer runs.
+func (c *connection) writeFrame(header frameHeader, payload string) error {
+	frame, err := appendFrame(nil, header, text(payload), len(payload))
+	if err != nil {
+		return err
+	}
+	return c.writeBatch([]*buffer{{data: frame}})
+}
+
+const helloSeparator = "\x00"
+
+func (c *connection) writeHello(local Identity) error {
+	header, payload := frameHeader{kind: kindHello, status: uint8(c.class)}, c.transport.address
+	if !c.isVersion1() {
+		header.callID, payload = uint64(local.NodeID), payload+helloSeparator+local.ClusterID
+	} else if c.class == ClassJoin {
+		header.status = uint8(ClassControl)
+	}
+	return c.writeFrame(header, payload)
+}
+
+// readHello sets c.remote, and returns the class of the connection and the address that the peer advertises.
+func (c *connection) readHello() (class Class, address string, err error) {
+	header, payload, err := (&frameReader{source: c.stream}).readFrame()
+	if err != nil {
+		return 0, "", err
+	}
+	if header.kind != kindHello || header.status >= classCount {
+		return 0, "", fmt.Errorf("invalid first frame: kind %d, class %d", header.kind, header.status)
+	}
+	address, c.remote.ClusterID, _ = strings.Cut(string(payload), helloSeparator)
+	c.remote.NodeID = uint32(header.callID)
+	return Class(header.status), address, nil
+}
+
+// exchangeIdentities precedes the first request, so the calls of a refused connection match ErrNotSent.
+func (c *client) exchangeIdentities() (err error) {
+	local := *c.transport.identity.Load()
+	if err := c.writeHello(local); err != nil {
+		return err
+	}
+	if c.isVersion1() {
+		c.remote.ClusterID, err = c.queryVersion1Cluster()
+	} else {
+		_, _, err = c.readHello()
+	}
+	if err != nil {
+		return err
+	}
+	return local.checkPeer(c.remote, c.class)
+}
+
+func (s *server) exchangeIdentities() error {
+	class, address, err := s.readHello()
+	if err != nil {
+		return err
+	}
+	s.peer.Address = address
+	s.socket.peerAddress.Store(&s.peer.Address)
+	s.setClass(class)
+	s.sentLast.Store(false)
+	local := *s.transport.identity.Load()
+	if s.isVersion1() {
+		// Version 1 joins on ClassControl, so handleFrame alone restricts a peer that is not a member.
+		class = ClassJoin
+		s.remote.ClusterID, err = s.transport.GetClusterID(s.ctx, address)
+	} else {
+		err = s.writeHello(local)
+	}
+	if err != nil {
+		return err
+	}
+	s.isJoinOnly = local.checkPeer(s.remote, ClassControl) != nil
+	return local.checkPeer(s.remote, class)
+}

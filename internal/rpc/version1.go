@@ -1,0 +1,44 @@
+package rpc
+
+import (
+	"fmt"
+	"regexp"
+)
+
+// A peer that speaks only protocol version 1 does not name its cluster in the handshake. It does name it
+// in the error with which it refuses an empty discovery request, and has no handler for that request until
+// it has joined. Those builds are released, so the constants cannot change.
+const (
+	version1ProtocolName    = "tyto/1"
+	version1DiscoveryMethod = MethodID(0x0420)
+)
+
+var version1RefusalPattern = regexp.MustCompile(`^the node belongs to cluster (\S+), not to cluster`)
+
+func (c *connection) isVersion1() bool {
+	return c.stream != nil && c.stream.ConnectionState().NegotiatedProtocol == version1ProtocolName
+}
+
+// queryVersion1Cluster returns the peer's cluster ID, or "" if it has joined none. The reader is not running yet.
+func (c *client) queryVersion1Cluster() (string, error) {
+	request := frameHeader{kind: kindRequest, method: version1DiscoveryMethod, callID: c.lastCallID.Add(1)}
+	if err := c.writeFrame(request, ""); err != nil {
+		return "", err
+	}
+	for reader := (frameReader{source: c.stream}); ; {
+		header, payload, err := reader.readFrame()
+		switch {
+		case err != nil:
+			return "", err
+		case header.kind == kindKeepalive:
+			continue
+		case header.status == statusNoHandler:
+			return "", nil
+		}
+		match := version1RefusalPattern.FindSubmatch(payload)
+		if match == nil {
+			return "", fmt.Errorf("the peer did not name its cluster: status %d, payload %.100q", header.status, payload)
+		}
+		return string(match[1]), nil
+	}
+}

@@ -123,7 +123,7 @@ func (s *services) startControl() {
 	discovery := control.NewDiscovery(controlConfig)
 	n.startLoop(func(ctx context.Context) { discovery.Run(ctx, config.Join, s.agent.GetHeartbeatCount) })
 	if config.Gatherer != nil {
-		registerer.MustRegister(healthCollector{s})
+		registerer.MustRegister(healthCollector{s}, &costCollector{services: s})
 		control.ServeTraffic(n.transport, config.Gatherer)
 	}
 	if len(n.disks) > 0 {

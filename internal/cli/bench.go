@@ -19,6 +19,7 @@ func newBenchCommand() *cobra.Command {
 	var config workload.Config
 	var clusterFile string
 	var rates []string
+	var limits []time.Duration
 	var warmup, duration time.Duration
 	var readBack, isJSON, isQuiet bool
 	command := &cobra.Command{
@@ -28,6 +29,7 @@ func newBenchCommand() *cobra.Command {
 			"The exit code is 1 after a wrong answer. The objects are not deleted afterwards.\n" +
 			"With --endpoints, credentials come from AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION.",
 		Example: "  tyto bench --cluster tyto-dev/cluster.json --rate max,70%\n" +
+			"  tyto bench --cluster tyto-dev/cluster.json --rate search:20000 --duration 60s --settle 30s\n" +
 			"  tyto bench --endpoints http://host1:9000,http://host2:9000 --workload hot-key --rate 100000 --json",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -35,6 +37,10 @@ func newBenchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(limits) != 3 {
+				return fmt.Errorf("--limits=%v: expected three durations, for GET, PUT and LIST", limits)
+			}
+			config.Limits = workload.Limits{Get: limits[0], Put: limits[1], List: limits[2]}
 			if err := loadBenchTarget(&config, clusterFile); err != nil {
 				return err
 			}
@@ -55,22 +61,30 @@ func newBenchCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&clusterFile, "cluster", "", "cluster.json with the endpoints, credentials and server PIDs")
+	flags.StringVar(&clusterFile, "cluster", "", "cluster.json with the endpoints, credentials, metrics URLs and server PIDs")
 	flags.StringSliceVar(&config.Endpoints, "endpoints", nil, "S3 endpoints; they replace those of --cluster")
 	flags.StringSliceVar(&config.UnmeasuredEndpoints, "unmeasured", nil, "endpoints whose requests are sent and checked, but left out of the figures")
+	flags.StringSliceVar(&config.MetricsURLs, "metrics", nil, "metrics URL of each Tyto node, for the counts of each step; they replace those of --cluster")
+	flags.StringSliceVar(&config.HostMetricsURLs, "host-metrics", nil, "node exporter URL of each server machine, for packets and device bytes")
 	flags.StringVar(&config.Bucket, "bucket", "", "bucket to use, created if absent (default: a new one)")
 	flags.StringVar(&config.Workload, "workload", "mixed", "one of "+strings.Join(workload.ListWorkloads(), ", "))
 	flags.StringVar(&config.Sizes, "sizes", "", "small (4 to 16 KiB), full (log-normal, to 64 MiB) or one size such as 1MiB (default by workload)")
 	flags.StringVar((*string)(&config.Payload), "payload", string(workload.PayloadUnsigned), "unsigned, sha256 or trailer")
 	flags.StringVar(&config.Mix, "mix", "", "ratio GET:PUT:LIST (default by workload)")
 	flags.BoolVar(&config.Multipart, "multipart", false, "send each PUT as a multipart upload of one part")
-	flags.IntVar(&config.Objects, "objects", 0, "objects written before the measurement (default by workload)")
+	flags.IntVar(&config.Objects, "objects", 0, "objects written before the measurement (default by workload and number of servers)")
 	flags.IntVar(&config.Connections, "connections", 0, "connections, spread over the endpoints (default by workload)")
 	flags.IntVar(&config.Writers, "writers", 0, "hot-key: additional connections that overwrite the key (default 64)")
 	flags.Float64Var(&config.WriteRate, "write-rate", 0, "hot-key: overwrites per second (default 5000)")
 	flags.IntVar(&config.Probes, "probes", 8, "keys whose availability gaps are measured")
 	flags.DurationVar(&config.Timeout, "timeout", workload.DefaultTimeout, "timeout of one request")
-	flags.StringSliceVar(&rates, "rate", []string{"max"}, "one step per value: max (closed loop), requests per second (open loop), or a percentage of max")
+	flags.StringSliceVar(&rates, "rate", []string{"max"}, "one step per value: max (closed loop), requests per second (open loop), a percentage of max,\n"+
+		"or search:RATE (the highest rate within --limits, starting from RATE)")
+	flags.DurationSliceVar(&limits, "limits", []time.Duration{workload.DefaultLimits.Get, workload.DefaultLimits.Put, workload.DefaultLimits.List},
+		"p99 latency limits of GET and HEAD, of PUT and DELETE, and of LIST")
+	flags.Float64Var(&config.SearchPrecision, "precision", workload.DefaultSearchPrecision, "relative precision of a search")
+	flags.DurationVar(&config.TrialDuration, "trial-duration", workload.DefaultTrialDuration, "measured time of each trial of a search or of --settle")
+	flags.DurationVar(&config.SettleTimeout, "settle", 0, "longest time at each new rate to wait under load until the shards stop changing")
 	flags.DurationVar(&duration, "duration", 10*time.Second, "measured time of each step")
 	flags.DurationVar(&warmup, "warmup", 2*time.Second, "unmeasured time before each step")
 	flags.BoolVar(&readBack, "read-back", true, "read and list every key at the end")
@@ -82,8 +96,8 @@ func newBenchCommand() *cobra.Command {
 	return command
 }
 
-// loadBenchTarget sets the endpoints, credentials and PIDs from clusterFile, or the credentials from
-// the environment if clusterFile is empty.
+// loadBenchTarget sets the endpoints, credentials, metrics URLs and PIDs from clusterFile, or the
+// credentials from the environment if clusterFile is empty.
 func loadBenchTarget(config *workload.Config, clusterFile string) error {
 	if clusterFile == "" {
 		config.AccessKey, config.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
@@ -102,11 +116,14 @@ func loadBenchTarget(config *workload.Config, clusterFile string) error {
 		return fmt.Errorf("--cluster %s: %w", clusterFile, err)
 	}
 	config.AccessKey, config.SecretKey, config.Region = description.AccessKey, description.SecretKey, description.Region
-	hasEndpoints := len(config.Endpoints) > 0
+	hasEndpoints, hasMetricsURLs := len(config.Endpoints) > 0, len(config.MetricsURLs) > 0
 	for _, node := range description.Nodes {
 		config.ServerPIDs = append(config.ServerPIDs, node.PID)
 		if node.S3Endpoint != "" && !hasEndpoints {
 			config.Endpoints = append(config.Endpoints, node.S3Endpoint)
+		}
+		if node.AdminEndpoint != "" && !hasMetricsURLs {
+			config.MetricsURLs = append(config.MetricsURLs, node.AdminEndpoint+"/metrics")
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,8 +31,12 @@ const (
 	PayloadTrailer Payload = "trailer"
 )
 
-// DefaultTimeout is the default of Config.Timeout.
-const DefaultTimeout = 10 * time.Second
+// The defaults of the Config fields with these names.
+const (
+	DefaultTimeout         = 10 * time.Second
+	DefaultTrialDuration   = 5 * time.Second
+	DefaultSearchPrecision = 0.1
+)
 
 // Config describes a run. A zero field selects the workload's default. Connections, Objects and
 // rates are totals over all clients.
@@ -44,6 +49,9 @@ type Config struct {
 	Bucket string
 	// ServerPIDs are the local processes whose CPU time and memory are reported.
 	ServerPIDs []int
+	// MetricsURLs serve the metrics of each node, and HostMetricsURLs those of each machine that runs
+	// nodes, in the format of the Prometheus node exporter. They are the sources of StepReport.Counts.
+	MetricsURLs, HostMetricsURLs []string
 
 	Workload string
 	// Sizes is "small", "full" or one size such as "1MiB".
@@ -63,6 +71,14 @@ type Config struct {
 	Probes int
 	// Timeout bounds the wait for a response, and for each further MiB of a body.
 	Timeout time.Duration
+
+	Limits Limits
+	// TrialDuration is the measured time of a step with RoleTrial.
+	TrialDuration time.Duration
+	// SettleTimeout bounds the trials at one rate that wait for the shards to stop changing. Zero means no wait.
+	SettleTimeout time.Duration
+	// SearchPrecision ends a search once a rate outside the limits is at most this fraction above one within them.
+	SearchPrecision float64
 
 	// Clients holds the host:port of every process that shares the run, and ClientIndex selects this one.
 	Clients     []string
@@ -91,15 +107,21 @@ type Result struct {
 
 // Step is one measurement at one rate.
 type Step struct {
+	// Role defaults to RoleFixed. With RoleSearch, Run searches from Rate for the highest rate within the limits.
+	Role StepRole
 	// Rate is the open-loop request rate per second. Zero runs a closed loop.
 	Rate float64
 	// PeakFraction, if set, makes Run use this fraction of the last closed-loop throughput as Rate.
 	PeakFraction float64
 	// Warmup precedes Duration. Its responses are checked but not measured.
 	Warmup, Duration time.Duration
+	// StopOnMiss ends the step as soon as it can no longer be within the limits.
+	StopOnMiss bool
 }
 
-// ParseSteps converts rates such as "max", "50000" and "70%" to steps.
+func (s Step) getOfferedRate() float64 { return cmp.Or(s.Rate, math.Inf(1)) }
+
+// ParseSteps converts rates such as "max", "50000", "70%" and "search:50000" to steps.
 func ParseSteps(rates []string, warmup, duration time.Duration) ([]Step, error) {
 	if warmup < 0 || duration <= 0 {
 		return nil, fmt.Errorf("warmup %v, duration %v: expected a positive duration and no negative warmup", warmup, duration)
@@ -110,11 +132,15 @@ func ParseSteps(rates []string, warmup, duration time.Duration) ([]Step, error) 
 		if rate == "max" {
 			continue
 		}
-		number, isPercentage := strings.CutSuffix(rate, "%")
+		number, isSearch := strings.CutPrefix(rate, "search:")
+		if isSearch {
+			steps[index].Role = RoleSearch
+		}
+		number, isPercentage := strings.CutSuffix(number, "%")
 		value, err := strconv.ParseFloat(number, 64)
 		switch {
 		case err != nil || !(value > 0 && value <= 1e9):
-			return nil, fmt.Errorf("rate %q: expected \"max\", requests per second or a percentage", rate)
+			return nil, fmt.Errorf("rate %q: expected \"max\", or requests per second or a percentage after an optional \"search:\"", rate)
 		case !isPercentage:
 			steps[index].Rate = value
 		case !slices.Contains(rates[:index], "max"):
@@ -144,8 +170,12 @@ func (c *Config) applyDefaults() (*definition, error) {
 	c.Writers = cmp.Or(c.Writers, 64)
 	c.WriteRate = cmp.Or(c.WriteRate, 5000)
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
+	c.Limits = cmp.Or(c.Limits, DefaultLimits)
+	c.TrialDuration = cmp.Or(c.TrialDuration, DefaultTrialDuration)
+	c.SearchPrecision = cmp.Or(c.SearchPrecision, DefaultSearchPrecision)
 	if c.Objects == 0 {
-		c.Objects = definition.objects
+		// Behind a load balancer, only the metrics show the number of servers.
+		c.Objects = max(definition.objects, definition.objectsPerServer*max(len(c.Endpoints), len(c.MetricsURLs)))
 		if c.Sizes == fullSizes {
 			c.Objects /= 10
 		}
@@ -161,6 +191,14 @@ func (c *Config) applyDefaults() (*definition, error) {
 		return nil, fmt.Errorf("payload %q: expected %s, %s or %s", c.Payload, PayloadUnsigned, PayloadSHA256, PayloadTrailer)
 	case min(c.Objects, c.Connections, c.Writers, c.Probes) < 0 || c.Timeout < 0 || !(c.WriteRate > 0):
 		return nil, errors.New("objects, connections, writers, write rate, probes and timeout must not be negative")
+	case min(c.Limits.Get, c.Limits.Put, c.Limits.List) <= 0:
+		return nil, fmt.Errorf("limits %v: expected positive durations", c.Limits)
+	case c.TrialDuration < 0 || c.SettleTimeout < 0:
+		return nil, fmt.Errorf("trial duration %v and settle timeout %v must not be negative", c.TrialDuration, c.SettleTimeout)
+	case c.SettleTimeout > 0 && len(c.MetricsURLs) == 0:
+		return nil, fmt.Errorf("settle timeout %v: expected the metrics URLs of the nodes", c.SettleTimeout)
+	case !(c.SearchPrecision >= 0.01 && c.SearchPrecision <= 1):
+		return nil, fmt.Errorf("search precision %v: expected 0.01 to 1", c.SearchPrecision)
 	case c.Objects > maxKeyCount/2:
 		return nil, fmt.Errorf("objects %d: expected at most %d", c.Objects, maxKeyCount/2)
 	case c.ClientIndex < 0 || c.ClientIndex >= c.getClientCount():

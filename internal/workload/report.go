@@ -13,9 +13,6 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// latencyLimits holds the p99 limit of each class that has one, in milliseconds.
-var latencyLimits = map[requestClass]float64{classGet: 10, classHead: 10, classPut: 50, classDelete: 50, classList: 50}
-
 // Report is the result of a run over all clients.
 type Report struct {
 	Workload    string        `json:"workload"`
@@ -43,6 +40,7 @@ type Checks struct {
 
 // StepReport is the result of one Step. Rates count answered requests only, and MB is 10^6 bytes.
 type StepReport struct {
+	Role StepRole `json:"role"`
 	// TargetRate is 0 for a closed loop.
 	TargetRate              float64 `json:"target_rate"`
 	Seconds                 float64 `json:"seconds"`
@@ -67,6 +65,8 @@ type StepReport struct {
 	Gaps                   []KeyGap         `json:"gaps,omitempty"`
 	Endpoints              []EndpointReport `json:"endpoints"`
 	Timeline               []Sample         `json:"timeline"`
+	// Counts is nil without the metrics of any node.
+	Counts *Counts `json:"counts,omitempty"`
 }
 
 // LatencyReport holds percentiles in milliseconds, measured from the scheduled time.
@@ -137,9 +137,11 @@ func divide(dividend, divisor float64) float64 {
 	return dividend / divisor
 }
 
-func buildStepReport(step Step, endpoints []string, measurements []*stepMeasurement) *StepReport {
-	report, total := &StepReport{TargetRate: step.Rate, Latencies: map[string]LatencyReport{}}, newTally(len(endpoints))
+func buildStepReport(step Step, config *Config, measurements []*stepMeasurement) *StepReport {
+	report, total := &StepReport{Role: step.Role, TargetRate: step.Rate, Latencies: map[string]LatencyReport{}}, newTally(len(config.Endpoints))
+	var nodes, hosts []sourceRates
 	for _, m := range measurements {
+		nodes, hosts = append(nodes, m.Nodes...), append(hosts, m.Hosts...)
 		total.merge(m.Tally)
 		report.Seconds = max(report.Seconds, m.Seconds)
 		report.RequestsPerSecond += divide(float64(m.Requests), m.Seconds)
@@ -161,7 +163,8 @@ func buildStepReport(step Step, endpoints []string, measurements []*stepMeasurem
 	report.ErrorCounts, report.Endpoints = total.Errors, total.Endpoints
 	report.ServerCPUMicroseconds = divide(report.ServerCores*1e6, report.RequestsPerSecond)
 	report.ClientCPUMicroseconds = divide(report.ClientCores*1e6, report.RequestsPerSecond)
-	for index, url := range endpoints {
+	report.Counts = computeCounts(nodes, hosts)
+	for index, url := range config.Endpoints {
 		report.Endpoints[index].URL = url
 	}
 	for _, gap := range report.Gaps {
@@ -175,7 +178,7 @@ func buildStepReport(step Step, endpoints []string, measurements []*stepMeasurem
 		report.Latencies[classNames[class]] = LatencyReport{
 			h.counts.TotalCount(), h.getPercentile(50), h.getPercentile(90), h.getPercentile(99), h.getPercentile(99.9), h.getPercentile(100),
 		}
-		if limit, hasLimit := latencyLimits[requestClass(class)]; hasLimit && h.getPercentile(99) > limit {
+		if h.getPercentile(99) > toMilliseconds(config.Limits.getLimit(requestClass(class))) {
 			report.WithinLimits = false
 		}
 	}
@@ -221,10 +224,33 @@ func (r *Report) WriteText(output io.Writer) {
 	fmt.Fprintln(output, strings.Join(append([]string{""}, r.Examples...), "\n  "))
 }
 
+func formatTargetRate(rate float64) string {
+	if rate == 0 {
+		return "closed loop"
+	}
+	return fmt.Sprintf("open loop at %.0f/s", rate)
+}
+
+func (s *StepReport) formatSummary() string {
+	summary := fmt.Sprintf("%s, %.0f s: %.0f requests/s, p99 ms: GET %.1f PUT %.1f LIST %.1f, errors: %d, within the limits: %t",
+		formatTargetRate(s.TargetRate), s.Seconds, s.RequestsPerSecond,
+		s.Latencies["GET"].P99, s.Latencies["PUT"].P99, s.Latencies["LIST"].P99, s.Errors, s.WithinLimits)
+	if s.Counts != nil {
+		summary += fmt.Sprintf(", %d shards, settled: %t", s.Counts.ShardCount, s.isSettled())
+	}
+	return summary
+}
+
 func (s *StepReport) writeText(output io.Writer) {
-	mode := "closed loop"
-	if s.TargetRate > 0 {
-		mode = fmt.Sprintf("open loop at %.0f/s", s.TargetRate)
+	mode := formatTargetRate(s.TargetRate)
+	switch {
+	case s.Role == RoleTrial:
+		fmt.Fprintln(output, "trial:", s.formatSummary())
+		return
+	case s.Role == RoleSearch && s.WithinLimits:
+		mode = "highest sustained rate within the limits: " + mode
+	case s.Role == RoleSearch:
+		mode = "the search found no rate within the limits; its last step: " + mode
 	}
 	fmt.Fprintf(output, "\n%s, %.0f s: %.0f requests/s, read %.1f MB/s, write %.1f MB/s\n",
 		mode, s.Seconds, s.RequestsPerSecond, s.ReadMegabytesPerSecond, s.WriteMegabytesPerSecond)
@@ -240,6 +266,9 @@ func (s *StepReport) writeText(output io.Writer) {
 	if s.ServerCores > 0 {
 		fmt.Fprintf(output, "  servers: %.0f µs CPU per request, %.1f cores, %s resident\n",
 			s.ServerCPUMicroseconds, s.ServerCores, humanize.IBytes(uint64(s.ServerMemoryBytes)))
+	}
+	if s.Counts != nil {
+		s.Counts.writeText(output)
 	}
 	fmt.Fprintf(output, "  clients: %.0f µs CPU per request, %.1f cores\n", s.ClientCPUMicroseconds, s.ClientCores)
 	fmt.Fprintf(output, "  errors: %d, unsent: %d, within the latency limits: %t\n", s.Errors, s.Unsent, s.WithinLimits)

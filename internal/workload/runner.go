@@ -65,17 +65,12 @@ func Run(ctx context.Context, config Config, steps []Step, readBack bool) (*Repo
 	if err := runner.Prepare(ctx); err != nil {
 		return nil, err
 	}
-	var peak float64
+	sequence := sequencer{config: &runner.config, runStep: func(step Step) (*StepReport, error) {
+		report, err := runner.RunStep(ctx, step)
+		return report, cmp.Or(err, ctx.Err())
+	}}
 	for index := 0; index < len(steps) && err == nil; index++ {
-		step := steps[index]
-		if step.PeakFraction > 0 {
-			step.Rate = max(1, peak*step.PeakFraction)
-		}
-		var result *StepReport
-		if result, err = runner.RunStep(ctx, step); err == nil && step.Rate == 0 {
-			peak = result.RequestsPerSecond
-		}
-		err = cmp.Or(err, ctx.Err())
+		err = sequence.executeStep(steps[index])
 	}
 	if readBack && err == nil {
 		err = runner.ReadBack(ctx)

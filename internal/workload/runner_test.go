@@ -167,8 +167,8 @@ func TestStallCountsForQueuedRequestsAndAsGap(t *testing.T) {
 	require.Greater(t, step.LongestGapMilliseconds, toMilliseconds(stall/2))
 }
 
-// runClients shares one run between clientCount clients, and returns the report of client 0.
-func runClients(t *testing.T, config Config, clientCount int, duration time.Duration) (*Report, error) {
+// runClientSteps shares one run between clientCount clients, and returns the report of client 0.
+func runClientSteps(t *testing.T, config Config, clientCount int, steps ...Step) (*Report, error) {
 	for range clientCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
@@ -181,7 +181,7 @@ func runClients(t *testing.T, config Config, clientCount int, duration time.Dura
 		group.Go(func() (err error) {
 			own := config
 			own.ClientIndex = index
-			reports[index], err = Run(t.Context(), own, []Step{{Duration: duration}}, true)
+			reports[index], err = Run(t.Context(), own, steps, true)
 			return err
 		})
 	}
@@ -198,7 +198,7 @@ func TestClientsMergeResultsAndCheckEachOther(t *testing.T) {
 			if workload == "mixed" {
 				config.Mix = "4:4:1"
 			}
-			report, err := runClients(t, config, 3, 2*time.Second)
+			report, err := runClientSteps(t, config, 3, Step{Duration: 2 * time.Second})
 			require.NoError(t, err)
 			require.NoError(t, report.Err())
 			require.Equal(t, 3, report.Clients)
@@ -229,7 +229,7 @@ func TestStaleReadOnAnotherClientIsReported(t *testing.T) {
 	}
 	definitions["hot-key"] = &modified
 	defer func() { definitions["hot-key"] = original }()
-	report, err := runClients(t, config, 2, 2*time.Second)
+	report, err := runClientSteps(t, config, 2, Step{Duration: 2 * time.Second})
 	require.NoError(t, err)
 	require.ErrorContains(t, report.Err(), "by client 1")
 	require.ErrorContains(t, report.Err(), errStale.Error())
@@ -237,23 +237,26 @@ func TestStaleReadOnAnotherClientIsReported(t *testing.T) {
 
 func TestInvalidOptionsAreRefused(t *testing.T) {
 	for expected, configure := range map[string]func(*Config){
-		`workload "none"`: func(c *Config) { c.Workload = "none" },
-		`sizes "1B"`:      func(c *Config) { c.Sizes = "1B" },
-		`payload "md5"`:   func(c *Config) { c.Payload = "md5" },
-		`mix "1:2"`:       func(c *Config) { c.Mix = "1:2" },
-		`mix "1:1:1"`:     func(c *Config) { c.Workload, c.Mix = "ingest", "1:1:1" },
-		`endpoint "host"`: func(c *Config) { c.Endpoints = []string{"host"} },
-		"client index 1":  func(c *Config) { c.ClientIndex = 1 },
-		"not be negative": func(c *Config) { c.Connections = -1 },
-		"key is empty":    func(c *Config) { c.SecretKey = "" },
-		"no S3 endpoint":  func(c *Config) { c.Endpoints = nil },
+		`workload "none"`:    func(c *Config) { c.Workload = "none" },
+		`sizes "1B"`:         func(c *Config) { c.Sizes = "1B" },
+		`payload "md5"`:      func(c *Config) { c.Payload = "md5" },
+		`mix "1:2"`:          func(c *Config) { c.Mix = "1:2" },
+		`mix "1:1:1"`:        func(c *Config) { c.Workload, c.Mix = "ingest", "1:1:1" },
+		`endpoint "host"`:    func(c *Config) { c.Endpoints = []string{"host"} },
+		"client index 1":     func(c *Config) { c.ClientIndex = 1 },
+		"not be negative":    func(c *Config) { c.Connections = -1 },
+		"key is empty":       func(c *Config) { c.SecretKey = "" },
+		"no S3 endpoint":     func(c *Config) { c.Endpoints = nil },
+		"positive durations": func(c *Config) { c.Limits.Get = time.Second },
+		"metrics URLs":       func(c *Config) { c.SettleTimeout = time.Second },
+		"search precision":   func(c *Config) { c.SearchPrecision = 10 },
 	} {
 		_, config := startFakeServer(t, "mixed")
 		configure(&config)
 		_, err := NewRunner(t.Context(), config)
 		require.ErrorContains(t, err, expected)
 	}
-	for _, rates := range []string{"70%", "max,0", "fast", "NaN"} {
+	for _, rates := range []string{"70%", "max,0", "fast", "NaN", "search:", "search:max"} {
 		_, err := ParseSteps(strings.Split(rates, ","), 0, time.Second)
 		require.ErrorContains(t, err, "rate")
 	}

@@ -56,6 +56,15 @@ func (h histogram) getPercentile(percentile float64) float64 {
 	return float64(h.counts.ValueAtPercentile(percentile)) / 1000
 }
 
+func (h histogram) countAbove(limit time.Duration) (count int64) {
+	for _, bar := range h.counts.Distribution() {
+		if bar.From > limit.Microseconds() {
+			count += bar.Count
+		}
+	}
+	return count
+}
+
 // GobEncode lets a histogram travel between clients.
 func (h histogram) GobEncode() ([]byte, error) { return json.Marshal(h.counts.Export()) }
 
@@ -169,28 +178,38 @@ type stepMeasurement struct {
 	ServerMemoryBytes                 int64
 	Timeline                          []Sample
 	Gaps                              []KeyGap
+	Nodes, Hosts                      []sourceRates
 }
 
-// measure collects statistics every second until the step or ctx ends.
-func (r *Runner) measure(ctx context.Context, step Step) *stepMeasurement {
-	m := &stepMeasurement{Tally: newTally(len(r.endpoints))}
-	if step.Warmup > 0 {
-		r.printProgress("warm-up: %v", step.Warmup)
-		if sleep(ctx, step.Warmup) {
+func (r *Runner) waitForWarmup(ctx context.Context, warmup time.Duration) {
+	if warmup > 0 {
+		r.printProgress("warm-up: %v", warmup)
+		if sleep(ctx, warmup) {
 			r.drainStatistics()
 		}
 	}
+}
+
+// measure collects statistics every second until the step or ctx ends. It returns them also with an error.
+func (r *Runner) measure(ctx context.Context, step Step) (m *stepMeasurement, err error) {
+	m = &stepMeasurement{Tally: newTally(len(r.endpoints))}
 	start, clientCPU := r.getTime(), readOwnCPUSeconds()
 	serverCPU, _ := r.readServerUsage()
-	for previous, isRunning := start, true; isRunning && previous < start+step.Duration; {
-		next := min(start+step.Duration, start+time.Duration(len(m.Timeline)+1)*time.Second)
-		isRunning = sleep(ctx, next-r.getTime())
+	// The number of iterations does not depend on the clock, because each may be a round of the client group.
+	for previous, elapsed, isRunning := start, time.Duration(0), true; isRunning && elapsed < step.Duration; {
+		elapsed = min(step.Duration, elapsed+time.Second)
+		isRunning = sleep(ctx, start+elapsed-r.getTime())
 		now, recent := r.getTime(), r.drainStatistics()
 		m.Tally.merge(recent)
 		sample := newSample(recent, now-previous)
 		m.Timeline, previous, m.Seconds = append(m.Timeline, sample), now, (now - start).Seconds()
 		wrongAnswers, _ := r.GetWrongAnswers()
 		r.printProgress("%4.0fs %s  wrong %d", m.Seconds, sample.format(), wrongAnswers)
+		if isRunning && step.StopOnMiss {
+			var hasMissed bool
+			hasMissed, err = r.hasMissedLimits(ctx, m.Tally, elapsed.Seconds()/step.Duration.Seconds())
+			isRunning = err == nil && !hasMissed
+		}
 	}
 	m.Requests, _ = m.Tally.countRequests()
 	m.BytesRead, m.BytesWritten, m.ClientCPUSeconds = m.Tally.BytesRead, m.Tally.BytesWritten, readOwnCPUSeconds()-clientCPU
@@ -199,7 +218,7 @@ func (r *Runner) measure(ctx context.Context, step Step) *stepMeasurement {
 		m.ServerCPUSeconds += seconds - serverCPU[pid]
 	}
 	m.ServerMemoryBytes = memory
-	return m
+	return m, err
 }
 
 func readOwnCPUSeconds() float64 {

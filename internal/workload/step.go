@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
@@ -24,6 +25,8 @@ const (
 // RunStep applies load for the step's warm-up and duration, or until ctx ends, and waits for the
 // requests in flight. The report covers all clients.
 func (r *Runner) RunStep(ctx context.Context, step Step) (*StepReport, error) {
+	step.Role = cmp.Or(step.Role, RoleFixed)
+	r.printProgress("%s step: %s for %v", step.Role, formatTargetRate(step.Rate), step.Duration)
 	workers := slices.Concat(r.workers, r.writers)
 	var dials errgroup.Group
 	dials.SetLimit(maxConcurrentDials)
@@ -52,11 +55,14 @@ func (r *Runner) RunStep(ctx context.Context, step Step) (*StepReport, error) {
 	for _, probe := range r.probes {
 		probe.start(load)
 	}
-	measurement := r.measure(ctx, step)
+	r.waitForWarmup(ctx, step.Warmup)
+	waitForNodeRates, waitForHostRates := r.startScrapes(loadContext, r.config.MetricsURLs), r.startScrapes(loadContext, r.config.HostMetricsURLs)
+	measurement, measureErr := r.measure(ctx, step)
 	stopLoad()
 	for _, probe := range r.probes {
 		measurement.Gaps = append(measurement.Gaps, probe.getGap(r.getTime()))
 	}
+	measurement.Nodes, measurement.Hosts = waitForNodeRates(), waitForHostRates()
 	load.goroutines.Wait()
 	// Late responses count for latency and errors, but not for throughput.
 	measurement.Tally.merge(r.drainStatistics())
@@ -66,9 +72,10 @@ func (r *Runner) RunStep(ctx context.Context, step Step) (*StepReport, error) {
 	}
 
 	measurements, err := gather(ctx, r.group, measurement)
-	report := buildStepReport(step, r.config.Endpoints, measurements)
+	report := buildStepReport(step, &r.config, measurements)
+	r.printProgress("result: %s", report.formatSummary())
 	r.steps = append(r.steps, report)
-	return report, err
+	return report, cmp.Or(measureErr, err)
 }
 
 // load is the set of goroutines of one step.

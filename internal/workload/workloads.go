@@ -8,7 +8,9 @@ import (
 // The proportions of the mixed workload. Every acknowledged write is also read once through another
 // endpoint, which is a tenth of the reads at 80:8:1.
 const (
-	manifestCount = 100
+	// lakeObjectsPerServer makes the data set grow with the cluster, as a real one does, beyond one gateway's cache.
+	lakeObjectsPerServer = 25_000
+	manifestCount        = 100
 	// manifestPutShare of the PUTs overwrite a manifest, half of them with If-Match.
 	manifestPutShare = 0.1
 	// createPutShare of the new files are written with If-None-Match.
@@ -34,6 +36,8 @@ type definition struct {
 	connections, objects         int
 	tableCount, keysPerDirectory int
 	manifests                    int
+	// objectsPerServer raises the default of objects on a large cluster.
+	objectsPerServer int
 	// isHotKey gives writes their own connections and rate, and all clients the key of client 0.
 	isHotKey bool
 	// hasChurn pairs each new file with the DELETE of another one.
@@ -45,12 +49,13 @@ type definition struct {
 
 var definitions = map[string]*definition{
 	"mixed": {
-		sizes: smallSizes, mix: "80:8:1", connections: 512, objects: 50_000, tableCount: tableCount, keysPerDirectory: 100,
-		manifests: manifestCount, get: (*worker).getLakeObject, put: (*worker).putLakeObject, list: (*worker).listLakeDirectory,
+		sizes: smallSizes, mix: "80:8:1", connections: 512, objects: lakeObjectsPerServer, tableCount: tableCount, keysPerDirectory: 100,
+		objectsPerServer: lakeObjectsPerServer, manifests: manifestCount,
+		get: (*worker).getLakeObject, put: (*worker).putLakeObject, list: (*worker).listLakeDirectory,
 	},
 	"steady": {
 		sizes: smallSizes, mix: "80:8:1", connections: 512, objects: 500_000, tableCount: tableCount, keysPerDirectory: 125,
-		manifests: manifestCount, hasChurn: true,
+		objectsPerServer: lakeObjectsPerServer, manifests: manifestCount, hasChurn: true,
 		get: (*worker).getLakeObject, put: (*worker).putLakeObject, list: (*worker).listLakeDirectory,
 	},
 	"hot-key": {
@@ -66,7 +71,7 @@ var definitions = map[string]*definition{
 	},
 	"uniform": {
 		sizes: "64B", mix: "9:0:1", connections: 512, objects: 500_000, tableCount: tableCount, keysPerDirectory: 100,
-		get: (*worker).getRandomObject, put: (*worker).overwriteRandomObject, list: (*worker).listRandomDirectory,
+		objectsPerServer: lakeObjectsPerServer, get: (*worker).getRandomObject, put: (*worker).overwriteRandomObject, list: (*worker).listRandomDirectory,
 	},
 	"list": {
 		sizes: "256B", mix: "0:1:9", connections: 64, objects: 40_000, tableCount: 1, keysPerDirectory: 10,

@@ -3,8 +3,9 @@ export AWS_EC2_METADATA_DISABLED := true
 INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
+RELEASE_COMMIT ?= b35770d
 
-.PHONY: bench release build test lint generate
+.PHONY: bench release build test test-upgrade lint generate
 
 build:
 	go build -o bin/tyto ./cmd/tyto
@@ -27,6 +28,16 @@ release:
 
 test:
 	go test ./...
+
+# A rolling upgrade from RELEASE_COMMIT to the working tree, under checked load.
+test-upgrade: bin/tyto-$(RELEASE_COMMIT)
+	go test -count 1 -run TestRollingUpgrade ./test/cluster -release-binary $(CURDIR)/$<
+
+# The executable of a commit, such as bin/tyto-b35770d. It is built outside the repository.
+bin/tyto-%:
+	set -e; directory=$$(mktemp -d); trap 'rm -rf $$directory' EXIT; \
+		git archive --output $$directory/source.tar $*; \
+		cd $$directory; tar -xf source.tar; go build -o $(CURDIR)/$@ ./cmd/tyto
 
 # See scripts/bench-table.sh --help. Example: make bench ROWS="mixed large" PEERS=path/to/ceph.sh
 bench: build

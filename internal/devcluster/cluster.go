@@ -228,3 +228,11 @@ func (c *Cluster) AddNode(ctx context.Context, zone string, diskCount int) (adde
 	}
 	return added, c.WaitUntilReady(ctx, added.Name)
 }
+
+// SetBinary selects the executable for every later start of a node. Running nodes keep theirs.
+func (c *Cluster) SetBinary(path string) error {
+	return c.updateDescription(func(description *Description) error {
+		description.Binary = path
+		return nil
+	})
+}

@@ -69,7 +69,13 @@ func (c *benchmarkCluster) measure(concurrency int, operation func(client *metad
 }
 
 func (c *benchmarkCluster) putKey(client *metadata.Client, key string) error {
-	return client.PutObject(c.b.Context(), c.bucket, key, makeObject(key, makePart(0, extent.NewID(1), 1)), nil)
+	return client.PutObject(c.b.Context(), c.bucket, key, makeCurrentObject(key, makePart(0, extent.NewID(1), 1)), nil)
+}
+
+func makeCurrentObject(content string, parts ...*metadata.Part) *metadata.Object {
+	object := makeObject(content, parts...)
+	object.ModifiedTime = time.Now().UnixMilli()
+	return object
 }
 
 func makeFileKey(directory, file int) string {
@@ -79,6 +85,30 @@ func makeFileKey(directory, file int) string {
 func BenchmarkPutObject(b *testing.B) {
 	c := startBenchmarkCluster(b)
 	c.measure(1000, func(client *metadata.Client, index int) error { return c.putKey(client, makeFileKey(0, index)) })
+}
+
+// The times advance as if the shard received 5,000 PUTs per second, whatever the speed of the machine.
+func BenchmarkPutObjectAtFixedRate(b *testing.B) {
+	c, startTime := startBenchmarkCluster(b), time.Now().UnixMilli()
+	c.measure(1000, func(client *metadata.Client, index int) error {
+		key := makeFileKey(index%1000, index)
+		object := makeObject(key, makePart(0, extent.NewID(1), 1))
+		object.ModifiedTime = startTime + int64(index/5)
+		return client.PutObject(b.Context(), c.bucket, key, object, nil)
+	})
+}
+
+func BenchmarkOverwriteOneKey(b *testing.B) {
+	c := startBenchmarkCluster(b)
+	c.measure(1000, func(client *metadata.Client, _ int) error { return c.putKey(client, "manifest") })
+}
+
+func BenchmarkDeleteObject(b *testing.B) {
+	c := startBenchmarkCluster(b)
+	c.runConcurrently(b.N, 1000, func(client *metadata.Client, index int) error { return c.putKey(client, makeFileKey(0, index)) })
+	c.measure(1000, func(client *metadata.Client, index int) error {
+		return client.DeleteObject(b.Context(), bucketName, makeFileKey(0, index), nil)
+	})
 }
 
 func BenchmarkOnePartUpload(b *testing.B) {
@@ -95,7 +125,7 @@ func BenchmarkOnePartUpload(b *testing.B) {
 		if err != nil {
 			return err
 		}
-		return client.CompleteUpload(ctx, bucketName, key, id[:], makeObject(key), page.Parts, nil)
+		return client.CompleteUpload(ctx, bucketName, key, id[:], makeCurrentObject(key), page.Parts, nil)
 	})
 }
 

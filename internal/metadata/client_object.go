@@ -29,6 +29,18 @@ func getExtentIDs(parts ...*Part) (ids []uint64) {
 	return slices.Compact(ids)
 }
 
+// getGatewayTime returns the Command.gateway_time for a write at unixMilliseconds.
+func (c *Client) getGatewayTime(unixMilliseconds int64) int64 {
+	if !c.view.Snapshot().HasProtocolVersion(timeOrderingVersion) {
+		return 0
+	}
+	return unixMilliseconds
+}
+
+func (c *Client) newDeleteCommand(conditions *Conditions) *Command {
+	return &Command{Operation: Operation_OPERATION_DELETE_OBJECT, Conditions: conditions, GatewayTime: c.getGatewayTime(c.clock.Wall().UnixMilli())}
+}
+
 // PutObject makes object the current version of key. Its frames must name bucket.Id as their owner.
 // conditions may be nil.
 func (c *Client) PutObject(ctx context.Context, bucket *Bucket, key string, object *Object, conditions *Conditions) error {
@@ -38,7 +50,7 @@ func (c *Client) PutObject(ctx context.Context, bucket *Bucket, key string, obje
 		object = object.CloneVT()
 		command.Parts, object.Parts, object.ExternalPartCount = object.Parts, nil, uint32(len(object.Parts))
 	}
-	command.Value = encodeRecord(object)
+	command.Value, command.GatewayTime = encodeRecord(object), c.getGatewayTime(object.ModifiedTime)
 	if failpoint.IsEnabled("refuse-writes-with-node-down") &&
 		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
 		return ErrUnavailable
@@ -70,7 +82,7 @@ func (c *Client) readByName(ctx context.Context, bucketName, key string, request
 
 // DeleteObject succeeds for an absent key, unless an If-Match condition makes that ErrNoSuchKey.
 func (c *Client) DeleteObject(ctx context.Context, bucketName, key string, conditions *Conditions) error {
-	return c.commitByName(ctx, bucketName, key, &Command{Operation: Operation_OPERATION_DELETE_OBJECT, Conditions: conditions})
+	return c.commitByName(ctx, bucketName, key, c.newDeleteCommand(conditions))
 }
 
 // DeleteObjects returns the result of DeleteObject for each deletion, or one error for the bucket.
@@ -81,8 +93,8 @@ func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions
 		var indexes []int
 		for index, deletion := range deletions {
 			if errors.Is(results[index], errBucketClosed) {
-				command := bucket.newCommand(Operation_OPERATION_DELETE_OBJECT, deletion.Key)
-				command.Conditions = deletion.Conditions
+				command := c.newDeleteCommand(deletion.Conditions)
+				command.Key, command.BucketGeneration = keys.EncodeObject(bucket.Id, deletion.Key), bucket.Generation
 				commands, indexes = append(commands, command), append(indexes, index)
 			}
 		}
@@ -107,7 +119,10 @@ func (c *Client) SetTags(ctx context.Context, bucketName, key string, tags []byt
 // SetAttributes stores the headers, tags and modification time of update in the record of key. It returns
 // ErrObjectReplaced unless that record has the write ID and revision of update.
 func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, update *Object, conditions *Conditions) error {
-	return c.commitByName(ctx, bucketName, key, &Command{Operation: Operation_OPERATION_SET_ATTRIBUTES, Value: encodeRecord(update), Conditions: conditions})
+	return c.commitByName(ctx, bucketName, key, &Command{
+		Operation: Operation_OPERATION_SET_ATTRIBUTES, Value: encodeRecord(update), Conditions: conditions,
+		GatewayTime: c.getGatewayTime(update.ModifiedTime),
+	})
 }
 
 // ReadObject returns the current version of key from the shard's leader, bypassing every cache.

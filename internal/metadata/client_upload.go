@@ -40,6 +40,7 @@ func (c *Client) ListParts(ctx context.Context, bucketName, key string, uploadID
 // succeeds, and changes nothing, for as long as its object is current.
 func (c *Client) CompleteUpload(ctx context.Context, bucketName, key string, uploadID []byte, object *Object, parts []*Part, conditions *Conditions) error {
 	command := &Command{Operation: Operation_OPERATION_COMPLETE_UPLOAD, UploadId: uploadID, Value: encodeRecord(object), Conditions: conditions}
+	command.GatewayTime = c.getGatewayTime(object.ModifiedTime)
 	for _, part := range parts {
 		command.Parts = append(command.Parts, &Part{Number: part.Number, WriteId: part.WriteId})
 	}

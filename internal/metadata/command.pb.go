@@ -320,6 +320,10 @@ type Command struct {
 	IdleSince *ActivityTime `protobuf:"bytes,15,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
 	// If not empty, it is stored beside the row until the row is deleted.
 	Attachment []byte `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
+	// The gateway's wall time in Unix milliseconds, in a command that creates or deletes a version. It equals
+	// the modified_time in value. It is 0 until every node has protocol version 2, and the shard then
+	// stores modified_time unchanged and keeps no tombstone.
+	GatewayTime int64 `protobuf:"varint,17,opt,name=gateway_time,json=gatewayTime,proto3" json:"gateway_time,omitempty"`
 	// Every node has protocol version 1, so the shard may replace its markers of closed buckets with a floor.
 	MayPruneMarkers bool `protobuf:"varint,20,opt,name=may_prune_markers,json=mayPruneMarkers,proto3" json:"may_prune_markers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -468,6 +472,13 @@ func (x *Command) GetAttachment() []byte {
 	return nil
 }
 
+func (x *Command) GetGatewayTime() int64 {
+	if x != nil {
+		return x.GatewayTime
+	}
+	return 0
+}
+
 func (x *Command) GetMayPruneMarkers() bool {
 	if x != nil {
 		return x.MayPruneMarkers
@@ -601,7 +612,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
-	"\bcommands\x18\x05 \x03(\fR\bcommands\"\xab\x05\n" +
+	"\bcommands\x18\x05 \x03(\fR\bcommands\"\xce\x05\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -627,7 +638,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"idle_since\x18\x0f \x01(\v2\x1b.tyto.metadata.ActivityTimeR\tidleSince\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x10 \x01(\fR\n" +
-	"attachment\x12*\n" +
+	"attachment\x12!\n" +
+	"\fgateway_time\x18\x11 \x01(\x03R\vgatewayTime\x12*\n" +
 	"\x11may_prune_markers\x18\x14 \x01(\bR\x0fmayPruneMarkers\"Q\n" +
 	"\fActivityTime\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x14\n" +

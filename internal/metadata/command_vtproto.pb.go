@@ -64,6 +64,7 @@ func (m *Command) CloneVT() *Command {
 	r.NewVersion = m.NewVersion
 	r.OldestActiveEpoch = m.OldestActiveEpoch
 	r.IdleSince = m.IdleSince.CloneVT()
+	r.GatewayTime = m.GatewayTime
 	r.MayPruneMarkers = m.MayPruneMarkers
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -283,6 +284,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if string(this.Attachment) != string(that.Attachment) {
 		return false
 	}
+	if this.GatewayTime != that.GatewayTime {
+		return false
+	}
 	if this.MayPruneMarkers != that.MayPruneMarkers {
 		return false
 	}
@@ -451,6 +455,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.GatewayTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Attachment) > 0 {
 		i -= len(m.Attachment)
@@ -775,6 +786,9 @@ func (m *Command) SizeVT() (n int) {
 	l = len(m.Attachment)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GatewayTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GatewayTime))
 	}
 	if m.MayPruneMarkers {
 		n += 3
@@ -1465,6 +1479,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Attachment = []byte{}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayTime", wireType)
+			}
+			m.GatewayTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayPruneMarkers", wireType)
@@ -2347,6 +2380,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attachment = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayTime", wireType)
+			}
+			m.GatewayTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayPruneMarkers", wireType)

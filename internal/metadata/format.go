@@ -29,6 +29,7 @@ const (
 	closedBucketPrefix = 'b'
 	fencePrefix        = 'f'
 	counterPrefix      = 'c'
+	tombstonePrefix    = 't'
 )
 
 // The IDs under counterPrefix.
@@ -36,6 +37,8 @@ const (
 	sessionFloorCounter = iota
 	fenceWatermarkCounter
 	bucketFloorCounter
+	tombstoneFloorCounter
+	timeBoundCounter
 )
 
 const (

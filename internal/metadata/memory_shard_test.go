@@ -30,6 +30,8 @@ type memoryShard struct {
 	// onRead, if set, runs once before the operation that makes readCount reach onReadAt.
 	onRead   func()
 	onReadAt int
+	// lastSequence is the sequence number of the last command of applyAt.
+	lastSequence uint64
 }
 
 func newMemoryShard(t *testing.T) *memoryShard {
@@ -49,7 +51,7 @@ func (m *memoryShard) reopen() {
 }
 
 func (m *memoryShard) split(key []byte) (right *memoryShard) {
-	right = &memoryShard{t: m.t, shard: &topology.Shard{Id: m.shard.Id + 1, StartKey: key, EndKey: m.shard.EndKey}}
+	right = &memoryShard{t: m.t, lastSequence: m.lastSequence, shard: &topology.Shard{Id: m.shard.Id + 1, StartKey: key, EndKey: m.shard.EndKey}}
 	m.shard = &topology.Shard{Id: m.shard.Id, StartKey: m.shard.StartKey, EndKey: key}
 	for table := range m.tables {
 		right.tables[table] = maps.Clone(m.tables[table])
@@ -62,6 +64,7 @@ func (m *memoryShard) split(key []byte) (right *memoryShard) {
 // mergeIntoEmptyShard returns a neighbor without a history that has absorbed m.
 func (m *memoryShard) mergeIntoEmptyShard() *memoryShard {
 	merged := newMemoryShard(m.t)
+	merged.lastSequence = m.lastSequence
 	copy(merged.tables[:localTable], m.tables[:localTable])
 	require.NoError(m.t, merged.state.MergeLocal(merged, m))
 	merged.reopen()

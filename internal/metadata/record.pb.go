@@ -31,7 +31,7 @@ type Object struct {
 	Md5 []byte `protobuf:"bytes,2,opt,name=md5,proto3" json:"md5,omitempty"`
 	// The suffix of the ETag: the number of uploaded parts, or 0 for a single PUT.
 	PartCount uint32 `protobuf:"varint,3,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
-	// Wall time in Unix milliseconds.
+	// Wall time in Unix milliseconds. The shard raises it to that of the key's previous version.
 	ModifiedTime int64 `protobuf:"varint,4,opt,name=modified_time,json=modifiedTime,proto3" json:"modified_time,omitempty"`
 	// Identifies this version. For a single PUT it equals the write ID of the only part.
 	WriteId []byte `protobuf:"bytes,5,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
@@ -47,8 +47,10 @@ type Object struct {
 	Parts []*Part `protobuf:"bytes,11,rep,name=parts,proto3" json:"parts,omitempty"`
 	// The number of parts that are in the layout table because they are too long for this record.
 	ExternalPartCount uint32 `protobuf:"varint,12,opt,name=external_part_count,json=externalPartCount,proto3" json:"external_part_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An earlier version of the key may have had a modified_time in the same second. The shard sets it.
+	IsDateShared  bool `protobuf:"varint,13,opt,name=is_date_shared,json=isDateShared,proto3" json:"is_date_shared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -163,6 +165,13 @@ func (x *Object) GetExternalPartCount() uint32 {
 		return x.ExternalPartCount
 	}
 	return 0
+}
+
+func (x *Object) GetIsDateShared() bool {
+	if x != nil {
+		return x.IsDateShared
+	}
+	return false
 }
 
 // Part is one immutable byte sequence: the body of a PUT or an uploaded part.
@@ -558,7 +567,7 @@ var File_internal_metadata_record_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\xeb\x02\n" +
+	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\x91\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +
@@ -573,7 +582,8 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\tupload_id\x18\n" +
 	" \x01(\fR\buploadId\x12)\n" +
 	"\x05parts\x18\v \x03(\v2\x13.tyto.metadata.PartR\x05parts\x12.\n" +
-	"\x13external_part_count\x18\f \x01(\rR\x11externalPartCount\"\x80\x02\n" +
+	"\x13external_part_count\x18\f \x01(\rR\x11externalPartCount\x12$\n" +
+	"\x0eis_date_shared\x18\r \x01(\bR\fisDateShared\"\x80\x02\n" +
 	"\x04Part\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

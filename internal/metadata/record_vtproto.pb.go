@@ -32,6 +32,7 @@ func (m *Object) CloneVT() *Object {
 	r.ModifiedTime = m.ModifiedTime
 	r.Revision = m.Revision
 	r.ExternalPartCount = m.ExternalPartCount
+	r.IsDateShared = m.IsDateShared
 	if rhs := m.Md5; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -294,6 +295,9 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.ExternalPartCount != that.ExternalPartCount {
 		return false
 	}
+	if this.IsDateShared != that.IsDateShared {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -531,6 +535,16 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDateShared {
+		i--
+		if m.IsDateShared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.ExternalPartCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExternalPartCount))
@@ -1006,6 +1020,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.ExternalPartCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExternalPartCount))
+	}
+	if m.IsDateShared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1519,6 +1536,26 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDateShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDateShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2774,6 +2811,26 @@ func (m *Object) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDateShared", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDateShared = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -18,7 +18,7 @@ import (
 const maxSessionsPerShard = 2048
 
 // shardState is the state machine of one replica. Its fields mirror the shard-local rows, so that
-// applying a plain PUT reads nothing from storage.
+// applying a plain PUT rarely reads from storage.
 type shardState struct {
 	server  *Server
 	replica *journal.Replica
@@ -29,6 +29,8 @@ type shardState struct {
 	storedSessionFloor uint64
 	fences             fenceSet
 	uploads            uploadCache
+	timeBounds         timeBounds
+	tombstones         tombstoneSet
 
 	// The applying goroutine writes closedBuckets under closedBucketsMutex, and reads it without.
 	closedBucketsMutex sync.RWMutex
@@ -43,6 +45,12 @@ func loadShardState(reader journal.Reader) (*shardState, error) {
 	}
 	state.storedSessionFloor = state.sessions.Floor()
 	if state.fences, err = loadFences(reader); err != nil {
+		return nil, err
+	}
+	if state.timeBounds, err = loadTimeBounds(reader); err != nil {
+		return nil, err
+	}
+	if state.tombstones, err = loadTombstones(reader); err != nil {
 		return nil, err
 	}
 	if state.closedBuckets, err = loadClosedBuckets(reader, state.span); err != nil {
@@ -158,13 +166,13 @@ func (s *shardState) execute(batch journal.Batch, command *Command) (Status, err
 	}
 	switch command.Operation {
 	case Operation_OPERATION_PUT_OBJECT:
-		return putObject(batch, command)
+		return s.putObject(batch, command)
 	case Operation_OPERATION_DELETE_OBJECT:
-		return deleteObject(batch, command)
+		return s.deleteObject(batch, command)
 	case Operation_OPERATION_SET_TAGS:
 		return setTags(batch, command)
 	case Operation_OPERATION_SET_ATTRIBUTES:
-		return setAttributes(batch, command)
+		return s.setAttributes(batch, command)
 	case Operation_OPERATION_CREATE_UPLOAD:
 		return Status_STATUS_OK, s.createUpload(batch, command)
 	case Operation_OPERATION_PUT_PART:

@@ -6,7 +6,7 @@ import (
 )
 
 // MergeLocal implements journal.StateMachine. The merged shard refuses whatever either half refused
-// (I12, I13), and knows the outcomes of both (I2).
+// (I12, I13), and knows the outcomes (I2) and the modification times of both.
 func (s *shardState) MergeLocal(batch journal.Batch, right journal.Reader) error {
 	absorbed, err := loadShardState(right)
 	if err != nil {
@@ -22,6 +22,12 @@ func (s *shardState) MergeLocal(batch journal.Batch, right journal.Reader) error
 	}
 	if failpoint.IsEnabled("merge-without-bucket-floor") {
 		absorbed.closedBuckets.floor = 0
+	}
+	if err := s.timeBounds.merge(batch, &absorbed.timeBounds); err != nil {
+		return err
+	}
+	if err := s.tombstones.merge(batch, &absorbed.tombstones); err != nil {
+		return err
 	}
 	if err := s.raiseBucketFloor(batch, absorbed.closedBuckets.floor); err != nil {
 		return err

@@ -49,24 +49,24 @@ func checkConditions(reader journal.Reader, command *Command) (Status, error) {
 
 // putObject and deleteObject do not look for the previous version's layout rows. Those stay until
 // dropUnusedLayout, and nothing reads a layout row without the object that counts it.
-func putObject(batch journal.Batch, command *Command) (Status, error) {
+func (s *shardState) putObject(batch journal.Batch, command *Command) (Status, error) {
 	if status, err := checkConditions(batch, command); err != nil || status != Status_STATUS_OK {
 		return status, err
 	}
 	if err := writeLayout(batch, command.Key, command.Parts); err != nil {
 		return 0, err
 	}
-	return Status_STATUS_OK, batch.Set(mainTable, command.Key, command.Value)
+	return s.storeVersion(batch, command, command.Value)
 }
 
-func deleteObject(batch journal.Batch, command *Command) (Status, error) {
+func (s *shardState) deleteObject(batch journal.Batch, command *Command) (Status, error) {
 	if status, err := checkConditions(batch, command); err != nil || status != Status_STATUS_OK {
 		return status, err
 	}
 	if failpoint.IsEnabled("ignore-deletes") {
 		return Status_STATUS_OK, nil
 	}
-	return Status_STATUS_OK, batch.Delete(mainTable, command.Key)
+	return Status_STATUS_OK, s.deleteVersion(batch, command)
 }
 
 func setTags(batch journal.Batch, command *Command) (Status, error) {
@@ -79,7 +79,7 @@ func setTags(batch journal.Batch, command *Command) (Status, error) {
 	return Status_STATUS_OK, batch.Set(mainTable, command.Key, encodeRecord(object))
 }
 
-func setAttributes(batch journal.Batch, command *Command) (Status, error) {
+func (s *shardState) setAttributes(batch journal.Batch, command *Command) (Status, error) {
 	update := &Object{}
 	if decodeRecord(command.Value, update) != nil {
 		return Status_STATUS_INVALID_REQUEST, nil
@@ -92,8 +92,9 @@ func setAttributes(batch journal.Batch, command *Command) (Status, error) {
 		return status, err
 	}
 	object.Headers, object.Tags, object.ModifiedTime = update.Headers, update.Tags, update.ModifiedTime
+	object.IsDateShared = false
 	object.Revision++
-	return Status_STATUS_OK, batch.Set(mainTable, command.Key, encodeRecord(object))
+	return s.storeVersion(batch, command, encodeRecord(object))
 }
 
 // writeLayout replaces the key's layout rows, unless parts is empty.

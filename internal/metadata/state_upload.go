@@ -79,7 +79,7 @@ func (s *shardState) completeUpload(batch journal.Batch, command *Command) (Stat
 	if err := s.deleteUpload(batch, command, rows); err != nil {
 		return 0, err
 	}
-	return Status_STATUS_OK, batch.Set(mainTable, command.Key, encodeRecord(object))
+	return s.storeVersion(batch, command, encodeRecord(object))
 }
 
 // selectParts returns the stored parts that selection names, as parts of an object. Both lists

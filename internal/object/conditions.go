@@ -2,29 +2,39 @@ package object
 
 import (
 	"strings"
+	"time"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
 // checkRead evaluates the conditions in the order of RFC 9110, section 13.2.2: an ETag condition
-// overrides the date condition of the same polarity. HTTP dates have a resolution of one second.
+// overrides the date condition of the same polarity.
 func (c *Conditions) checkRead(info *Info) error {
-	modified := info.ModificationTime.Unix()
 	if c.IfMatch != "" {
 		if !matchesETag(c.IfMatch, info.ETag) {
 			return ErrPreconditionFailed
 		}
-	} else if !c.IfUnmodifiedSince.IsZero() && modified > c.IfUnmodifiedSince.Unix() {
+	} else if !c.IfUnmodifiedSince.IsZero() && info.isModifiedSince(c.IfUnmodifiedSince) {
 		return ErrPreconditionFailed
 	}
 	if c.IfNoneMatch != "" {
 		if matchesETag(removeWeakPrefixes(c.IfNoneMatch), info.ETag) {
 			return ErrNotModified
 		}
-	} else if !c.IfModifiedSince.IsZero() && modified <= c.IfModifiedSince.Unix() {
+	} else if !c.IfModifiedSince.IsZero() && !info.isModifiedSince(c.IfModifiedSince) {
 		return ErrNotModified
 	}
 	return nil
+}
+
+// isModifiedSince compares whole seconds, the resolution of an HTTP date. A client that sends a shared
+// date may hold the earlier version.
+func (i *Info) isModifiedSince(date time.Time) bool {
+	if i.ModificationTime.Unix() == date.Unix() {
+		return i.IsDateShared && !failpoint.IsEnabled("shared-date-is-unmodified")
+	}
+	return i.ModificationTime.After(date)
 }
 
 // removeWeakPrefixes gives the weak comparison, which If-None-Match uses.

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -22,6 +23,7 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (WriteOutput,
 		return WriteOutput{}, err
 	}
 	target := &destination{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions(), onTransferStart: input.Source.OnTransferStart}
+	target.readsStoredTime = true
 	target.headers, target.tags = input.selectAttributes(&source.Info)
 	return s.copyBytes(ctx, &source, cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm), target)
 }
@@ -49,11 +51,25 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (outp
 		}
 		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp()}
 		update.Headers, update.Tags = input.selectAttributes(&source)
+		if err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, input.Conditions.toRecordConditions()); err != nil {
+			return err
+		}
+		update.Revision++
 		output = toWriteOutput(record)
-		output.ModificationTime = toTime(update.ModifiedTime)
-		return s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, input.Conditions.toRecordConditions())
+		output.ModificationTime = toTime(s.readStoredTime(ctx, input.Bucket, input.Key, update))
+		return nil
 	})
 	return output, err
+}
+
+// readStoredTime returns the time that the shard gave to a committed record. If the record is no longer
+// readable, it returns the proposed time, which is not later and so cannot hide a newer version.
+func (s *Service) readStoredTime(ctx context.Context, bucket, key string, committed *metadata.Object) int64 {
+	stored, err := s.metadata.ReadObject(ctx, bucket, key)
+	if err != nil || !bytes.Equal(stored.WriteId, committed.WriteId) || stored.Revision != committed.Revision {
+		return committed.ModifiedTime
+	}
+	return stored.ModifiedTime
 }
 
 // UploadPartCopy uploads a part whose bytes are a range of an object.

@@ -26,7 +26,7 @@ func TestMultipartObjectIsReadByRangeAndPart(t *testing.T) {
 			require.Equal(f, ChecksumTypeComposite, actual.ChecksumType)
 		}
 		composite := Checksum{ChecksumSHA256, computeChecksum(ChecksumSHA256, digests).Digest, 3}
-		expected := Info{int64(len(data)), ETag{md5.Sum(md5s), 3}, written.ModificationTime, composite, headers, nil}
+		expected := Info{int64(len(data)), ETag{md5.Sum(md5s), 3}, written.ModificationTime, false, composite, headers, nil}
 		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
 		for _, boundary := range []int64{MinPartSize + 3, 2*MinPartSize + 3} {
 			f.requireBytes(GetInput{Key: "key", Range: Range{Kind: RangeBounded, First: boundary - 1, Last: boundary}}, data[boundary-1:][:2])

@@ -36,6 +36,7 @@ func toInfo(record *metadata.Object) Info {
 		Size:             int64(record.Size),
 		ETag:             toETag(record.Md5, record.PartCount),
 		ModificationTime: toTime(record.ModifiedTime),
+		IsDateShared:     record.IsDateShared,
 		Checksum:         decodeChecksum(record.Checksum, record.PartCount),
 		Headers:          record.Headers,
 		Tags:             record.Tags,

@@ -32,7 +32,9 @@ type Info struct {
 	Size             int64
 	ETag             ETag
 	ModificationTime time.Time
-	Checksum         Checksum
+	// IsDateShared means that an earlier version of the key may be from the same second.
+	IsDateShared bool
+	Checksum     Checksum
 	// Headers holds the content headers and the user metadata, under the names that the writer chose.
 	Headers Pairs
 	Tags    Pairs
@@ -123,7 +125,8 @@ type PutInput struct {
 	Payload       Payload
 }
 
-// WriteOutput describes the object or the part that a request wrote.
+// WriteOutput describes the object or the part that a request wrote. After PutObject and CompleteUpload,
+// ModificationTime is the proposed time; the stored one can be later.
 type WriteOutput struct {
 	Size             int64
 	ETag             ETag

@@ -22,6 +22,8 @@ type destination struct {
 	// onTransferStart is set for a copy. Its conditions are also checked before the transfer, which an
 	// upload's are not: a client that is still sending might see a reset instead of the response.
 	onTransferStart func()
+	// readsStoredTime is set for CopyObject, the only write whose response has the object's time.
+	readsStoredTime bool
 }
 
 // PutObject stores a new version of a key.
@@ -187,6 +189,9 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 	}
 	if err := s.metadata.PutObject(ctx, bucket, target.key, record, target.conditions); err != nil {
 		return WriteOutput{}, err
+	}
+	if target.readsStoredTime {
+		record.ModifiedTime = s.readStoredTime(ctx, target.bucket, target.key, record)
 	}
 	return toWriteOutput(record), nil
 }

@@ -18,6 +18,7 @@ import (
 func TestPutRoundTripsEveryPayloadForm(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		headers := AppendPair(nil, "Content-Type", "text/csv")
+		var previousSecond int64
 		for index, size := range []int{0, 1, extent.BlockSize, extent.BlockSize + 1, 1<<20 + 1} {
 			data := generateBytes(size)
 			checksum := computeChecksum(ChecksumCRC32+ChecksumAlgorithm(index), data)
@@ -34,8 +35,9 @@ func TestPutRoundTripsEveryPayloadForm(t *testing.T) {
 				require.NoError(f, err)
 				expected := Info{
 					Size: int64(size), ETag: ETag{MD5: digest}, ModificationTime: written.ModificationTime,
-					Checksum: checksum, Headers: headers, Tags: generateTags(2),
+					Checksum: checksum, Headers: headers, Tags: generateTags(2), IsDateShared: written.ModificationTime.Unix() == previousSecond,
 				}
+				previousSecond = written.ModificationTime.Unix()
 				require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
 				require.Equal(f, expected.ETag, written.ETag)
 			}
@@ -148,9 +150,9 @@ func TestCopyAndTags(t *testing.T) {
 		require.NoError(f, tryCopy(CopyInput{Key: "source", ReplaceHeaders: true, ReplaceTags: true, ChecksumAlgorithm: ChecksumSHA1}))
 
 		copied := f.requireBytes(GetInput{Key: "copy"}, data).Info
-		require.Equal(f, Info{source.Size, source.ETag, copied.ModificationTime, checksum, headers, generateTags(MaxTagCount)}, copied)
+		require.Equal(f, Info{source.Size, source.ETag, copied.ModificationTime, false, checksum, headers, generateTags(MaxTagCount)}, copied)
 		replaced := f.requireBytes(GetInput{Key: "source"}, data).Info
-		require.Equal(f, Info{source.Size, source.ETag, replaced.ModificationTime, computeChecksum(ChecksumSHA1, data), nil, nil}, replaced)
+		require.Equal(f, Info{source.Size, source.ETag, replaced.ModificationTime, replaced.ModificationTime.Unix() == source.ModificationTime.Unix(), computeChecksum(ChecksumSHA1, data), nil, nil}, replaced)
 	})
 }
 
@@ -169,7 +171,7 @@ func TestCopyOntoItselfChangesOnlyTheRecord(t *testing.T) {
 		copied, err := f.writer.CopyObject(background, input)
 		require.NoError(f, err)
 		require.Greater(f, copied.ModificationTime, written.ModificationTime)
-		expected := Info{written.Size, written.ETag, copied.ModificationTime, Checksum{}, headers, generateTags(1)}
+		expected := Info{written.Size, written.ETag, copied.ModificationTime, copied.ModificationTime.Unix() == written.ModificationTime.Unix(), Checksum{}, headers, generateTags(1)}
 		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
 
 		require.ErrorIs(f, f.writer.host.SetAttributes(background, testBucket, "key", before, nil), metadata.ErrObjectReplaced, "older revision")

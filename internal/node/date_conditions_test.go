@@ -1,0 +1,32 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+// The second PUT starts a minute after the first was acknowledged. The skew is within SigV4's 15 minutes.
+func TestDateConditionsSeeANewerVersionUnderClockSkew(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		cluster.getClock("a1").StepWall(5 * time.Minute)
+		require.NoError(t, cluster.putObject("a1", "bucket", "manifest", "version 1"))
+		first, _ := cluster.readObject("c1", "bucket", "manifest")
+		time.Sleep(time.Minute)
+		require.NoError(t, cluster.putObject("b1", "bucket", "manifest", "version 2"))
+		cluster.getClock("a1").StepWall(-5 * time.Minute)
+		time.Sleep(10 * time.Minute)
+
+		input := object.GetInput{Bucket: "bucket", Key: "manifest", Conditions: object.Conditions{IfModifiedSince: first.ModificationTime}}
+		_, err := cluster.getObjects("c1").GetObject(t.Context(), input)
+		assert.NoError(t, err, "If-Modified-Since")
+		input.Conditions = object.Conditions{IfUnmodifiedSince: first.ModificationTime}
+		_, err = cluster.getObjects("c1").GetObject(t.Context(), input)
+		assert.ErrorIs(t, err, object.ErrPreconditionFailed, "If-Unmodified-Since")
+	})
+}

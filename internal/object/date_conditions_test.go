@@ -1,0 +1,89 @@
+package object
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireDateConditions checks all four date conditions of a read and of a copy.
+func (f *fixture) requireDateConditions(key string, date time.Time, isModified bool) {
+	f.Helper()
+	for _, test := range []struct {
+		conditions Conditions
+		isMet      bool
+		readErr    error
+	}{
+		{Conditions{IfModifiedSince: date.Truncate(time.Second)}, isModified, ErrNotModified},
+		{Conditions{IfUnmodifiedSince: date.Truncate(time.Second)}, !isModified, ErrPreconditionFailed},
+	} {
+		var expectedReadErr, expectedCopyErr error
+		if !test.isMet {
+			expectedReadErr, expectedCopyErr = test.readErr, ErrPreconditionFailed
+		}
+		require.ErrorIs(f, getError(f.get(GetInput{Key: key, Conditions: test.conditions})), expectedReadErr, key)
+		input := CopyInput{Source: CopySource{Bucket: testBucket, Key: key, Conditions: test.conditions}, Bucket: testBucket, Key: "destination"}
+		require.ErrorIs(f, getError(f.reader.CopyObject(background, input)), expectedCopyErr, key)
+	}
+}
+
+func TestDateConditionsSeeEveryKindOfNewerVersion(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		data := generateBytes(10)
+		f.put("source", data)
+		copyObject := func(source, key string) {
+			output, err := f.writer.CopyObject(background, CopyInput{Source: CopySource{Bucket: testBucket, Key: source}, Bucket: testBucket, Key: key, ReplaceHeaders: true})
+			require.NoError(f, err)
+			require.Equal(f, f.requireBytes(GetInput{Key: key}, data).ModificationTime, output.ModificationTime, key)
+		}
+		writerClock := f.writer.host.Clock
+		startTime := writerClock.Wall().Truncate(time.Second)
+		setWriterTime := func(offset time.Duration) { writerClock.StepWall(startTime.Add(offset).Sub(writerClock.Wall())) }
+		for name, overwrite := range map[string]func(key string){
+			"put":              func(key string) { f.put(key, data) },
+			"copy":             func(key string) { copyObject("source", key) },
+			"copy onto itself": func(key string) { copyObject(key, key) },
+			"multipart":        func(key string) { f.complete(f.uploadParts(CreateUploadInput{Key: key}, data)) },
+			"delete and put": func(key string) {
+				require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: key}))
+				f.put(key, data)
+			},
+			"batch delete and put": func(key string) {
+				require.NoError(f, getError(f.reader.DeleteObjects(background, testBucket, []Deletion{{Key: key}})))
+				f.put(key, data)
+			},
+		} {
+			for _, offset := range []time.Duration{-5 * time.Minute, 300 * time.Millisecond} {
+				key := name + " at " + offset.String()
+				setWriterTime(0)
+				firstTime := f.put(key, data).ModificationTime
+				f.requireDateConditions(key, firstTime, false)
+
+				setWriterTime(offset)
+				overwrite(key)
+				require.GreaterOrEqual(f, f.requireBytes(GetInput{Key: key}, data).ModificationTime, firstTime, key)
+				f.requireDateConditions(key, firstTime, true)
+				f.requireDateConditions(key, firstTime.Add(time.Second), false)
+
+				setWriterTime(time.Minute)
+				overwrite(key)
+				f.requireDateConditions(key, startTime.Add(time.Minute), false)
+			}
+		}
+	})
+}
+
+func TestTimesAreNotOrderedWhileANodeHasProtocolVersion1(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		clusterMap := f.cluster.Map.CloneVT()
+		clusterMap.Version++
+		clusterMap.Nodes[0].ProtocolVersion = 1
+		f.writer.host.View.Update(clusterMap)
+
+		f.put("key", nil)
+		f.writer.host.Clock.StepWall(-time.Minute)
+		expected := f.put("key", nil).ModificationTime
+		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, nil).ModificationTime, "every replica stores the record as sent")
+	})
+}

@@ -47,6 +47,8 @@ class ProgressFollower:
     def save_profile(self, step_number):
         options = self.cluster.options
         address, seconds = self.cluster.admin_addresses[options.profile], options.profile_seconds
+        if step_number > 1:  # A server takes one profile at a time, and the previous step may have ended early.
+            self.profile_threads[step_number - 2].join()
         try:
             profile = call_admin(address, self.token, f"/debug/pprof/profile?seconds={seconds}", timeout_seconds=seconds + 10)
             (options.output_directory / f"{self.load_name}-step{step_number}.prof").write_bytes(profile)

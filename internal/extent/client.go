@@ -110,19 +110,20 @@ func (c *Client) Fence(ctx context.Context, disk topology.DiskID, id ID) (uint64
 	return response.GetLength(), err
 }
 
-// DeleteReplica removes one replica and its fence, unless the extent table lists it (I12). An absent
-// replica is not an error.
-func (c *Client) DeleteReplica(ctx context.Context, disk topology.DiskID, id ID) error {
-	_, err := callDisk(ctx, c, deleteMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id)}, replicaCallTimeout)
+// DeleteReplica removes one replica and its fence, unless the extent table lists it or it is longer than
+// deletableLength. The caller must have proven that the bytes below deletableLength are unreferenced, or
+// have five other copies (I12). An absent replica is not an error.
+func (c *Client) DeleteReplica(ctx context.Context, disk topology.DiskID, id ID, deletableLength uint64) error {
+	_, err := callDisk(ctx, c, deleteMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id), DeletableLength: deletableLength}, replicaCallTimeout)
 	return err
 }
 
-// DeleteReplicas removes the replicas of a row that has been deleted from the table. It tries every
-// disk and returns the first error. Scrub later removes the replicas that it misses.
+// DeleteReplicas removes the replicas of an evacuated extent whose row has been deleted. It tries every disk and
+// returns the first error. A replica that it misses, or that is longer than row, is checked by its own node.
 func (c *Client) DeleteReplicas(ctx context.Context, row *Row) error {
 	var group errgroup.Group
 	for _, disk := range row.Disks {
-		group.Go(func() error { return c.DeleteReplica(ctx, disk, ID(row.Id)) })
+		group.Go(func() error { return c.DeleteReplica(ctx, disk, ID(row.Id), row.Length) })
 	}
 	return group.Wait()
 }

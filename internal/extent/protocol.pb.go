@@ -37,7 +37,7 @@ const (
 	Status_STATUS_CORRUPT Status = 6
 	// The extent table, or a source that may hold the block, did not answer.
 	Status_STATUS_UNAVAILABLE Status = 7
-	// The extent table lists the replica, so it is not deleted.
+	// The extent table lists the replica, or it is longer than deletable_length, so it is not deleted.
 	Status_STATUS_REFERENCED Status = 8
 )
 
@@ -286,11 +286,13 @@ func (x *ReadRequest) GetBlockIndex() uint64 {
 }
 
 type ReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Disk          uint32                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	ExtentId      uint64                 `protobuf:"fixed64,2,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Disk     uint32                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	ExtentId uint64                 `protobuf:"fixed64,2,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
+	// Delete: the caller has proven that the bytes below this length are unreferenced, or have five other copies.
+	DeletableLength uint64 `protobuf:"varint,3,opt,name=deletable_length,json=deletableLength,proto3" json:"deletable_length,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaRequest) Reset() {
@@ -333,6 +335,13 @@ func (x *ReplicaRequest) GetDisk() uint32 {
 func (x *ReplicaRequest) GetExtentId() uint64 {
 	if x != nil {
 		return x.ExtentId
+	}
+	return 0
+}
+
+func (x *ReplicaRequest) GetDeletableLength() uint64 {
+	if x != nil {
+		return x.DeletableLength
 	}
 	return 0
 }
@@ -654,10 +663,11 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"background\x12\x19\n" +
 	"\bwrite_id\x18\x06 \x01(\fR\awriteId\x12\x1f\n" +
 	"\vblock_index\x18\a \x01(\x04R\n" +
-	"blockIndex\"A\n" +
+	"blockIndex\"l\n" +
 	"\x0eReplicaRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
-	"\textent_id\x18\x02 \x01(\x06R\bextentId\"\xaa\x01\n" +
+	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12)\n" +
+	"\x10deletable_length\x18\x03 \x01(\x04R\x0fdeletableLength\"\xaa\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +

@@ -81,6 +81,7 @@ func (m *ReplicaRequest) CloneVT() *ReplicaRequest {
 	r := new(ReplicaRequest)
 	r.Disk = m.Disk
 	r.ExtentId = m.ExtentId
+	r.DeletableLength = m.DeletableLength
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -273,6 +274,9 @@ func (this *ReplicaRequest) EqualVT(that *ReplicaRequest) bool {
 		return false
 	}
 	if this.ExtentId != that.ExtentId {
+		return false
+	}
+	if this.DeletableLength != that.DeletableLength {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -609,6 +613,11 @@ func (m *ReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletableLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletableLength))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ExtentId != 0 {
 		i -= 8
@@ -963,6 +972,9 @@ func (m *ReplicaRequest) SizeVT() (n int) {
 	}
 	if m.ExtentId != 0 {
 		n += 9
+	}
+	if m.DeletableLength != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletableLength))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1511,6 +1523,25 @@ func (m *ReplicaRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExtentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletableLength", wireType)
+			}
+			m.DeletableLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletableLength |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2667,6 +2698,25 @@ func (m *ReplicaRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExtentId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletableLength", wireType)
+			}
+			m.DeletableLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletableLength |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -118,6 +118,7 @@ func TestReadFollowsTheTableWhenTheHintIsStale(t *testing.T) {
 		gateway.RequireReadable(object)
 
 		require.NoError(t, cluster.Table.UpdateExtent(t.Context(), object.GetExtent(), func(*extent.Row) (*extent.Row, error) { return nil, nil }))
+		row.Length = 8192
 		require.NoError(t, gateway.Client.DeleteReplicas(t.Context(), row))
 		_, err := gateway.Read(object)
 		require.ErrorIs(t, err, extent.ErrLocationGone)
@@ -132,7 +133,7 @@ func TestReaderStopsAskingTheDiskThatAReplicaHasLeft(t *testing.T) {
 			row.Disks = row.Disks[1:]
 			return row, nil
 		}))
-		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), source, object.GetExtent()))
+		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), source, object.GetExtent(), 8192))
 		node := cluster.GetOwner(source)
 		go node.Reader.RefreshLocations(t.Context())
 		node.RequireReadable(object)

@@ -126,20 +126,12 @@ func (s *scanner) close() {
 // scanFrame consumes one frame. It returns nil for padding, and omits the payload unless keepPayload is set.
 func (s *scanner) scanFrame(ctx context.Context, keepPayload bool) (*Frame, error) {
 	frameOffset := s.offset
-	var header frameHeader
-	var headerError error
-	_, err := s.scanVerifiedUnit(ctx, headerSize, func(unit []byte) bool {
-		header, headerError = parseHeader(unit, s.id, frameOffset)
-		return !errors.Is(headerError, ErrCorrupt)
-	})
+	header, err := s.scanHeader(ctx)
 	if s.beginSkip(frameOffset, err) {
 		return nil, s.skipToHeader(ctx)
 	}
 	if err != nil {
 		return nil, err
-	}
-	if headerError != nil {
-		return nil, fmt.Errorf("extent %v, offset %d: %w", s.id, frameOffset, headerError)
 	}
 	if header.kind == kindPadding {
 		_, err = s.scanUnit(ctx, header.length, func(unit []byte) bool { return bytes.Count(unit, []byte{0}) == len(unit) })
@@ -165,6 +157,27 @@ func (s *scanner) scanFrame(ctx context.Context, keepPayload bool) (*Frame, erro
 	}
 	frame.Owner = Owner{BucketID: header.bucketID, Key: string(key), WriteID: header.writeID}
 	return frame, nil
+}
+
+func (s *scanner) scanHeader(ctx context.Context) (header frameHeader, err error) {
+	offset := s.offset
+	var headerError error
+	_, err = s.scanVerifiedUnit(ctx, headerSize, func(unit []byte) bool {
+		header, headerError = parseHeader(unit, s.id, offset)
+		return !errors.Is(headerError, ErrCorrupt)
+	})
+	if err == nil && headerError != nil {
+		err = fmt.Errorf("extent %v, offset %d: %w", s.id, offset, headerError)
+	}
+	return header, err
+}
+
+// isAtHeader reports whether any source verifies a header at the current offset.
+func (s *scanner) isAtHeader(ctx context.Context) bool {
+	return s.offset+headerSize <= s.limit && slices.ContainsFunc(s.sources, func(source *scanSource) bool {
+		_, err := parseHeader(source.get(ctx, s.offset, headerSize, s.limit), s.id, s.offset)
+		return !errors.Is(err, ErrCorrupt)
+	})
 }
 
 func (s *scanner) scanChecksummedUnit(ctx context.Context, size int, seed uint32) ([]byte, error) {
@@ -203,15 +216,11 @@ func (s *scanner) skipBytes(ctx context.Context, size int) ([]byte, error) {
 // skipToHeader skips the bytes before the next header that any source verifies. Readers need no
 // header, so those bytes can still serve an object.
 func (s *scanner) skipToHeader(ctx context.Context) error {
-	hasHeader := func(source *scanSource) bool {
-		_, err := parseHeader(source.get(ctx, s.offset, headerSize, s.limit), s.id, s.offset)
-		return !errors.Is(err, ErrCorrupt)
-	}
 	for {
 		if _, err := s.skipBytes(ctx, 1); err != nil {
 			return err
 		}
-		if s.offset == s.limit || s.offset+headerSize <= s.limit && slices.ContainsFunc(s.sources, hasHeader) {
+		if s.offset == s.limit || s.isAtHeader(ctx) {
 			return nil
 		}
 	}

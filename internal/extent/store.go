@@ -119,7 +119,7 @@ func (s *Store) findVolume(id topology.DiskID) *volume {
 
 var (
 	errFenced     = errors.New("replica is fenced")
-	errReferenced = errors.New("the extent table lists the replica")
+	errReferenced = errors.New("the replica may be referenced")
 )
 
 func getStatus(err error) Status {
@@ -229,27 +229,25 @@ func (s *Store) serveLengths(ctx context.Context, _ rpc.Peer, request *LengthsRe
 // serveDelete reads the row while it has exclusive access to the replica. Repair lists a disk in the
 // row before it restores the replica, so even a delayed request cannot delete a copy that counts (I12).
 func (s *Store) serveDelete(ctx context.Context, target *volume, request *ReplicaRequest, _ *ReplicaResponse) error {
-	if err := s.checkUnreferenced(ctx, request); err != nil {
-		return err
-	}
-	if err := target.backgroundQueue.run(ctx, func() error { return target.remove(ID(request.ExtentId)) }); err != nil {
-		return err
-	}
-	s.deletedReplicas.Inc()
-	return nil
-}
-
-func (s *Store) checkUnreferenced(ctx context.Context, request *ReplicaRequest) error {
-	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	id := ID(request.ExtentId)
+	lookupContext, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	row, err := s.config.Table.GetExtent(ctx, ID(request.ExtentId))
+	row, err := s.config.Table.GetExtent(lookupContext, id)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return errors.Join(ErrUnavailable, err)
 	}
-	if err == nil && (slices.Contains(row.Disks, request.Disk) || slices.Contains(row.UnexaminedDisks, request.Disk)) {
+	if slices.Contains(row.GetDisks(), request.Disk) || slices.Contains(row.GetUnexaminedDisks(), request.Disk) {
 		return errReferenced
 	}
-	return nil
+	err = target.backgroundQueue.run(ctx, func() error { return target.remove(id, request.DeletableLength) })
+	if err == nil {
+		target.unreferencedLengths.Delete(id)
+		s.deletedReplicas.Inc()
+	} else if row == nil {
+		// With a row, the proof is that other copies exist, which can stop being true.
+		target.unreferencedLengths.Store(id, request.DeletableLength)
+	}
+	return err
 }
 
 // Replica names the copy of an extent on one disk.
@@ -274,6 +272,20 @@ func (s *Store) ListReplicas(ctx context.Context) []Replica {
 		}
 	}
 	return replicas
+}
+
+// InspectReplica returns the length of a local replica between two appends, and the length of the prefix that a
+// failed deletion has proven unreferenced since the process started.
+func (s *Store) InspectReplica(ctx context.Context, replica Replica) (length, unreferencedLength uint64, err error) {
+	source := s.findVolume(replica.Disk)
+	err = source.runExclusive(ctx, replica.Extent, func() (err error) {
+		if value, found := source.unreferencedLengths.Load(replica.Extent); found {
+			unreferencedLength = value.(uint64)
+		}
+		length, err = source.getLength(replica.Extent)
+		return err
+	})
+	return length, unreferencedLength, err
 }
 
 // serveRead answers from memory on the connection's goroutine, and from a file on another.

@@ -102,7 +102,7 @@ func TestOnlyUnlistedReplicasAreDeleted(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		object := writeFiveCopies(gateway, 100)
 		id, fifth := object.GetExtent(), object.Segments[0].Disks[4]
-		err := gateway.Client.DeleteReplica(t.Context(), fifth, id)
+		err := gateway.Client.DeleteReplica(t.Context(), fifth, id, 4096)
 		require.True(t, extent.HasStatus(err, extent.Status_STATUS_REFERENCED), "error: %v", err)
 
 		require.NoError(t, cluster.Table.UpdateExtent(t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
@@ -110,11 +110,11 @@ func TestOnlyUnlistedReplicasAreDeleted(t *testing.T) {
 			return row, nil
 		}))
 		cluster.Table.IsUnavailable.Store(true)
-		require.Error(t, gateway.Client.DeleteReplica(t.Context(), fifth, id))
+		require.Error(t, gateway.Client.DeleteReplica(t.Context(), fifth, id, 4096))
 		require.Equal(t, []extent.Replica{{Extent: id, Disk: fifth}}, gateway.Store.ListReplicas(t.Context()))
 
 		cluster.Table.IsUnavailable.Store(false)
-		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), fifth, id))
+		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), fifth, id, 4096))
 		require.Empty(t, gateway.Store.ListReplicas(t.Context()))
 	})
 }

@@ -30,7 +30,7 @@ const (
 	maxQueueLength = 2048
 )
 
-// volume is the replicas of one disk. It keeps no state about them, and opens a file for each
+// volume is the replicas of one disk. It opens a file for each
 // operation: that costs little beside the I/O, and a file that was truncated or deleted behind the
 // store's back is noticed at once.
 type volume struct {
@@ -38,6 +38,9 @@ type volume struct {
 	directory string
 	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
 	writeQueue, readQueue, backgroundQueue *diskQueue
+	// unreferencedLengths maps the ID of a replica that was too long to delete to the length that is proven
+	// unreferenced, so that only its tail needs a further proof.
+	unreferencedLengths sync.Map
 
 	mutex sync.Mutex
 	// busy has the replicas that an operation is changing. The channel is closed when it ends.
@@ -221,8 +224,16 @@ func (v *volume) fence(id ID) (uint64, error) {
 	return v.getLength(id)
 }
 
-// remove does not sync the directory: a file that returns after a power loss is an orphan again.
-func (v *volume) remove(id ID) error {
+// remove refuses a replica that is longer than deletableLength (I12). It does not sync the directory: a file
+// that returns after a power loss is an orphan again.
+func (v *volume) remove(id ID, deletableLength uint64) error {
+	length, err := v.getLength(id)
+	if err != nil {
+		return err
+	}
+	if length > deletableLength && !failpoint.IsEnabled("delete-beyond-proven-length") {
+		return errReferenced
+	}
 	if err := ignoreNotExist(v.device.FS().Remove(v.getPath(id))); err != nil {
 		return err
 	}

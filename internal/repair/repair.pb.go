@@ -294,7 +294,7 @@ type ScrubReport struct {
 	FailedCount uint64 `protobuf:"varint,4,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
 	// Replicas that were left out because their extent is being written or repaired.
 	SkippedCount uint64 `protobuf:"varint,5,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
-	// Files that belonged to no extent and were removed.
+	// Files that were proven surplus or unreferenced, and removed.
 	OrphanCount uint64 `protobuf:"varint,6,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
 	// Why the journal store failed its scrub. The node then replaces the store.
 	JournalError  string `protobuf:"bytes,7,opt,name=journal_error,json=journalError,proto3" json:"journal_error,omitempty"`

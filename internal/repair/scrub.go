@@ -18,54 +18,23 @@ const (
 	// minScrubRate, in bytes per second, lets a node with little data finish long before ScrubPeriod.
 	minScrubRate = 2 << 20
 	passInterval = 30 * time.Second
-	// These bound one node's lookups in the extent table for finding orphans.
-	orphanLookupRate  = 20
-	orphanLookupBurst = 2000
 )
-
-// visitReplicas passes each local replica that the table lists to visit, and removes the others. The
-// order is random, so that frequent restarts leave no replica out. pace runs before each lookup.
-func (s *Service) visitReplicas(ctx context.Context, pace func(replicaCount int), visit func(*extent.Row, extent.Replica, *ScrubReport)) *ScrubReport {
-	replicas := s.config.Store.ListReplicas(ctx)
-	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	report := &ScrubReport{}
-	for _, replica := range replicas {
-		if pace(len(replicas)); ctx.Err() != nil {
-			break
-		}
-		row, err := s.getRow(ctx, replica.Extent)
-		switch {
-		case err != nil && !errors.Is(err, extent.ErrNotFound):
-			report.FailedCount++
-		case slices.Contains(row.GetDisks(), replica.Disk):
-			visit(row, replica, report)
-		case s.client.DeleteReplica(ctx, replica.Disk, replica.Extent) == nil:
-			report.OrphanCount++
-		}
-	}
-	return report
-}
-
-func (s *Service) removeOrphansContinuously(ctx context.Context) {
-	limiter := rate.NewLimiter(orphanLookupRate, orphanLookupBurst)
-	for clock.Sleep(ctx, passInterval) {
-		s.visitReplicas(ctx, func(int) { clock.Sleep(ctx, limiter.Reserve().Delay()) }, func(*extent.Row, extent.Replica, *ScrubReport) {})
-	}
-}
 
 func (s *Service) scrubContinuously(ctx context.Context) {
 	for clock.Sleep(ctx, passInterval) {
+		replicas := s.config.Store.ListReplicas(ctx)
+		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 		var dueAt time.Time
-		var maxDelay time.Duration
-		s.visitReplicas(ctx, func(replicaCount int) {
-			maxDelay = s.config.ScrubPeriod / time.Duration(replicaCount)
-			clock.Sleep(ctx, time.Until(dueAt))
-		}, func(row *extent.Row, replica extent.Replica, report *ScrubReport) {
-			// Damage is rarely alone, so the next replica follows at once.
-			if startedAt := time.Now(); s.scrubReplica(ctx, row, replica, report) {
-				dueAt = startedAt.Add(min(maxDelay, time.Duration(float64(row.Length)/minScrubRate*float64(time.Second))))
+		for _, replica := range replicas {
+			if !clock.Sleep(ctx, time.Until(dueAt)) {
+				return
 			}
-		})
+			row, err := s.getRow(ctx, replica.Extent)
+			// Damage is rarely alone, so the next replica follows at once.
+			if startedAt := time.Now(); err == nil && slices.Contains(row.Disks, replica.Disk) && s.scrubReplica(ctx, row, replica, &ScrubReport{}) {
+				dueAt = startedAt.Add(min(s.config.ScrubPeriod/time.Duration(len(replicas)), time.Duration(float64(row.Length)/minScrubRate*float64(time.Second))))
+			}
+		}
 	}
 }
 
@@ -118,7 +87,8 @@ func (s *Service) serveScrub(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*Sc
 	}
 	// The journal goes first, because the replicas can take hours.
 	journalError := s.config.ScrubJournal(ctx)
-	report := s.visitReplicas(ctx, func(int) {}, func(row *extent.Row, replica extent.Replica, report *ScrubReport) {
+	report := &ScrubReport{}
+	s.newOrphanChecker().checkReplicas(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, replica extent.Replica) {
 		s.scrubReplica(ctx, row, replica, report)
 	})
 	if journalError != nil {

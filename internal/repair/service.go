@@ -2,7 +2,7 @@
 //
 // The leader of each shard of the extent table scans its rows, seals the extents of dead writers,
 // and has other nodes copy what is missing, fewest copies first. Every node scrubs its own disks and
-// removes its own orphan files. When nothing needs repair, the leader moves replicas from fuller disks
+// checks its own orphan files. When nothing needs repair, the leader moves replicas from fuller disks
 // to emptier ones. All progress is recorded in the extent table by compare-and-set, so the work is
 // restartable and a deposed leader does no harm. docs/repair.md describes the rules.
 package repair
@@ -90,7 +90,7 @@ type Service struct {
 	scrubSlot     chan struct{}
 	awaitedCloses awaitedCloses
 
-	sealedExtents, completedReplicas, scrubbedBytes, damagedReplicas, rebalancedBytes prometheus.Counter
+	sealedExtents, completedReplicas, scrubbedBytes, damagedReplicas, rebalancedBytes, recoveredReplicas prometheus.Counter
 }
 
 // NewService registers the service's handlers.
@@ -111,6 +111,7 @@ func NewService(config Config) *Service {
 		completedReplicas: newCounter("completed_replicas", "Replicas that repair created, completed or verified."),
 		scrubbedBytes:     newCounter("scrubbed_bytes", "Bytes of local replicas that scrub verified."),
 		damagedReplicas:   newCounter("damaged_replicas", "Replicas found to be corrupt, short or absent."),
+		recoveredReplicas: newCounter("recovered_replicas", "Replicas that the extent table lacked, and that this node has recorded again."),
 		rebalancedBytes:   newCounter("rebalanced_bytes", "Bytes of the replicas that this node has had copied to emptier disks."),
 	}
 	s.coordinator = newCoordinator(s)
@@ -141,7 +142,7 @@ func (s *Service) registerGauge(name, help string, getValue func(*Summary) uint6
 // Run does the background work until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.removeOrphansContinuously} {
+	for _, loop := range []func(context.Context){s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -83,7 +84,7 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 	case stepExamine:
 		return false, c.examineLateReplicas(ctx, plan, row)
 	case stepAdd:
-		// The disk is listed first, or its node would remove the new file as an orphan.
+		// The disk is listed first, or its node would take the new file for an orphan.
 		return false, c.updateRow(ctx, row, func(row *extent.Row) {
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
@@ -170,14 +171,16 @@ func (c *coordinator) setProgress(id extent.ID, restoredBytes uint64) {
 	c.running[id] = task
 }
 
+// dropReplica unlists disk. If it cannot delete the file, the orphanChecker of that disk's node decides.
 func (c *coordinator) dropReplica(ctx context.Context, row *extent.Row, disk topology.DiskID) error {
+	var updated *extent.Row
 	err := c.updateRow(ctx, row, func(row *extent.Row) {
-		row.Disks, row.IncompleteDisks = removeDisk(row.Disks, disk), removeDisk(row.IncompleteDisks, disk)
+		row.Disks, row.IncompleteDisks, updated = removeDisk(row.Disks, disk), removeDisk(row.IncompleteDisks, disk), row
 	})
-	if err != nil {
+	if err != nil || !c.client.IsReachable(disk) || !c.hasConfirmedCopies(ctx, updated) && !failpoint.IsEnabled("drop-without-confirmed-copies") {
 		return err
 	}
-	if err := c.client.DeleteReplica(ctx, disk, extent.ID(row.Id)); err != nil {
+	if err := c.client.DeleteReplica(ctx, disk, extent.ID(row.Id), row.Length); err != nil {
 		c.config.Logger.Debug("a dropped replica stays as an orphan", "extent", extent.ID(row.Id), "disk", disk, "error", err)
 	}
 	return nil

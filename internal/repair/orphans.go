@@ -1,0 +1,256 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// These bound one node's lookups in the extent table for finding orphans.
+	orphanLookupRate  = 20
+	orphanLookupBurst = 2000
+	// maxCheckedFrames bounds one liveness query.
+	maxCheckedFrames = 1024
+	// acknowledgedCopyCount is the number of disks that have a frame when it is acknowledged (I9).
+	acknowledgedCopyCount = 2 * topology.CopiesPerWriteZone
+)
+
+var (
+	errLiveFrame    = errors.New("a record references a frame")
+	errUnknownOwner = errors.New("no replica verifies the header or key of a frame that may be referenced")
+)
+
+// orphanChecker handles the local bytes that the extent table does not account for: a file without a row, a file
+// that its row does not list, and the tail of a file beyond its row's length. A row can be lost or revert, so the
+// table alone never justifies a deletion (I12). Such bytes are deleted if five other copies are confirmed or if
+// their owners' shards prove them unreferenced. Otherwise they are recorded in the table again.
+type orphanChecker struct {
+	*Service
+	// checkedTails has the offset from which the tail of a listed replica was checked, so that it is read once.
+	checkedTails map[extent.Replica]uint64
+}
+
+func (s *Service) newOrphanChecker() *orphanChecker {
+	return &orphanChecker{Service: s, checkedTails: make(map[extent.Replica]uint64)}
+}
+
+func (s *Service) checkOrphansContinuously(ctx context.Context) {
+	checker, limiter := s.newOrphanChecker(), rate.NewLimiter(orphanLookupRate, orphanLookupBurst)
+	for clock.Sleep(ctx, passInterval) {
+		checker.checkReplicas(ctx, limiter, &ScrubReport{}, func(*extent.Row, extent.Replica) {})
+	}
+}
+
+// checkReplicas makes one pass over the local replicas, and calls visitListed for those that their rows list.
+func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter, report *ScrubReport, visitListed func(*extent.Row, extent.Replica)) {
+	absent := maps.Clone(o.checkedTails)
+	for _, replica := range o.config.Store.ListReplicas(ctx) {
+		if delete(absent, replica); limiter.Wait(ctx) != nil {
+			return
+		}
+		row, err := o.getRow(ctx, replica.Extent)
+		if errors.Is(err, extent.ErrNotFound) {
+			row, err = nil, nil
+		}
+		if err == nil {
+			err = o.checkReplica(ctx, row, replica, report)
+		}
+		if errors.Is(err, errUnknownOwner) {
+			o.config.Logger.Warn("keeping a damaged replica that has no row", "extent", replica.Extent, "disk", replica.Disk, "error", err)
+		}
+		if err != nil && !errors.Is(err, errStaleRow) && !errors.Is(err, extent.ErrNotFound) && !errors.Is(err, extent.ErrExists) {
+			report.FailedCount++
+		}
+		if slices.Contains(row.GetDisks(), replica.Disk) {
+			visitListed(row, replica)
+		}
+	}
+	for replica := range absent {
+		delete(o.checkedTails, replica)
+	}
+}
+
+// checkReplica accepts a nil row.
+func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, replica extent.Replica, report *ScrubReport) error {
+	length, unreferencedLength, err := o.config.Store.InspectReplica(ctx, replica)
+	isListed := slices.Contains(row.GetDisks(), replica.Disk)
+	switch {
+	case err != nil, slices.Contains(row.GetUnexaminedDisks(), replica.Disk):
+		return err
+	case length == 0, failpoint.IsEnabled("scrub-deletes-without-proof"):
+	case row == nil:
+		if err = o.proveUnreferenced(ctx, replica, unreferencedLength, length); errors.Is(err, errLiveFrame) {
+			report.SkippedCount++
+			return o.restoreRow(ctx, replica)
+		}
+	case !isListed && !o.hasConfirmedCopies(ctx, row):
+		report.SkippedCount++
+		return o.listReplica(ctx, row, replica, false)
+	case length > row.Length && row.State == extent.State_STATE_OPEN:
+		return nil // A fence would refuse the commits that the writer has yet to make.
+	case length > row.Length && isListed:
+		if start, found := o.checkedTails[replica]; !found || start != row.Length {
+			if _, err = o.checkTail(ctx, row, replica, length); err == nil {
+				o.checkedTails[replica] = row.Length
+			}
+		}
+	case length > row.Length:
+		isListed, err = o.checkTail(ctx, row, replica, length)
+	}
+	if err != nil || isListed {
+		return err
+	}
+	if err = o.client.DeleteReplica(ctx, replica.Disk, replica.Extent, length); err == nil {
+		report.OrphanCount++
+	}
+	return err
+}
+
+// checkTail has repair lengthen the extent if a record references a frame of replica from row.Length to end. It
+// takes a frame without a verified owner for a torn write, as the seal did.
+func (s *Service) checkTail(ctx context.Context, row *extent.Row, replica extent.Replica, end uint64) (isLive bool, err error) {
+	if _, err = s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, row.Length, end); errors.Is(err, errLiveFrame) {
+		return true, s.listReplica(ctx, row, replica, true)
+	}
+	return false, err
+}
+
+// proveUnreferenced returns nil if no record references a frame of replica from start to end, or ever will.
+// A start above 0 is the final length of the extent, up to which compaction has given that proof.
+func (s *Service) proveUnreferenced(ctx context.Context, replica extent.Replica, start, end uint64) error {
+	damageEnd, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, start, end)
+	if err != nil || damageEnd == 0 || start > 0 {
+		return err
+	}
+	// Another copy may have the damaged header or key. Readers need neither, so the frame can still serve an object.
+	lengths, surveyError := s.findCopies(ctx, replica.Extent, s.listWorkingDisks())
+	for _, length := range lengths {
+		end = max(end, length)
+	}
+	damageEnd, err = s.checkOwners(ctx, replica.Extent, s.client.SortByDistance(s.config.View.SelfID(), listDisksReaching(lengths, 1)), start, end)
+	switch {
+	case err != nil || damageEnd == 0:
+		return err
+	case len(listDisksReaching(lengths, damageEnd)) >= acknowledgedCopyCount:
+		return fmt.Errorf("offset %d: %w", damageEnd, errUnknownOwner)
+	default:
+		return surveyError
+	}
+}
+
+// checkOwners fences the shards of the frames from start to end, and returns errLiveFrame if a record references
+// one. damageEnd is that of extent.Client.ScanOwners.
+func (s *Service) checkOwners(ctx context.Context, id extent.ID, disks []topology.DiskID, start, end uint64) (damageEnd uint64, err error) {
+	var frames []*extent.Frame
+	checkFrames := func() error {
+		ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+		defer cancel()
+		isLive, err := s.config.Table.FenceAndFindLiveFrames(ctx, id, frames)
+		if frames = nil; slices.Contains(isLive, true) {
+			return errLiveFrame
+		}
+		return err
+	}
+	damageEnd, err = s.client.ScanOwners(ctx, id, disks, start, end, func(frame *extent.Frame) error {
+		if frames = append(frames, frame); len(frames) < maxCheckedFrames {
+			return nil
+		}
+		return checkFrames()
+	})
+	if err != nil {
+		return 0, err
+	}
+	return damageEnd, checkFrames()
+}
+
+// restoreRow creates an empty, sealed row whose replicas are all unexamined, so that examineLateReplicas
+// fences them and finds the length. A disk that does not answer now is listed later by its own node.
+func (s *Service) restoreRow(ctx context.Context, replica extent.Replica) error {
+	lengths, _ := s.findCopies(ctx, replica.Extent, s.listWorkingDisks())
+	disks, now := appendMissingDisks([]topology.DiskID{replica.Disk}, listDisksReaching(lengths, 1)), s.config.Clock.Wall().Unix()
+	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	defer cancel()
+	err := s.config.Table.CreateExtent(ctx, &extent.Row{
+		FormatVersion: extent.RowFormatVersion, Id: uint64(replica.Extent), State: extent.State_STATE_SEALED, Stopped: true,
+		Disks: disks, UnexaminedDisks: disks, CreatedTime: now, ClosedTime: now,
+	})
+	if err == nil {
+		s.recoveredReplicas.Add(float64(len(disks)))
+		s.config.Logger.Warn("restored the missing row of a referenced extent", "extent", replica.Extent, "disks", disks)
+	}
+	return err
+}
+
+// listReplica makes replica a source for reads and repair. With hasLiveTail, repair also lengthens the extent.
+func (s *Service) listReplica(ctx context.Context, row *extent.Row, replica extent.Replica, hasLiveTail bool) error {
+	err := s.updateRow(ctx, row, func(row *extent.Row) {
+		if !slices.Contains(row.Disks, replica.Disk) {
+			row.Disks, row.IncompleteDisks = append(row.Disks, replica.Disk), append(row.IncompleteDisks, replica.Disk)
+		}
+		if hasLiveTail {
+			row.UnexaminedDisks = append(row.UnexaminedDisks, replica.Disk)
+		}
+	})
+	if err == nil {
+		s.recoveredReplicas.Inc()
+		s.config.Logger.Info("listed a replica that may be needed", "extent", replica.Extent, "disk", replica.Disk, "has_live_tail", hasLiveTail)
+	}
+	return err
+}
+
+// hasConfirmedCopies reports whether a replica that row does not list is surplus up to row.Length. The disks are
+// asked, because a row that has reverted lists copies that have since been dropped.
+func (s *Service) hasConfirmedCopies(ctx context.Context, row *extent.Row) bool {
+	if !row.HasFinalLength() || row.Length == 0 {
+		return row.HasFinalLength()
+	}
+	lengths, _ := s.findCopies(ctx, extent.ID(row.Id), subtractDisks(row.Disks, row.IncompleteDisks))
+	return s.config.View.Snapshot().CountPlacedCopies(listDisksReaching(lengths, row.Length)) >= topology.ExtentCopies
+}
+
+func (s *Service) listWorkingDisks() (disks []topology.DiskID) {
+	for _, node := range s.config.View.Snapshot().Nodes {
+		for _, disk := range node.Disks {
+			if disk.State != topology.DiskState_DISK_STATE_FAILED {
+				disks = append(disks, disk.Id)
+			}
+		}
+	}
+	return disks
+}
+
+// findCopies returns the length of the file of id on each of disks. A disk that does not answer has 0, and causes an error.
+func (s *Service) findCopies(ctx context.Context, id extent.ID, disks []topology.DiskID) (map[topology.DiskID]uint64, error) {
+	lengths := make(map[topology.DiskID]uint64)
+	var mutex sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(lengthCheckFanOut)
+	for _, disk := range disks {
+		calls.Go(func() error {
+			response, err := s.client.GetLengths(ctx, disk, []uint64{uint64(id)})
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				lengths[disk] = response[0]
+			}
+			return err
+		})
+	}
+	return lengths, calls.Wait()
+}
+
+func listDisksReaching(lengths map[topology.DiskID]uint64, minLength uint64) []topology.DiskID {
+	return filterDisks(slices.Sorted(maps.Keys(lengths)), func(disk topology.DiskID) bool { return lengths[disk] >= minLength })
+}

@@ -35,7 +35,7 @@ linters:
             - github.com/tyto-store/tyto/internal/failpoint
         storage:
           list-mode: lax
-          files: ["**/internal/journal/**", "**/internal/extent/**", "**/internal/coherence/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/journal/**", "**/internal/extent/**", "**/internal/coherence/**", "**/internal/witness/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
@@ -56,6 +56,7 @@ linters:
             - github.com/tyto-store/tyto/internal/journal
             - github.com/tyto-store/tyto/internal/extent
             - github.com/tyto-store/tyto/internal/coherence
+            - github.com/tyto-store/tyto/internal/witness
             - github.com/tyto-store/tyto/internal/metadata
         services:
           list-mode: lax

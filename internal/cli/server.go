@@ -81,6 +81,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
 	flags.BoolVar(&options.hugePages, "huge-pages", false, "keep the caches in transparent huge pages, which saves CPU; not for a virtual machine whose memory is backed on first use")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(), "how a cached record is proven current: lease, validate or quorum")
+	flags.BoolVar(&config.TrustsClocks, "trust-clocks", false, "serve leased reads without asking another zone for the time; unsafe on virtual machines")
 	flags.Uint64Var(&config.ShardResizing.SplitBytes, "shard-split-bytes", control.DefaultSplitBytes, "size of a shard's tables above which it splits")
 	flags.Float64Var(&config.ShardResizing.SplitLoad, "shard-split-load", 0,
 		"key accesses a second on a shard's leader above which it splits (default: 60000 on 9 nodes, falling to 10000 on 54)")

@@ -2,6 +2,7 @@ package coherence
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -86,7 +87,7 @@ func BenchmarkLeasedHit(b *testing.B) {
 		leases[index] = &entry.Lease
 	}
 	update := &SessionUpdate{GatewayId: 1, Term: 1, SessionId: 1, LeaseNanoseconds: int64(time.Hour)}
-	NewHolder(1).Renew(update, clock.System{}.Now(), leases)
+	NewHolder(1).Renew(update, clock.System{}.Now(), math.MaxInt64, leases)
 	b.ResetTimer()
 	b.RunParallel(func(iterations *testing.PB) {
 		popularity := rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 1, keyCount-1)

@@ -2,6 +2,7 @@ package coherence
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func (r *reply) deliver() *Lease {
 	if r.isGranted {
 		granted = append(granted, r.lease)
 	}
-	r.holder.Renew(r.update, r.sendTime, granted)
+	r.holder.Renew(r.update, r.sendTime, math.MaxInt64, granted)
 	return r.lease
 }
 

@@ -61,8 +61,8 @@ func (h *Holder) Invalidate(update *SessionUpdate) {
 }
 
 // Renew processes the update in the reply to a request that was sent at sendTime or later, and the
-// key leases that the reply granted.
-func (h *Holder) Renew(update *SessionUpdate, sendTime clock.Instant, granted []*Lease) {
+// key leases that the reply granted. The session lease ends no later than leaderExpiry (I14).
+func (h *Holder) Renew(update *SessionUpdate, sendTime, leaderExpiry clock.Instant, granted []*Lease) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	current := h.invalidateLocked(update)
@@ -75,12 +75,15 @@ func (h *Holder) Renew(update *SessionUpdate, sendTime clock.Instant, granted []
 	if failpoint.IsEnabled("omit-drift-margin") {
 		duration = time.Duration(update.LeaseNanoseconds)
 	}
+	if !failpoint.IsEnabled("session-outlasts-verified-lease") {
+		duration = min(duration, leaderExpiry.Sub(sendTime))
+	}
 	if expiry := sendTime.Add(duration); duration > 0 && int64(expiry) > current.expiry.Load() {
 		if failpoint.IsEnabled("keep-expired-leases") {
 			expiry = expiry.Add(time.Hour)
 		}
 		current.expiry.Store(int64(expiry))
-		current.renewalTime.Store(int64(sendTime.Add(duration / 2)))
+		current.renewalTime.Store(int64(sendTime.Add(duration * 3 / 4)))
 	}
 	// I8: a later invalidation, which may be for one of these keys, has overtaken the grants.
 	if current.newest > update.Sequence && !failpoint.IsEnabled("accept-overtaken-grant") {
@@ -146,17 +149,28 @@ func (s *session) revokeAll() {
 // Check reports whether the lease proves the record current at now, which must be read after the
 // request arrived. isRenewalDue is true for the one caller that should renew the session.
 func (l *Lease) Check(now clock.Instant) (isValid, isRenewalDue bool) {
-	current := l.session.Load()
-	if current == nil {
-		return false, false
-	}
-	// The expiry may come from a renewal that also revoked this lease, so the lease is read again (I8).
-	expiry := current.expiry.Load()
-	if int64(now) >= expiry || l.session.Load() != current {
+	current, expiry := l.loadSession()
+	if now >= expiry {
 		return false, false
 	}
 	renewalTime := current.renewalTime.Load()
-	return true, int64(now) >= renewalTime && current.renewalTime.CompareAndSwap(renewalTime, expiry)
+	return true, int64(now) >= renewalTime && current.renewalTime.CompareAndSwap(renewalTime, int64(expiry))
+}
+
+// GetExpiry returns the time until which the lease proves the record current, or 0 if it is not held.
+func (l *Lease) GetExpiry() clock.Instant {
+	_, expiry := l.loadSession()
+	return expiry
+}
+
+func (l *Lease) loadSession() (*session, clock.Instant) {
+	if current := l.session.Load(); current != nil {
+		// The expiry may come from a renewal that also revoked this lease, so the lease is read again (I8).
+		if expiry := current.expiry.Load(); l.session.Load() == current {
+			return current, clock.Instant(expiry)
+		}
+	}
+	return nil, 0
 }
 
 // release gives the lease up for good. The leader is not told, and finds out at its next invalidation.

@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func TestI6SessionEndsWithTheLeaderLease(t *testing.T) {
 	questions := []Question{{Hash: manifestHash, Stamp: f.leader.GetStamp(), IsLeaseRequested: true}}
 	update, _ := f.leader.Renew("gateway", gateway.GetState(), questions, f.clock.now.Add(remaining))
 	lease := &Lease{hash: manifestHash}
-	gateway.Renew(update, f.clock.now, []*Lease{lease})
+	gateway.Renew(update, f.clock.now, math.MaxInt64, []*Lease{lease})
 	require.True(t, f.isValid(lease))
 
 	// The leader's clock is as fast, and the gateway's as slow, as the drift bound allows.
@@ -101,10 +102,10 @@ func TestOneHitTriggersTheRenewal(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
 	lease := f.acquireLease(f.addGateway(), manifestHash)
 	var actual []bool
-	for range 4 {
+	for range 8 {
 		_, isRenewalDue := lease.Check(f.clock.now)
 		actual = append(actual, isRenewalDue)
-		f.advance(testLeaseDuration / 4)
+		f.advance(testLeaseDuration / 8)
 	}
-	require.Equal(t, []bool{false, false, true, false}, actual)
+	require.Equal(t, []bool{6: true, 7: false}, actual)
 }

@@ -27,6 +27,8 @@ type Validation[Record any] struct {
 	Hash uint64
 	// Cached is the entry to confirm, or nil.
 	Cached *Entry[Record]
+	// NeedsQuorum asks for an answer that relies on no lease.
+	NeedsQuorum bool
 
 	// The sender sets the result before it closes Batch.Done: the current entry, or an error.
 	Result *Entry[Record]
@@ -40,8 +42,23 @@ type Batch[Record any] struct {
 	// SendTime precedes every transmission of the batch.
 	SendTime clock.Instant
 
+	// NeedsQuorum is set if any validation needs one.
+	NeedsQuorum bool
+	// The sender sets Lease with the results.
+	Lease AnswerLease
+
 	// isUrgent is false while the batch holds only hot keys.
 	isUrgent bool
+}
+
+// AnswerLease is what the gateway knows of the lease behind one reply.
+type AnswerLease struct {
+	// Expiry bounds the session lease in the reply.
+	Expiry clock.Instant
+	// IsQuorum is set if the reply is current for every read that arrived before its request was sent.
+	IsQuorum bool
+	// IsWitnessed is set if the server, which has checked the lease by its own clock, is in another zone.
+	IsWitnessed bool
 }
 
 // Action tells the caller of a Queue what to do next.
@@ -72,6 +89,7 @@ func (q *Queue[Record]) Add(validation Validation[Record], now clock.Instant) (b
 		return q.sent, 0, Action[Record]{}
 	}
 	batch = q.openLocked()
+	batch.NeedsQuorum = batch.NeedsQuorum || validation.NeedsQuorum
 	batch.isUrgent = batch.isUrgent || !validation.Cached.IsHot(now)
 	for ; index < len(batch.Validations); index++ {
 		if shared := &batch.Validations[index]; shared.Hash == validation.Hash && shared.Key == validation.Key {

@@ -3,6 +3,7 @@ package journal
 import (
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,8 @@ type leadership struct {
 	firstIndex uint64
 
 	sentRound clock.Instant
+	// maxRoundLead is the most that a round was named ahead of the clock, to keep the names distinct.
+	maxRoundLead time.Duration
 	// confirmedRound is the newest round that a majority has acknowledged. The lease starts there.
 	confirmedRound   clock.Instant
 	isRoundRequested bool
@@ -199,6 +202,7 @@ func (g *group) getProgress() map[topology.StoreID]tracker.Progress {
 func (g *group) sendRound() {
 	l := g.leadership
 	l.sentRound, l.isRoundRequested = max(g.store.now, l.sentRound+1), false
+	l.maxRoundLead = max(l.maxRoundLead, l.sentRound.Sub(g.store.now))
 	g.stepLocal(raftpb.MsgBeat)
 	g.processReady(nil)
 	g.confirmRounds()

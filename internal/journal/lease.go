@@ -13,8 +13,8 @@ type leaseState struct {
 	// isReadable is true if the leader has satisfied I4 and has not suspended reads.
 	isReadable bool
 	readEpoch  uint64
-	// round is the newest confirmed round, and expiry the end of the lease that it gives.
-	round, expiry clock.Instant
+	// round is the newest confirmed round, which gives a lease from start to expiry.
+	round, start, expiry clock.Instant
 }
 
 // lease is an immutable leaseState, so that reads take no lock.
@@ -40,7 +40,8 @@ func (g *group) publishLease() {
 	if l := g.leadership; l != nil {
 		state.term, state.readEpoch, state.round = l.term, l.readEpoch, l.confirmedRound
 		state.isReadable = g.isEstablished() && l.suspension == nil && l.confirmedRound != 0
-		state.expiry = l.confirmedRound.Add(clock.Shorten(g.getTiming().LeaseDuration))
+		state.start = l.confirmedRound.Add(-l.maxRoundLead)
+		state.expiry = state.start.Add(clock.Shorten(g.getTiming().LeaseDuration))
 	}
 	g.replica.replaceLease(state)
 }

@@ -23,9 +23,10 @@ type ReadView struct {
 	Reader
 	// Term is the term in which the replica leads.
 	Term uint64
-	// LeaseExpiry is when the leader lease ends on the store's clock, with the drift margin already
-	// subtracted. In ReadQuorum mode it can be in the past.
-	LeaseExpiry clock.Instant
+	Mode ReadMode
+	// The leader lease lasts from LeaseStart to LeaseExpiry on the store's clock, with the drift margin
+	// already subtracted. In ReadQuorum mode it can have expired.
+	LeaseStart, LeaseExpiry clock.Instant
 }
 
 // Read calls read with a view that reflects every command acknowledged before the call. It waits for
@@ -86,7 +87,7 @@ func (r *Replica) runRead(before *lease, mode ReadMode, read func(view ReadView)
 	defer store.db.release()
 	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.load}
 	reader.keyBuffer = reader.initialBuffer[:0]
-	err := read(ReadView{Reader: reader, Term: before.term, LeaseExpiry: before.expiry})
+	err := read(ReadView{Reader: reader, Term: before.term, Mode: mode, LeaseStart: before.start, LeaseExpiry: before.expiry})
 	// A replica that was deposed meanwhile may have applied entries that the new leader has not, and a
 	// lease granted by read may have missed a RevokeLeases.
 	after := r.lease.Load()

@@ -22,6 +22,10 @@ type ClientConfig struct {
 	View      *topology.View
 	Clock     clock.Clock
 	Coherence coherence.Mode
+	// TrustsClocks turns I14 off, which saves a leased hit its wait for a clock probe. It is off by default,
+	// because a paused virtual machine then serves stale versions. Turn it on only if every node is a physical
+	// machine. journal/stopped-clocks.md has the figures.
+	TrustsClocks bool
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
 	RecordCacheBytes uint64
 	// BlockCache receives the bodies of hot objects that arrive with their records. It may be nil.
@@ -40,6 +44,7 @@ type Client struct {
 	router    *routing.Router
 	buckets   bucketCache
 	lookups   *lookupClient
+	leases    *leaseVerifier
 	// sessionFloor is the highest floor that any shard has reported.
 	sessionFloor atomic.Uint64
 }
@@ -51,6 +56,7 @@ func NewClient(config ClientConfig) *Client {
 		view:      config.View,
 		clock:     config.Clock,
 		router:    routing.New(config.Transport, config.View),
+		leases:    newLeaseVerifier(config),
 	}
 	client.lookups = newLookupClient(client, config)
 	return client
@@ -85,13 +91,21 @@ func (c *Client) read(ctx context.Context, request *ReadRequest) (response *Read
 	if c.router.Find(request.Key).Route.IsRefusingCalls() {
 		return nil, errShardOutage
 	}
+	read, needsQuorum := arrival{time: c.leases.clock.Now()}, false
 	err = c.callLeader(ctx, request.Key, func(ctx context.Context, leader *routing.Leader) (err error) {
+		sendTime := c.leases.clock.Now()
+		if request.NeedsQuorum = needsQuorum || c.leases.needsQuorum(leader.Node, sendTime); !request.NeedsQuorum {
+			c.leases.prepare(&read, leader.Node)
+		}
 		if response, err = readMethod.Call(ctx, c.transport, leader.GetAddress(), request); err != nil {
 			return err
 		}
 		if response.Status.needsOtherLeader() {
 			c.router.Observe(response.Hint)
 			return ErrNotLeader
+		}
+		if needsQuorum = !c.leases.isCurrent(c.leases.convertProof(response.Proof, sendTime), &read); needsQuorum {
+			return errLeaseUnverified
 		}
 		return nil
 	})

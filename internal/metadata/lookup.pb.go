@@ -30,8 +30,10 @@ type LookupRequest struct {
 	ShardId  uint64 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	RouteKey []byte `protobuf:"bytes,2,opt,name=route_key,json=routeKey,proto3" json:"route_key,omitempty"`
 	// Absent if the gateway uses no key leases.
-	Session       *coherence.SessionState `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
-	Items         []*LookupItem           `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	Session *coherence.SessionState `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
+	Items   []*LookupItem           `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
+	// The gateway cannot verify a lease of this node.
+	NeedsQuorum   bool `protobuf:"varint,5,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +94,13 @@ func (x *LookupRequest) GetItems() []*LookupItem {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *LookupRequest) GetNeedsQuorum() bool {
+	if x != nil {
+		return x.NeedsQuorum
+	}
+	return false
 }
 
 type LookupItem struct {
@@ -197,6 +206,7 @@ type LookupResponse struct {
 	StampEpoch    uint64                   `protobuf:"fixed64,3,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
 	StampTime     uint64                   `protobuf:"fixed64,4,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
 	Session       *coherence.SessionUpdate `protobuf:"bytes,5,opt,name=session,proto3" json:"session,omitempty"`
+	Proof         *LeaseProof              `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +272,13 @@ func (x *LookupResponse) GetStampTime() uint64 {
 func (x *LookupResponse) GetSession() *coherence.SessionUpdate {
 	if x != nil {
 		return x.Session
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetProof() *LeaseProof {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -446,12 +463,13 @@ var File_internal_metadata_lookup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a'internal/metadata/routing/routing.proto\"\xb0\x01\n" +
+	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a'internal/metadata/routing/routing.proto\"\xd3\x01\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\troute_key\x18\x02 \x01(\fR\brouteKey\x126\n" +
 	"\asession\x18\x03 \x01(\v2\x1c.tyto.coherence.SessionStateR\asession\x12/\n" +
-	"\x05items\x18\x04 \x03(\v2\x19.tyto.metadata.LookupItemR\x05items\"\xe8\x01\n" +
+	"\x05items\x18\x04 \x03(\v2\x19.tyto.metadata.LookupItemR\x05items\x12!\n" +
+	"\fneeds_quorum\x18\x05 \x01(\bR\vneedsQuorum\"\xe8\x01\n" +
 	"\n" +
 	"LookupItem\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12+\n" +
@@ -464,7 +482,7 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\vneeds_lease\x18\x06 \x01(\bR\n" +
 	"needsLease\x12\x1d\n" +
 	"\n" +
-	"needs_body\x18\a \x01(\bR\tneedsBody\"\xf1\x01\n" +
+	"needs_body\x18\a \x01(\bR\tneedsBody\"\xa2\x02\n" +
 	"\x0eLookupResponse\x12/\n" +
 	"\x04hint\x18\x01 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x125\n" +
 	"\aresults\x18\x02 \x03(\v2\x1b.tyto.metadata.LookupResultR\aresults\x12\x1f\n" +
@@ -472,7 +490,8 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"stampEpoch\x12\x1d\n" +
 	"\n" +
 	"stamp_time\x18\x04 \x01(\x06R\tstampTime\x127\n" +
-	"\asession\x18\x05 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\asession\"\x86\x01\n" +
+	"\asession\x18\x05 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\asession\x12/\n" +
+	"\x05proof\x18\x06 \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"\x86\x01\n" +
 	"\fLookupResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1b\n" +
@@ -508,21 +527,23 @@ var file_internal_metadata_lookup_proto_goTypes = []any{
 	(*coherence.SessionState)(nil),  // 6: tyto.coherence.SessionState
 	(*routing.Hint)(nil),            // 7: tyto.metadata.routing.Hint
 	(*coherence.SessionUpdate)(nil), // 8: tyto.coherence.SessionUpdate
-	(Status)(0),                     // 9: tyto.metadata.Status
+	(*LeaseProof)(nil),              // 9: tyto.metadata.LeaseProof
+	(Status)(0),                     // 10: tyto.metadata.Status
 }
 var file_internal_metadata_lookup_proto_depIdxs = []int32{
-	6, // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
-	1, // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
-	7, // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
-	3, // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
-	8, // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
-	9, // 5: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
-	8, // 6: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6,  // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
+	1,  // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
+	7,  // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
+	3,  // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
+	8,  // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
+	9,  // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
+	10, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
+	8,  // 7: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_lookup_proto_init() }
@@ -531,6 +552,7 @@ func file_internal_metadata_lookup_proto_init() {
 		return
 	}
 	file_internal_metadata_command_proto_init()
+	file_internal_metadata_proof_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -68,7 +68,7 @@ func (c *lookupClient) getHolder(shard topology.ShardID) *coherence.Holder {
 }
 
 // GetObject returns the current version of key, which is shared and must not be modified. Under a key
-// lease it sends no message, takes no lock and allocates nothing.
+// lease it waits only for a clock probe, which it shares with other reads.
 func (c *Client) GetObject(ctx context.Context, bucketName, key string) (object *Object, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *Bucket) (err error) {
 		object, err = c.lookups.getObject(ctx, coherence.Key{BucketID: bucket.Id, BucketGeneration: bucket.Generation, Name: key})
@@ -79,7 +79,9 @@ func (c *Client) GetObject(ctx context.Context, bucketName, key string) (object 
 
 func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Object, error) {
 	hash := coherence.HashKey(key.BucketID, key.Name)
-	entry, now := c.records.Find(hash, key), c.client.clock.Now()
+	leases := c.client.leases
+	entry, now := c.records.Find(hash, key), leases.clock.Now()
+	read := arrival{time: now}
 	if entry != nil {
 		entry.CountRead()
 		if isValid, isRenewalDue := entry.Lease.Check(now); isValid {
@@ -87,8 +89,10 @@ func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Objec
 				lane := c.findLane(key)
 				lane.perform(lane.queue.AddRenewal(now))
 			}
-			c.hitCount.Inc()
-			return entry.Record, nil
+			if expiry := entry.Lease.GetExpiry(); leases.confirmTime(&read) < expiry {
+				c.hitCount.Inc()
+				return entry.Record, nil
+			}
 		}
 	}
 	lane := c.findLane(key)
@@ -96,9 +100,11 @@ func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Objec
 		return nil, errShardOutage
 	}
 	c.validationCount.Inc()
-	for ; ; lane = c.findLane(key) {
-		object, err := lane.validate(ctx, recordValidation{Key: key, Hash: hash, Cached: entry}, now)
+	for validation := (recordValidation{Key: key, Hash: hash, Cached: entry}); ; lane = c.findLane(key) {
+		object, err := lane.validate(ctx, validation, &read, now)
 		switch {
+		case errors.Is(err, errLeaseUnverified):
+			validation.NeedsQuorum = true
 		case !errors.Is(err, errLookupFailed):
 			return object, err
 		case c.client.router.IsClosed():
@@ -106,7 +112,7 @@ func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Objec
 		case ctx.Err() != nil:
 			return nil, fmt.Errorf("%w: node %d: %w: %w", ErrUnavailable, lane.leader.Node, err, ctx.Err())
 		}
-		now = c.client.clock.Now()
+		now = leases.clock.Now()
 	}
 }
 

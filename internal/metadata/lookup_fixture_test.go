@@ -37,6 +37,8 @@ type lookupFixture struct {
 	bucket         *metadata.Bucket
 	registries     []*prometheus.Registry
 	blocks         *extent.Cache
+	// trustsClocks applies to the gateways that are added later.
+	trustsClocks bool
 	// visibleVersion is the newest version that was acknowledged or read.
 	visibleVersion atomic.Int64
 }
@@ -51,7 +53,9 @@ func runWithManifest(t *testing.T, mode coherence.Mode, test func(f *lookupFixtu
 		f.Cluster = metadatatest.Start(t, metadatatest.Config{
 			SplitKeys: metadata.InitialSplitKeys()[:3], Coherence: mode,
 			ConfigureServer: func(_ *journaltest.Node, config *metadata.ServerConfig) { config.Registerer = addRegistry() },
-			ConfigureClient: func(config *metadata.ClientConfig) { config.Registerer, config.BlockCache = addRegistry(), f.blocks },
+			ConfigureClient: func(config *metadata.ClientConfig) {
+				config.Registerer, config.BlockCache, config.TrustsClocks = addRegistry(), f.blocks, f.trustsClocks
+			},
 		})
 		f.Network.SetDefaultConditions(rpc.Conditions{Delay: oneWayDelay})
 		f.writer, f.reader = f.AddGateway(), f.AddGateway()

@@ -36,12 +36,13 @@ type lookupLane struct {
 	failureCount atomic.Int64
 }
 
-func (l *lookupLane) validate(ctx context.Context, validation recordValidation, now clock.Instant) (*Object, error) {
+func (l *lookupLane) validate(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*Object, error) {
 	// Each read counts against the route's limit in an outage. Only its batch reports success.
 	l.leader.Route.BeginCall()
 	defer l.leader.Route.EndCall(false)
 	batch, index, action := l.queue.Add(validation, now)
 	l.perform(action)
+	l.client.leases.prepare(read, l.leader.Node)
 	select {
 	case <-batch.Done:
 	case <-l.leader.Replaced():
@@ -50,6 +51,9 @@ func (l *lookupLane) validate(ctx context.Context, validation recordValidation, 
 		return nil, errLookupFailed
 	}
 	shared := &batch.Validations[index]
+	if !errors.Is(shared.Err, errLookupFailed) && !l.client.leases.isCurrent(batch.Lease, read) {
+		return nil, errLeaseUnverified
+	}
 	if shared.Err != nil {
 		return nil, shared.Err
 	}
@@ -61,7 +65,7 @@ func (l *lookupLane) perform(action coherence.Action[*Object]) {
 		l.send(action.Send)
 	}
 	if action.FlushDelay > 0 {
-		time.AfterFunc(action.FlushDelay, func() { l.perform(l.queue.Flush(l.client.clock.Now())) })
+		time.AfterFunc(action.FlushDelay, func() { l.perform(l.queue.Flush(l.client.leases.clock.Now())) })
 	}
 }
 
@@ -71,7 +75,7 @@ func (l *lookupLane) send(batch *recordBatch) {
 	shard := request.ShardId
 	route.BeginCall()
 	lookupMethod.Go(l.client.transport, l.leader.GetAddress(), request, routing.AttemptTimeout, func(response *LookupResponse, err error) {
-		now := l.client.clock.Now()
+		now := l.client.leases.clock.Now()
 		switch {
 		case err != nil:
 		case response.Hint != nil:
@@ -93,7 +97,7 @@ func (l *lookupLane) send(batch *recordBatch) {
 		backoff := minLookupBackoff + time.Duration(l.failureCount.Add(1)-1)*lookupBackoffStep
 		time.AfterFunc(min(backoff, maxLookupBackoff), func() {
 			route.EndCall(false)
-			l.finish(batch, l.client.clock.Now())
+			l.finish(batch, l.client.leases.clock.Now())
 		})
 	})
 }
@@ -107,6 +111,7 @@ func (l *lookupLane) finish(batch *recordBatch, now clock.Instant) {
 func (l *lookupLane) buildRequest(batch *recordBatch) *LookupRequest {
 	route := l.leader.Route
 	request := &LookupRequest{ShardId: route.Shard().Id, RouteKey: route.Span.Start, Items: make([]*LookupItem, len(batch.Validations))}
+	request.NeedsQuorum = batch.NeedsQuorum || l.client.leases.needsQuorum(l.leader.Node, batch.SendTime)
 	if l.usesLeases {
 		request.Session = l.getHolder(request.ShardId).GetState()
 	}
@@ -126,6 +131,7 @@ func (l *lookupLane) buildRequest(batch *recordBatch) *LookupRequest {
 
 func (l *lookupLane) applyResponse(batch *recordBatch, response *LookupResponse, shard uint64, now clock.Instant) {
 	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
+	batch.Lease = l.client.leases.convertProof(response.Proof, batch.SendTime)
 	var granted []*coherence.Lease
 	for index, result := range response.Results {
 		validation := &batch.Validations[index]
@@ -151,9 +157,9 @@ func (l *lookupLane) applyResponse(batch *recordBatch, response *LookupResponse,
 		}
 	}
 	if failpoint.IsEnabled("count-lease-from-reply") {
-		batch.SendTime = now
+		batch.SendTime, batch.Lease.Expiry = now, neverExpires
 	}
 	if response.Session != nil {
-		l.getHolder(shard).Renew(response.Session, batch.SendTime, granted)
+		l.getHolder(shard).Renew(response.Session, batch.SendTime, batch.Lease.Expiry, granted)
 	}
 }

@@ -45,6 +45,8 @@ type lookup struct {
 	stamp       coherence.Stamp
 	results     []LookupResult
 	leaseExpiry clock.Instant
+	mode        journal.ReadMode
+	proof       LeaseProof
 }
 
 func newLookupServer(server *Server, config ServerConfig) *lookupServer {
@@ -77,6 +79,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *LookupRequest, reply func(*
 	s.requestCount.Inc()
 	s.keyCount.Add(float64(len(request.Items)))
 	call := &lookup{lookupServer: s, peer: peer, request: request, state: s.server.findShard(request.RouteKey)}
+	call.mode, call.proof.Arrival = s.server.getReadMode(request.NeedsQuorum), s.server.clockSource.TakeReading()
 	if call.state != nil && call.state.replica.ShardID() == request.ShardId {
 		call.term = s.server.gate.findTerm(call.state.replica)
 	}
@@ -84,7 +87,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *LookupRequest, reply func(*
 		reply(call.finish(&journal.NotLeaderError{}))
 		return
 	}
-	if call.validate() && s.server.readMode == journal.ReadLease {
+	if call.validate() && call.mode == journal.ReadLease {
 		if err := call.state.replica.TryRead(call.read); !errors.Is(err, journal.ErrWouldBlock) {
 			reply(call.finish(err))
 			return
@@ -137,7 +140,7 @@ func (l *lookup) readRecordTable(index int) bool {
 }
 
 func (l *lookup) readBlocking() error {
-	if l.server.readMode == journal.ReadLease {
+	if l.mode == journal.ReadLease {
 		// The usual case needs no timer.
 		if err := l.state.replica.TryRead(l.read); !errors.Is(err, journal.ErrWouldBlock) {
 			return err
@@ -145,7 +148,7 @@ func (l *lookup) readBlocking() error {
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, routing.AttemptTimeout)
 	defer cancel()
-	return l.state.replica.Read(ctx, l.server.readMode, l.read)
+	return l.state.replica.Read(ctx, l.mode, l.read)
 }
 
 // read fetches the records whose cached copies are not known to be current.
@@ -154,6 +157,7 @@ func (l *lookup) read(view journal.ReadView) error {
 		return &journal.NotLeaderError{}
 	}
 	l.leaseExpiry = view.LeaseExpiry
+	l.proof.describeLease(view)
 	var key []byte
 	for index, item := range l.request.Items {
 		// A current stamp also shows that the key is in the range, because a split ends all stamps.
@@ -192,7 +196,7 @@ func (l *lookup) finish(err error) (*LookupResponse, error) {
 		}
 		return nil, err
 	}
-	response := &LookupResponse{Results: make([]*LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time)}
+	response := &LookupResponse{Results: make([]*LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time), Proof: &l.proof}
 	if l.grantsLeases && l.request.Session != nil {
 		var evictions []coherence.Invalidation
 		if response.Session, evictions = l.term.Renew(l.peer.Address, l.request.Session, l.questions, l.leaseExpiry); len(evictions) > 0 {

@@ -21,6 +21,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
+	witness "github.com/tyto-store/tyto/internal/witness"
 )
 
 var (
@@ -43,11 +44,12 @@ type ServerConfig struct {
 
 // Server is the journal.Application of one node, and serves the shards that the node leads.
 type Server struct {
-	transport *rpc.Transport
-	readMode  journal.ReadMode
-	lookups   *lookupServer
-	gate      *writeGate
-	store     atomic.Pointer[journal.Store]
+	transport   *rpc.Transport
+	readMode    journal.ReadMode
+	clockSource *witness.Source
+	lookups     *lookupServer
+	gate        *writeGate
+	store       atomic.Pointer[journal.Store]
 
 	// shardsMutex serializes changes of shards, an immutable list in the order of the keys.
 	shardsMutex sync.Mutex
@@ -63,6 +65,7 @@ func NewServer(config ServerConfig) *Server {
 	}
 	server := &Server{
 		transport:    config.Transport,
+		clockSource:  witness.NewSource(config.Transport, config.View.SelfID(), config.Clock),
 		batchCount:   newCounter("batches_total", "Command batches that this node received."),
 		commandCount: newCounter("commands_total", "Commands that this node received."),
 		readCount:    newCounter("reads_total", "Listings and other uncached reads that this node received."),
@@ -97,6 +100,7 @@ func (s *Server) Close() {
 	routing.LocateMethod.RemoveHandler(s.transport)
 	s.lookups.close()
 	s.gate.close()
+	s.clockSource.Close()
 }
 
 // OpenShard implements journal.Application.
@@ -213,13 +217,29 @@ func classifyJournalError(err error) Status {
 	return Status_STATUS_OUTCOME_UNKNOWN
 }
 
+func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
+	if needsQuorum {
+		return journal.ReadQuorum
+	}
+	return s.readMode
+}
+
+func (p *LeaseProof) describeLease(view journal.ReadView) *LeaseProof {
+	p.Start, p.DurationNanoseconds = int64(view.LeaseStart), int64(view.LeaseExpiry.Sub(view.LeaseStart))
+	p.IsQuorum = view.Mode == journal.ReadQuorum
+	return p
+}
+
 func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *ReadRequest) (*ReadResponse, error) {
 	s.readCount.Inc()
 	var response *ReadResponse
 	var err error = &journal.NotLeaderError{}
 	if state := s.findShard(request.Key); state != nil {
-		err = state.replica.Read(ctx, s.readMode, func(view journal.ReadView) (err error) {
-			response, err = state.read(view.Reader, request)
+		proof := &LeaseProof{Arrival: s.clockSource.TakeReading()}
+		err = state.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), func(view journal.ReadView) (err error) {
+			if response, err = state.read(view.Reader, request); err == nil {
+				response.Proof = proof.describeLease(view)
+			}
 			return err
 		})
 	}

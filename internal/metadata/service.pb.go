@@ -240,7 +240,9 @@ type ReadRequest struct {
 	ExtentId      uint64 `protobuf:"fixed64,14,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
 	RequiresFence bool   `protobuf:"varint,15,opt,name=requires_fence,json=requiresFence,proto3" json:"requires_fence,omitempty"`
 	// Sorted by key.
-	Frames        []*FrameQuery `protobuf:"bytes,16,rep,name=frames,proto3" json:"frames,omitempty"`
+	Frames []*FrameQuery `protobuf:"bytes,16,rep,name=frames,proto3" json:"frames,omitempty"`
+	// The gateway cannot verify a lease of this node.
+	NeedsQuorum   bool `protobuf:"varint,20,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *ReadRequest) GetFrames() []*FrameQuery {
 	return nil
 }
 
+func (x *ReadRequest) GetNeedsQuorum() bool {
+	if x != nil {
+		return x.NeedsQuorum
+	}
+	return false
+}
+
 type FrameQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The routing key of the frame's owner.
@@ -455,7 +464,8 @@ type ReadResponse struct {
 	// One for each of the leading frames that the shard owns.
 	IsLive []bool `protobuf:"varint,9,rep,packed,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	// The number of entries in value.
-	EntryCount    uint32 `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	EntryCount    uint32      `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	Proof         *LeaseProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +570,13 @@ func (x *ReadResponse) GetEntryCount() uint32 {
 	return 0
 }
 
+func (x *ReadResponse) GetProof() *LeaseProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type KeyValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -616,13 +633,13 @@ var File_internal_metadata_service_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1finternal/metadata/command.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"%\n" +
+	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"%\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\"\x99\x01\n" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
-	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\"\xfa\x03\n" +
+	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\"\x9d\x04\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -642,11 +659,12 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x06length\x18\r \x01(\x04R\x06length\x12\x1b\n" +
 	"\textent_id\x18\x0e \x01(\x06R\bextentId\x12%\n" +
 	"\x0erequires_fence\x18\x0f \x01(\bR\rrequiresFence\x121\n" +
-	"\x06frames\x18\x10 \x03(\v2\x19.tyto.metadata.FrameQueryR\x06frames\"6\n" +
+	"\x06frames\x18\x10 \x03(\v2\x19.tyto.metadata.FrameQueryR\x06frames\x12!\n" +
+	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\"6\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x99\x03\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xca\x03\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +
@@ -660,7 +678,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\ais_live\x18\t \x03(\bR\x06isLive\x12\x1f\n" +
 	"\ventry_count\x18\n" +
 	" \x01(\rR\n" +
-	"entryCount\"2\n" +
+	"entryCount\x12/\n" +
+	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value*\x8d\x02\n" +
@@ -706,6 +725,7 @@ var file_internal_metadata_service_proto_goTypes = []any{
 	(*Upload)(nil),         // 9: tyto.metadata.Upload
 	(*Part)(nil),           // 10: tyto.metadata.Part
 	(*Object)(nil),         // 11: tyto.metadata.Object
+	(*LeaseProof)(nil),     // 12: tyto.metadata.LeaseProof
 }
 var file_internal_metadata_service_proto_depIdxs = []int32{
 	7,  // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
@@ -718,11 +738,12 @@ var file_internal_metadata_service_proto_depIdxs = []int32{
 	9,  // 7: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
 	10, // 8: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
 	11, // 9: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 10: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_service_proto_init() }
@@ -731,6 +752,7 @@ func file_internal_metadata_service_proto_init() {
 		return
 	}
 	file_internal_metadata_command_proto_init()
+	file_internal_metadata_proof_proto_init()
 	file_internal_metadata_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

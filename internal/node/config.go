@@ -59,6 +59,7 @@ type Config struct {
 
 	CacheBytes       int64
 	Coherence        coherence.Mode
+	TrustsClocks     bool
 	JournalTiming    journal.Timing
 	ShardResizing    control.ResizeConfig
 	VoterGracePeriod time.Duration

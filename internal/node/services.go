@@ -60,7 +60,7 @@ func (s *services) startStorage() {
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, Logger: logger, Registerer: registerer,
 	})
 	s.metadataClient = metadata.NewClient(metadata.ClientConfig{
-		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence,
+		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
 		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache,
 		Logger: logger, Registerer: registerer,
 	})

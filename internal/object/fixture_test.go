@@ -29,6 +29,8 @@ type fixture struct {
 	cluster        *metadatatest.Cluster
 	disks          []*disk.Disk
 	writer, reader *gateway
+	// trustsClocks applies to the gateways that are added later.
+	trustsClocks bool
 }
 
 type gateway struct {
@@ -38,7 +40,11 @@ type gateway struct {
 
 func runInCluster(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, cluster: metadatatest.Start(t, metadatatest.Config{SplitKeys: metadata.InitialSplitKeys()[:1]})}
+		f := &fixture{T: t}
+		f.cluster = metadatatest.Start(t, metadatatest.Config{
+			SplitKeys:       metadata.InitialSplitKeys()[:1],
+			ConfigureClient: func(config *metadata.ClientConfig) { config.TrustsClocks = f.trustsClocks },
+		})
 		clusterMap := f.cluster.Map.CloneVT()
 		clusterMap.Version++
 		for _, node := range clusterMap.Nodes {

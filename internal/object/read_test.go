@@ -74,6 +74,8 @@ func (f *fixture) obtainLease(key string, expected []byte) {
 
 func TestCachedGetDoesNotAllocate(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
+		f.trustsClocks = true // A clock probe allocates.
+		f.reader = f.addGateway()
 		data := generateBytes(4096)
 		input := GetInput{Bucket: testBucket, Key: "key", Conditions: Conditions{IfMatch: f.put("key", data).ETag.String()}}
 		f.obtainLease("key", data)

@@ -17,3 +17,15 @@ func TestCoherenceRules(t *testing.T) {
 		{failpoint: "count-lease-from-reply", directory: "internal/metadata"},
 	})
 }
+
+// I14
+func TestStoppedClockRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "trust-local-clock", directory: "internal/metadata", run: "StoppedClock"},
+		{failpoint: "trust-leader-clock", directory: "internal/metadata", run: "StoppedClock"},
+		{failpoint: "session-outlasts-verified-lease", directory: "internal/metadata", run: "StoppedClock"},
+		{failpoint: "witness-in-own-zone", directory: "internal/witness"},
+		{failpoint: "join-sent-probe", directory: "internal/witness"},
+		{failpoint: "trust-new-witness", directory: "internal/witness"},
+	})
+}

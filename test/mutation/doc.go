@@ -1,4 +1,3 @@
-// Package mutation checks the tests themselves: it removes one safety rule at a time from a temporary
-// copy of a source file, and requires that a test of the rule's package then fails. It needs the
-// build tag "mutation", because it compiles and tests a package once for every rule.
+// Package mutation checks the tests themselves: it enables one failpoint at a time, and requires that a
+// test then fails. It needs the build tag "mutation", because it runs tests once for every failpoint.
 package mutation

@@ -1,0 +1,47 @@
+# Leases when a clock stops
+
+## The problem
+
+A gateway was paused with its monotonic clock stopped, a manifest was overwritten, and the gateway served the old version
+from a key lease when it resumed. A leader in the same state answers validations and listings for a term that has ended. The
+documentation named this as an assumption and recommended `--coherence=quorum`, but most clusters run on virtual machines.
+
+No read that sends no message can detect a stopped clock. So the question was how few messages suffice.
+
+## Options
+
+| Option | Messages | Why not |
+|---|---|---|
+| Quorum reads everywhere | 16 for each round of each shard, and no hits | Exists as a mode; the slowest |
+| The server confirms its own clock before it answers | One probe, shared | In series with the validation: two round trips |
+| The gateway holds a lease for each shard, granted after a round that follows its request | Renewals for each pair of gateway and shard | With 1,500 shards and 120 gateways, a pair has about two reads a second, so many reads would find no lease and need a quorum |
+| **The gateway checks the server's lease by its own clock, and a witness confirms that clock** | One probe, shared by all shards | Chosen |
+
+Only the first and the last were built. The others were rejected by those counts.
+
+## The chosen design
+
+Two facts make it small.
+
+**A stopped clock only makes a node's times too early.** If the server read T after the gateway sent at S, then a round that the
+server sent at R > T was really sent after S + 0.96 (R − T), whatever pauses lay between. So one old reply dates every later lease
+of that node, for all its shards. The state is per node and lives on the gateway; the server keeps none. Equality proves nothing,
+because the clock may have stood between the two readings. The model has a counterexample for that. Rounds get distinct names
+even while the clock stands, so a name can be ahead of the clock, and the lease starts that much earlier.
+
+**Lost time can be added back.** The gateway keeps a lower bound of each witness's clock, which advances at 0.96 times its own. When
+an answer is ahead of the bound, the difference is added to the gateway's lease clock. Every lease keeps one number as its expiry, and no
+other code knows about witnesses. The price is that this clock runs about 8% fast with two witnesses, so a session lease lasts about 60 ms
+less. Renewal moved from half of the lease to three quarters.
+
+A new or restarted witness, or one whose own clock went back against the bound, says nothing about the past. It adds a minute, which ends all
+leases and samples of that gateway. They cost one quorum read for each shard.
+
+## Wrong turns
+
+- **A threshold on the change of the offset between two probes.** It cannot tell a pause from one delayed reply. With a p99 round trip of
+  40 ms and hundreds of probes a second, any threshold that is safe would fire constantly. The lower bound needs none.
+- **Checking the lease when the reply arrives.** Under overload, replies older than a lease would all be repeated as quorum reads. A lease has to be
+  valid only when the read arrived.
+- **Two mutants passed at first, and both were faults of the test.** One failpoint also skipped the sampling, so every read used a quorum. In
+  the other test the stopped leader was also the gateway's witness, which ended every lease.

@@ -64,15 +64,16 @@ func computeMultipartETag(parts []CompletedPart) (ETag, error) {
 		}
 		etag, ok := parseETag(part.ETag)
 		if !ok {
-			return ETag{}, newInvalidPartError(part.PartNumber)
+			return ETag{}, newInvalidPartError(part)
 		}
 		digests = append(digests, etag.MD5[:]...)
 	}
 	return ETag{MD5: md5.Sum(digests), PartCount: len(parts)}, nil
 }
 
-func newInvalidPartError(partNumber int) error {
-	return ErrInvalidPart.withMessage("Part %d was not uploaded, or its ETag or checksum does not match.", partNumber)
+func newInvalidPartError(part CompletedPart) error {
+	return ErrInvalidPart.withMessage("Part %d was not uploaded, or its ETag or checksum does not match.", part.PartNumber).
+		WithField("PartNumber", part.PartNumber).WithField("ETag", trimETag(part.ETag))
 }
 
 // assembleObject checks the request against the uploaded parts, and returns the new record and its parts.
@@ -85,19 +86,21 @@ func assembleObject(input *CompleteUploadInput, page *metadata.PartPage, etag ET
 			return cmp.Compare(int(part.Number), number)
 		})
 		if !found {
-			return nil, nil, newInvalidPartError(requested.PartNumber)
+			return nil, nil, newInvalidPartError(requested)
 		}
 		part := toPart(page.Parts[position])
 		requestedETag, _ := parseETag(requested.ETag)
 		if requestedETag != part.ETag || requested.Checksum.Digest != nil && part.Checksum.verify(requested.Checksum) != nil {
-			return nil, nil, newInvalidPartError(requested.PartNumber)
+			return nil, nil, newInvalidPartError(requested)
 		}
 		records[index], parts[index] = page.Parts[position], part
 		size += part.Size
 	}
 	for _, part := range parts[:len(parts)-1] {
 		if part.Size < MinPartSize {
-			return nil, nil, ErrEntityTooSmall.withMessage("Part %d has %d bytes, but each part except the last needs 5 MiB.", part.PartNumber, part.Size)
+			return nil, nil, ErrEntityTooSmall.withMessage("Part %d has %d bytes, but each part except the last needs 5 MiB.", part.PartNumber, part.Size).
+				WithField("ProposedSize", part.Size).WithField("MinSizeAllowed", MinPartSize).
+				WithField("PartNumber", part.PartNumber).WithField("ETag", trimETag(part.ETag.String()))
 		}
 	}
 	if input.ObjectSize != nil && *input.ObjectSize != size {

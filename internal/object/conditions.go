@@ -8,22 +8,37 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// checkRead evaluates the conditions in the order of RFC 9110, section 13.2.2: an ETag condition
-// overrides the date condition of the same polarity.
-func (c *Conditions) checkRead(info *Info) error {
-	if c.IfMatch != "" {
-		if !matchesETag(c.IfMatch, info.ETag) {
-			return ErrPreconditionFailed
-		}
-	} else if !c.IfUnmodifiedSince.IsZero() && info.isModifiedSince(c.IfUnmodifiedSince) {
-		return ErrPreconditionFailed
+// findFailedCondition returns the header of the first condition that fails and the error of a read, or
+// nil. The order is that of RFC 9110, section 13.2.2: an ETag condition overrides the date condition of
+// the same polarity.
+func (c *Conditions) findFailedCondition(info *Info) (header string, failure *Error) {
+	switch {
+	case c.IfMatch != "" && !matchesETag(c.IfMatch, info.ETag):
+		return "If-Match", ErrPreconditionFailed
+	case c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && info.isModifiedSince(c.IfUnmodifiedSince):
+		return "If-Unmodified-Since", ErrPreconditionFailed
+	case c.IfNoneMatch != "" && matchesETag(removeWeakPrefixes(c.IfNoneMatch), info.ETag):
+		return "If-None-Match", ErrNotModified
+	case c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && !info.isModifiedSince(c.IfModifiedSince):
+		return "If-Modified-Since", ErrNotModified
 	}
-	if c.IfNoneMatch != "" {
-		if matchesETag(removeWeakPrefixes(c.IfNoneMatch), info.ETag) {
-			return ErrNotModified
-		}
-	} else if !c.IfModifiedSince.IsZero() && !info.isModifiedSince(c.IfModifiedSince) {
-		return ErrNotModified
+	return "", nil
+}
+
+func (c *Conditions) checkRead(info *Info) error {
+	switch header, failure := c.findFailedCondition(info); failure {
+	case nil:
+		return nil
+	case ErrNotModified:
+		return failure
+	default:
+		return failure.WithField("Condition", header)
+	}
+}
+
+func (c *Conditions) checkCopySource(info *Info) error {
+	if header, failure := c.findFailedCondition(info); failure != nil {
+		return ErrPreconditionFailed.WithField("Condition", "x-amz-copy-source-"+header)
 	}
 	return nil
 }

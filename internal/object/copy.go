@@ -46,8 +46,8 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (outp
 	}
 	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(ctx context.Context, record *metadata.Object) error {
 		source := toInfo(record)
-		if input.Source.Conditions.checkRead(&source) != nil {
-			return ErrPreconditionFailed
+		if err := input.Source.Conditions.checkCopySource(&source); err != nil {
+			return err
 		}
 		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp()}
 		update.Headers, update.Tags = input.selectAttributes(&source)
@@ -89,11 +89,15 @@ func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (Writ
 func (s *Service) openCopySource(ctx context.Context, source CopySource, byteRange Range) (GetOutput, error) {
 	output, err := s.GetObject(ctx, GetInput{Bucket: source.Bucket, Key: source.Key, Conditions: source.Conditions, Range: byteRange})
 	switch {
-	case errors.Is(err, ErrNotModified):
-		err = ErrPreconditionFailed
+	case errors.Is(err, ErrNotModified), errors.Is(err, ErrPreconditionFailed):
+		err = cmp.Or(source.Conditions.checkCopySource(&output.Info), err)
+	case errors.Is(err, ErrNoSuchKey), errors.Is(err, ErrNoSuchBucket):
+		absence, _ := errors.AsType[*Error](err)
+		err = absence.WithField("BucketName", source.Bucket).WithField("Key", source.Key)
 	case err != nil:
 	case byteRange.Kind == RangeBounded && byteRange.Last >= output.Size:
-		err = ErrInvalidRange.withMessage("The range ends at %d, but the source has %d bytes.", byteRange.Last, output.Size)
+		err = ErrInvalidRange.withMessage("The range ends at %d, but the source has %d bytes.", byteRange.Last, output.Size).
+			WithField("ActualObjectSize", output.Size)
 	case output.Length > MaxPayloadSize:
 		err = ErrInvalidRequest.withMessage("One request can copy at most 5 GiB; use UploadPartCopy with ranges.")
 	}

@@ -1,6 +1,9 @@
 package object
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Error is a failure with an S3 error code. Every error that a Service returns wraps an *Error,
 // except an error of the request body's reader, which is returned wrapped as it is.
@@ -9,9 +12,14 @@ type Error struct {
 	Code string
 	// Message is safe to show to the client.
 	Message string
+	// Fields are the further elements of the S3 error document, such as ActualObjectSize.
+	Fields []ErrorField
 	// cause is for logs only: it can name nodes and disks.
 	cause error
 }
+
+// ErrorField is one element of an S3 error document.
+type ErrorField = struct{ Name, Value string }
 
 func (e *Error) Error() string {
 	if e.cause != nil {
@@ -29,12 +37,29 @@ func (e *Error) Is(target error) bool {
 // Unwrap returns the storage error behind a server-side failure, or nil.
 func (e *Error) Unwrap() error { return e.cause }
 
+// WithField returns a copy of e with one more field, whose text is the default format of value.
+func (e *Error) WithField(name string, value any) *Error {
+	extended := *e
+	extended.Fields = append(slices.Clip(e.Fields), ErrorField{name, fmt.Sprint(value)})
+	return &extended
+}
+
+// NewArgumentError returns the ErrInvalidArgument for the named header or parameter and its value.
+func NewArgumentError(name string, value any, format string, arguments ...any) *Error {
+	return ErrInvalidArgument.withMessage(format, arguments...).WithField("ArgumentName", name).WithField("ArgumentValue", value)
+}
+
+// NewEntityTooLargeError returns the ErrEntityTooLarge for a payload of at least size bytes.
+func NewEntityTooLargeError(size int64) *Error {
+	return ErrEntityTooLarge.WithField("ProposedSize", size).WithField("MaxSizeAllowed", int64(MaxPayloadSize))
+}
+
 func (e *Error) withMessage(format string, arguments ...any) *Error {
-	return &Error{Code: e.Code, Message: fmt.Sprintf(format, arguments...)}
+	return &Error{Code: e.Code, Message: fmt.Sprintf(format, arguments...), Fields: e.Fields}
 }
 
 func (e *Error) withCause(cause error) *Error {
-	return &Error{Code: e.Code, Message: e.Message, cause: cause}
+	return &Error{Code: e.Code, Message: e.Message, Fields: e.Fields, cause: cause}
 }
 
 // Definite outcomes: the request changed nothing.

@@ -55,7 +55,7 @@ func (s *Service) ListUploads(ctx context.Context, input ListUploadsInput) (List
 	if input.KeyMarker != "" && input.UploadIDMarker != "" {
 		id, ok := parseUploadID(input.UploadIDMarker)
 		if !ok {
-			return ListUploadsOutput{}, ErrInvalidArgument.withMessage("The upload-id-marker is not an upload ID.")
+			return ListUploadsOutput{}, NewArgumentError("upload-id-marker", input.UploadIDMarker, "The upload-id-marker is not an upload ID.")
 		}
 		query.StartAfterUploadID = id
 	}

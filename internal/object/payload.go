@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"encoding/base64"
 	"hash"
 	"io"
 )
@@ -34,10 +35,20 @@ func (d *digester) write(data []byte) {
 	}
 }
 
+// VerifyContentMD5 returns ErrBadDigest if the payload declares another MD5 than actualMD5.
+func (p *Payload) VerifyContentMD5(actualMD5 []byte) error {
+	if p.ContentMD5 == nil || bytes.Equal(p.ContentMD5, actualMD5) {
+		return nil
+	}
+	return ErrBadDigest.withMessage("Content-MD5 does not match the received bytes.").
+		WithField("ExpectedDigest", base64.StdEncoding.EncodeToString(p.ContentMD5)).
+		WithField("CalculatedDigest", base64.StdEncoding.EncodeToString(actualMD5))
+}
+
 // verify checks the payload's declarations, and returns the checksum to store in its encoded form.
 func (d *digester) verify(payload *Payload, actualMD5 []byte) ([]byte, error) {
-	if payload.ContentMD5 != nil && !bytes.Equal(payload.ContentMD5, actualMD5) {
-		return nil, ErrBadDigest.withMessage("Content-MD5 does not match the received bytes.")
+	if err := payload.VerifyContentMD5(actualMD5); err != nil {
+		return nil, err
 	}
 	expected := payload.Checksum
 	if payload.GetTrailingChecksum != nil {
@@ -86,7 +97,7 @@ func (r *payloadReader) Read(buffer []byte) (int, error) {
 	declaredSize := r.payload.Size
 	switch {
 	case r.size > MaxPayloadSize:
-		r.err = ErrEntityTooLarge
+		r.err = NewEntityTooLargeError(r.size)
 	case declaredSize != UnknownSize && (r.size > declaredSize || r.isComplete() && r.size < declaredSize):
 		r.err = ErrIncompleteBody
 	}

@@ -122,7 +122,7 @@ func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *meta
 	case input.Range.Kind != RangeNone:
 		var isSatisfiable bool
 		if output.Offset, output.Length, isSatisfiable = input.Range.resolve(output.Size); !isSatisfiable {
-			return ErrInvalidRange
+			return ErrInvalidRange.WithField("ActualObjectSize", output.Size)
 		}
 		output.IsPartial, output.Checksum = output.Length > 0, Checksum{}
 	}
@@ -134,7 +134,8 @@ func (s *Service) selectPart(ctx context.Context, input *GetInput, record *metad
 		return err
 	}
 	if partCount := max(output.ETag.PartCount, 1); input.PartNumber > partCount {
-		return ErrInvalidPart.withMessage("The partNumber %d exceeds the object's %d parts.", input.PartNumber, partCount)
+		return ErrInvalidPart.withMessage("The partNumber %d exceeds the object's %d parts.", input.PartNumber, partCount).
+			WithField("PartNumberRequested", input.PartNumber).WithField("ActualPartCount", partCount)
 	}
 	if record.PartCount > 0 {
 		parts, err := s.metadata.ReadPartsByIndex(ctx, input.Bucket, input.Key, record, input.PartNumber-1, 1)

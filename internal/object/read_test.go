@@ -60,7 +60,7 @@ func TestReadConditions(t *testing.T) {
 		{IfModifiedSince: same}:                     ErrNotModified,
 		{IfModifiedSince: before}:                   nil,
 	} {
-		require.Equal(t, expected, conditions.checkRead(info), "%+v", conditions)
+		require.ErrorIs(t, conditions.checkRead(info), expected, "%+v", conditions)
 	}
 }
 

@@ -77,8 +77,8 @@ type GetInput struct {
 	PartNumber int
 }
 
-// GetOutput is the output of GetObject and HeadObject. Info is also set with ErrNotModified and
-// ErrInvalidRange. Info.Checksum covers exactly the selected bytes: it is the part's checksum with
+// GetOutput is the output of GetObject and HeadObject. Info is also set with ErrNotModified,
+// ErrPreconditionFailed and ErrInvalidRange. Info.Checksum covers exactly the selected bytes: it is the part's checksum with
 // PartNumber, and absent with a Range.
 type GetOutput struct {
 	Info

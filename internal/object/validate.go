@@ -29,14 +29,22 @@ func isValidBucketName(name string) bool {
 	return err != nil
 }
 
+// CheckKeyLength returns ErrKeyTooLong if key has more than MaxKeyLength bytes.
+func CheckKeyLength(key string) error {
+	if len(key) > MaxKeyLength {
+		return ErrKeyTooLong.WithField("Size", len(key)).WithField("MaxSizeAllowed", MaxKeyLength)
+	}
+	return nil
+}
+
 func validateKey(key string) error {
-	switch {
-	case len(key) > MaxKeyLength:
-		return ErrKeyTooLong
+	switch err := CheckKeyLength(key); {
+	case err != nil:
+		return err
 	case key == "":
-		return ErrInvalidArgument.withMessage("The key is empty.")
+		return NewArgumentError("key", key, "The key is empty.")
 	case !utf8.ValidString(key):
-		return ErrInvalidArgument.withMessage("The key is not valid UTF-8.")
+		return NewArgumentError("key", key, "The key is not valid UTF-8.")
 	}
 	return nil
 }
@@ -47,7 +55,7 @@ func validateObject(key string, tags Pairs) error {
 
 func validatePartNumber(partNumber int) error {
 	if partNumber < 1 || partNumber > MaxPartCount {
-		return ErrInvalidArgument.withMessage("The part number %d is not between 1 and %d.", partNumber, MaxPartCount)
+		return NewArgumentError("partNumber", partNumber, "The part number %d is not between 1 and %d.", partNumber, MaxPartCount)
 	}
 	return nil
 }
@@ -62,11 +70,12 @@ func validateTags(tags Pairs) error {
 		case len(names) == MaxTagCount:
 			return ErrInvalidTag.withMessage("An object can have at most %d tags.", MaxTagCount)
 		case len(name) == 0 || utf8.RuneCount(name) > maxTagNameLength || !utf8.Valid(name):
-			return ErrInvalidTag.withMessage("A tag key must have 1 to %d characters of UTF-8.", maxTagNameLength)
+			return ErrInvalidTag.withMessage("A tag key must have 1 to %d characters of UTF-8.", maxTagNameLength).WithField("TagKey", string(name))
 		case utf8.RuneCount(value) > maxTagValueLength || !utf8.Valid(value):
-			return ErrInvalidTag.withMessage("The value of tag %q must have at most %d characters of UTF-8.", name, maxTagValueLength)
+			return ErrInvalidTag.withMessage("The value of tag %q must have at most %d characters of UTF-8.", name, maxTagValueLength).
+				WithField("TagKey", string(name)).WithField("TagValue", string(value))
 		case names[string(name)]:
-			return ErrInvalidTag.withMessage("The tag key %q is repeated.", name)
+			return ErrInvalidTag.withMessage("The tag key %q is repeated.", name).WithField("TagKey", string(name))
 		}
 		names[string(name)] = true
 	}

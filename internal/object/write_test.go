@@ -98,7 +98,8 @@ func TestConditionalPutAndDelete(t *testing.T) {
 			{Key: strings.Repeat("k", MaxKeyLength+1)}, {Key: "other", IfMatch: etag}, {Key: "key", IfMatch: etag}, {Key: "absent", IfMatch: etag},
 		})
 		require.NoError(f, err)
-		require.Equal(f, []error{ErrKeyTooLong, ErrPreconditionFailed, nil, nil}, actual)
+		require.ErrorIs(f, actual[0], ErrKeyTooLong)
+		require.Equal(f, []error{ErrPreconditionFailed, nil, nil}, actual[1:])
 		_, err = f.get(GetInput{Key: "key"})
 		require.ErrorIs(f, err, ErrNoSuchKey)
 		f.requireBytes(GetInput{Key: "other"}, nil)

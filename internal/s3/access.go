@@ -1,5 +1,10 @@
 package s3
 
+const (
+	expectedOwnerHeader       = "x-amz-expected-bucket-owner"
+	expectedSourceOwnerHeader = "x-amz-source-expected-bucket-owner"
+)
+
 // scope says which grant an operation needs. It needs a writable one if it can change anything.
 type scope uint8
 
@@ -51,6 +56,15 @@ func (c *call) authorize() error {
 	}
 	if !isAllowed {
 		return errAccessDenied
+	}
+	return c.checkExpectedOwners()
+}
+
+func (c *call) checkExpectedOwners() error {
+	for _, header := range [...]string{expectedOwnerHeader, expectedSourceOwnerHeader} {
+		if expected := c.joinHeader(header); expected != "" && expected != ownerID {
+			return newError("AccessDenied", "%s is %q, but the owner of every bucket is %q.", header, expected, ownerID)
+		}
 	}
 	return nil
 }

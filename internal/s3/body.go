@@ -49,16 +49,16 @@ func (c *call) openBody() (*body, error) {
 		if opened.size = int64(size); text == "" {
 			opened.size = object.UnknownSize
 		} else if err != nil {
-			return nil, newError("InvalidArgument", "x-amz-decoded-content-length is %q; expected a number of bytes.", text)
+			return nil, object.NewArgumentError("x-amz-decoded-content-length", text, "x-amz-decoded-content-length is %q; expected a number of bytes.", text)
 		}
 		opened.chunks = sigv4.NewChunkReader(c.exchange, &c.authorization)
 		opened.source = opened.chunks
 	case strings.HasPrefix(mode, "STREAMING-"):
-		return nil, newNotImplementedError("The payload mode %s", mode)
+		return nil, newNotImplementedError("The payload mode %s", mode).WithField("Header", "x-amz-content-sha256")
 	default:
 		digest, err := hex.DecodeString(mode)
 		if err != nil || len(digest) != sha256.Size {
-			return nil, newError("InvalidArgument", "x-amz-content-sha256 is %q; expected a payload mode or a SHA-256 in hex.", mode)
+			return nil, object.NewArgumentError("x-amz-content-sha256", mode, "x-amz-content-sha256 is %q; expected a payload mode or a SHA-256 in hex.", mode)
 		}
 		opened.digest, opened.expectedDigest = sha256.New(), digest
 	}
@@ -73,9 +73,11 @@ func (b *body) Read(buffer []byte) (int, error) {
 	}
 	switch {
 	case b.size != object.UnknownSize && (b.readCount > b.size || (err == io.EOF && b.readCount < b.size)):
-		return 0, object.ErrIncompleteBody
+		return 0, b.newIncompleteError()
 	case err == io.EOF && b.digest != nil && !bytes.Equal(b.digest.Sum(nil), b.expectedDigest):
-		return 0, newError("XAmzContentSHA256Mismatch", "The SHA-256 of the body does not match x-amz-content-sha256.")
+		return 0, newError("XAmzContentSHA256Mismatch", "The SHA-256 of the body does not match x-amz-content-sha256.").
+			WithField("ClientComputedContentSHA256", hex.EncodeToString(b.expectedDigest)).
+			WithField("S3ComputedContentSHA256", hex.EncodeToString(b.digest.Sum(nil)))
 	case err == io.EOF && b.chunks != nil && !b.hasDeclaredTrailers():
 		return 0, newError("MalformedTrailerError", "The trailers differ from x-amz-trailer, which is %q.", b.trailer)
 	case err == nil || err == io.EOF:
@@ -85,7 +87,14 @@ func (b *body) Read(buffer []byte) (int, error) {
 	case errors.Is(err, sigv4.ErrSignatureMismatch) || errors.Is(err, sigv4.ErrMalformedChunk):
 		return 0, classifyError(err)
 	}
-	return 0, object.ErrIncompleteBody
+	return 0, b.newIncompleteError()
+}
+
+func (b *body) newIncompleteError() error {
+	if b.size == object.UnknownSize {
+		return object.ErrIncompleteBody
+	}
+	return object.ErrIncompleteBody.WithField("NumberBytesExpected", b.size).WithField("NumberBytesProvided", b.readCount)
 }
 
 func (b *body) hasDeclaredTrailers() bool {

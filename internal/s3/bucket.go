@@ -42,7 +42,8 @@ func (c *call) checkBucketConfiguration() error {
 	}
 	region := c.server.config.Region
 	if !slices.Contains([]string{"", region, c.authorization.Region}, request.LocationConstraint) {
-		return newError("InvalidLocationConstraint", "The location is %q; the cluster's region is %q.", request.LocationConstraint, region)
+		return newError("InvalidLocationConstraint", "The location is %q; the cluster's region is %q.", request.LocationConstraint, region).
+			WithField("LocationConstraint", request.LocationConstraint)
 	}
 	return rejectOtherElements(request.Others)
 }
@@ -74,15 +75,6 @@ func (c *call) getBucketLocation() error {
 	return c.respondResult(root, result)
 }
 
-// getBucketVersioning answers as S3 does for a bucket that never had versioning.
-func (c *call) getBucketVersioning() error {
-	if _, err := c.objects.GetBucket(c.ctx, c.bucket); err != nil {
-		return err
-	}
-	const root = "VersioningConfiguration"
-	return c.respondResult(root, c.startResult(root))
-}
-
 func (c *call) listBuckets() error {
 	startAfter, err := decodeContinuationToken(c.getParameter("continuation-token"))
 	if err != nil {
@@ -93,7 +85,7 @@ func (c *call) listBuckets() error {
 		return err
 	}
 	if pageSize == 0 || pageSize > maxBucketPageSize {
-		return newError("InvalidArgument", "max-buckets is %d; expected 1 to %d.", pageSize, maxBucketPageSize)
+		return object.NewArgumentError("max-buckets", pageSize, "max-buckets is %d; expected 1 to %d.", pageSize, maxBucketPageSize)
 	}
 	buckets, err := c.objects.ListBuckets(c.ctx)
 	if err != nil {

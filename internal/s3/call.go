@@ -180,7 +180,7 @@ func parseCount(name, text string, fallback int) (int, error) {
 	}
 	count, err := strconv.ParseUint(text, 10, 31)
 	if err != nil {
-		return 0, newError("InvalidArgument", "%s is %q; expected an integer from 0 to %d.", name, text, math.MaxInt32)
+		return 0, object.NewArgumentError(name, text, "%s is %q; expected an integer from 0 to %d.", name, text, math.MaxInt32)
 	}
 	return int(count), nil
 }

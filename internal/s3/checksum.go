@@ -71,7 +71,7 @@ func (c *call) parseContentMD5() ([]byte, error) {
 	}
 	digest, err := base64.StdEncoding.DecodeString(value)
 	if err != nil || len(digest) != md5.Size {
-		return nil, newError("InvalidDigest", "Content-MD5 is %q; expected 16 bytes in base64.", value)
+		return nil, newError("InvalidDigest", "Content-MD5 is %q; expected 16 bytes in base64.", value).WithField("Content-MD5", value)
 	}
 	return digest, nil
 }

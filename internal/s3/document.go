@@ -14,7 +14,8 @@ const (
 	storageClass   = "STANDARD"
 
 	// Every bucket and object has the same owner.
-	ownerFields         = "<ID>tyto</ID><DisplayName>tyto</DisplayName>"
+	ownerID             = "tyto"
+	ownerFields         = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
 	ownerElement        = "<Owner>" + ownerFields + "</Owner>"
 	initiatorElement    = "<Initiator>" + ownerFields + "</Initiator>"
 	storageClassElement = "<StorageClass>" + storageClass + "</StorageClass>"
@@ -73,13 +74,11 @@ func (d document) etag(etag object.ETag) document {
 	return document(etag.AppendQuoted(d.raw("<ETag>"))).raw("</ETag>")
 }
 
-// timestamp appends ISO 8601 with milliseconds. The standard library formats RFC 3339 on a fast path,
-// but not a layout with a fixed fraction.
+// timestamp appends ISO 8601. As in S3, the milliseconds are zero, so the time equals that of Last-Modified.
+// The standard library formats RFC 3339 on a fast path, but not a layout with a fixed fraction.
 func (d document) timestamp(name string, value time.Time) document {
 	d = value.UTC().AppendFormat(d.open(name), time.RFC3339)
-	milliseconds := value.Nanosecond() / 1e6
-	d = append(d[:len(d)-len("Z")], '.', byte('0'+milliseconds/100), byte('0'+milliseconds/10%10), byte('0'+milliseconds%10), 'Z')
-	return d.close(name)
+	return d[:len(d)-len("Z")].raw(".000Z").close(name)
 }
 
 // checksum appends the element of the checksum's algorithm, if there is a checksum.

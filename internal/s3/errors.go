@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
@@ -37,6 +36,17 @@ var statusByCode = map[string]int{
 	"ServiceUnavailable":      http.StatusServiceUnavailable,
 	"SlowDown":                http.StatusServiceUnavailable,
 	"InsufficientStorage":     http.StatusInsufficientStorage,
+
+	"NoSuchBucketPolicy":                             http.StatusNotFound,
+	"NoSuchCORSConfiguration":                        http.StatusNotFound,
+	"NoSuchConfiguration":                            http.StatusNotFound,
+	"NoSuchLifecycleConfiguration":                   http.StatusNotFound,
+	"NoSuchPublicAccessBlockConfiguration":           http.StatusNotFound,
+	"NoSuchTagSet":                                   http.StatusNotFound,
+	"NoSuchWebsiteConfiguration":                     http.StatusNotFound,
+	"ObjectLockConfigurationNotFoundError":           http.StatusNotFound,
+	"ReplicationConfigurationNotFoundError":          http.StatusNotFound,
+	"ServerSideEncryptionConfigurationNotFoundError": http.StatusNotFound,
 }
 
 var codeByProtocolError = map[error]string{
@@ -87,10 +97,12 @@ func (c *call) respondError(err error) {
 		c.logFailure(err)
 	}
 	document := c.startDocument().open("Error")
-	document = document.text("Code", classified.Code).text("Message", strings.ToValidUTF8(classified.Message, "?"))
-	document = document.optionalText("BucketName", c.bucket).optionalText("Key", c.key)
+	document = document.text("Code", classified.Code).text("Message", toXMLText(classified.Message))
+	document = c.appendErrorFields(document, err, classified)
 	document = append(document.open("RequestId"), c.requestID[:]...)
-	_ = c.respondDocument(status, document.close("RequestId").close("Error"))
+	// Request IDs count up from a random value, so their first half identifies the server process.
+	document = append(document.close("RequestId").open("HostId"), c.requestID[:len(c.requestID)/2]...)
+	_ = c.respondDocument(status, document.close("HostId").close("Error"))
 }
 
 func (c *call) logFailure(err error) {

@@ -25,9 +25,9 @@ func (c *call) checkHeaders() error {
 		if header.Value != "" && !c.isHeaderSupported(header.Name, header.Value) {
 			// The value can be an encryption key, so only listed headers show it.
 			if _, isListed := acceptedValues[header.Name]; isListed {
-				return newNotImplementedError("The value %q of the header %s", header.Value, header.Name)
+				return newNotImplementedError("The value %q of the header %s", header.Value, header.Name).WithField("Header", header.Name)
 			}
-			return newNotImplementedError("The header %s in %s", header.Name, c.operation.name)
+			return newNotImplementedError("The header %s in %s", header.Name, c.operation.name).WithField("Header", header.Name)
 		}
 	}
 	return nil
@@ -38,14 +38,14 @@ func (c *call) isHeaderSupported(name, value string) bool {
 	case "x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer",
 		"x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm", "x-amz-checksum-type", "x-amz-checksum-mode",
 		"x-amz-tagging", "x-amz-tagging-directive", "x-amz-metadata-directive", "x-amz-mp-object-size",
-		"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker":
+		"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker", expectedOwnerHeader:
 		return true
 	case "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-cf-id", "x-amz-request-payer",
 		"x-amz-optional-object-attributes", "x-amz-bypass-governance-retention":
 		// These describe the client, or permit something; they require nothing of the server.
 		return true
 	case copySourceHeader, "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
-		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since":
+		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since", expectedSourceOwnerHeader:
 		return c.operation.isCopy
 	case "x-amz-copy-source-range":
 		return c.operation.name == "UploadPartCopy"

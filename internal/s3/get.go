@@ -108,7 +108,7 @@ func (c *call) getObjectAttributes() error {
 		case "ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize":
 			requested[name] = true
 		default:
-			return newError("InvalidArgument", "x-amz-object-attributes has the unknown attribute %q.", name)
+			return object.NewArgumentError("x-amz-object-attributes", name, "x-amz-object-attributes has the unknown attribute %q.", name)
 		}
 	}
 	page, err := parsePartPage(c.getHeader("x-amz-part-number-marker"), c.getHeader("x-amz-max-parts"))

@@ -46,7 +46,7 @@ func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
 		if strings.ContainsFunc(value, func(character rune) bool {
 			return character < 0x80 && character != '\t' && unicode.IsControl(character)
 		}) {
-			return nil, newError("InvalidArgument", "The value of %s contains a control character.", header.Name)
+			return nil, object.NewArgumentError(header.Name, value, "The value of %s contains a control character.", header.Name)
 		}
 		if header.Name == "content-encoding" {
 			value = removeChunkedEncoding(value)
@@ -59,10 +59,12 @@ func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
 		}
 	}
 	if metadataSize > maxMetadataSize {
-		return nil, newError("MetadataTooLarge", "The user metadata has %d bytes; the limit is %d.", metadataSize, maxMetadataSize)
+		return nil, newError("MetadataTooLarge", "The user metadata has %d bytes; the limit is %d.", metadataSize, maxMetadataSize).
+			WithField("Size", metadataSize).WithField("MaxSizeAllowed", maxMetadataSize)
 	}
 	if len(stored) > maxStoredHeaderSize {
-		return nil, newError("RequestHeaderSectionTooLarge", "The stored headers have %d bytes; the limit is %d.", len(stored), maxStoredHeaderSize)
+		return nil, newError("RequestHeaderSectionTooLarge", "The stored headers have %d bytes; the limit is %d.", len(stored), maxStoredHeaderSize).
+			WithField("MaxSizeAllowed", maxStoredHeaderSize)
 	}
 	return stored, nil
 }

@@ -21,7 +21,7 @@ func decodeContinuationToken(token string) (startAfter string, err error) {
 	encoded, hasVersion := strings.CutPrefix(token, continuationTokenVersion)
 	decoded, err := base64.RawURLEncoding.DecodeString(encoded)
 	if token != "" && (!hasVersion || err != nil) {
-		return "", newError("InvalidArgument", "The continuation token is not valid.")
+		return "", object.NewArgumentError("continuation-token", token, "The continuation token is not valid.")
 	}
 	return string(decoded), nil
 }
@@ -36,7 +36,7 @@ type listing struct {
 func (c *call) parseListing(pageSizeParameter string) (listing, error) {
 	encoding := c.getParameter("encoding-type")
 	if encoding != "" && encoding != "url" {
-		return listing{}, newError("InvalidArgument", "encoding-type is %q; expected url.", encoding)
+		return listing{}, object.NewArgumentError("encoding-type", encoding, "encoding-type is %q; expected url.", encoding)
 	}
 	pageSize, err := c.parseCountParameter(pageSizeParameter, object.MaxPageSize)
 	return listing{
@@ -108,7 +108,7 @@ const listResultRoot = "ListBucketResult"
 
 func (c *call) listObjectsV2() error {
 	if listType := c.getParameter("list-type"); listType != "2" {
-		return newError("InvalidArgument", "list-type is %q; expected 2.", listType)
+		return object.NewArgumentError("list-type", listType, "list-type is %q; expected 2.", listType)
 	}
 	token, hasToken := c.findParameter("continuation-token")
 	resumeAfter, err := decodeContinuationToken(token)
@@ -161,7 +161,7 @@ func (c *call) listObjectsV1() error {
 
 // needsURLEncoding reports whether URL decoding gives character a meaning, or XML 1.0 forbids it.
 func needsURLEncoding(character rune) bool {
-	return character == '%' || character == '+' || (character < ' ' && !strings.ContainsRune("\t\n\r", character))
+	return character == '%' || character == '+' || isForbiddenControl(character)
 }
 
 // listObjectVersions lists each object as its own, only version.

@@ -17,9 +17,10 @@ func (c *call) getUploadName() object.UploadName {
 }
 
 func (c *call) parsePartNumber() (int, error) {
-	partNumber, err := c.parseCountParameter("partNumber", 0)
+	text := c.getParameter("partNumber")
+	partNumber, err := parseCount("partNumber", text, 0)
 	if err != nil || partNumber < 1 || partNumber > object.MaxPartCount {
-		return 0, newError("InvalidArgument", "partNumber is %q; expected 1 to %d.", c.getParameter("partNumber"), object.MaxPartCount)
+		return 0, object.NewArgumentError("partNumber", text, "partNumber is %q; expected 1 to %d.", text, object.MaxPartCount)
 	}
 	return partNumber, nil
 }
@@ -70,7 +71,7 @@ func (c *call) uploadPartCopy() (err error) {
 	}
 	if text, hasRange := c.findHeader("x-amz-copy-source-range"); hasRange {
 		if input.Range = parseRange(text); input.Range.Kind != object.RangeBounded {
-			return newError("InvalidArgument", "x-amz-copy-source-range is %q; expected bytes=FIRST-LAST.", text)
+			return object.NewArgumentError("x-amz-copy-source-range", text, "x-amz-copy-source-range is %q; expected bytes=FIRST-LAST.", text)
 		}
 	}
 	output, err := c.runCopy(&input.Source, func(ctx context.Context) (object.WriteOutput, error) {
@@ -135,7 +136,7 @@ func (c *call) completeUpload() (err error) {
 	if text, hasSize := c.findHeader("x-amz-mp-object-size"); hasSize {
 		size, isValid := parseOffset(text)
 		if !isValid {
-			return newError("InvalidArgument", "x-amz-mp-object-size is %q; expected a number of bytes.", text)
+			return object.NewArgumentError("x-amz-mp-object-size", text, "x-amz-mp-object-size is %q; expected a number of bytes.", text)
 		}
 		input.ObjectSize = &size
 	}
@@ -168,8 +169,8 @@ func (c *call) abortUpload() error {
 }
 
 func parsePartPage(markerText, maxPartsText string) (object.PartPage, error) {
-	marker, markerErr := parseCount("The part number marker", markerText, 0)
-	maxParts, maxPartsErr := parseCount("The maximum number of parts", maxPartsText, object.MaxPageSize)
+	marker, markerErr := parseCount("part-number-marker", markerText, 0)
+	maxParts, maxPartsErr := parseCount("max-parts", maxPartsText, object.MaxPageSize)
 	return object.PartPage{PartNumberMarker: marker, MaxParts: min(maxParts, object.MaxPageSize)}, cmp.Or(markerErr, maxPartsErr)
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/md5"
 	"encoding/xml"
+	"errors"
 
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
@@ -39,7 +40,7 @@ func (c *call) describePayload(source *body) (payload object.Payload, err error)
 		algorithm, isChecksum := findChecksumAlgorithm(trailer)
 		switch {
 		case !isChecksum:
-			return payload, newNotImplementedError("The trailer %q", trailer)
+			return payload, newNotImplementedError("The trailer %q", trailer).WithField("Header", "x-amz-trailer")
 		case source.chunks == nil:
 			return payload, newError("InvalidRequest", "x-amz-trailer needs a STREAMING-*-TRAILER payload mode.")
 		case payload.Checksum.Algorithm != object.ChecksumNone:
@@ -66,7 +67,7 @@ func (c *call) openPayload() (object.Payload, error) {
 	case c.exchange.ContentLength == httpserver.LengthAbsent:
 		return object.Payload{}, newError("MissingContentLength", "The request needs Content-Length or Transfer-Encoding: chunked.")
 	case source.size > object.MaxPayloadSize:
-		return object.Payload{}, object.ErrEntityTooLarge
+		return object.Payload{}, object.NewEntityTooLargeError(source.size)
 	}
 	payload, err := c.describePayload(source)
 	if err != nil {
@@ -110,7 +111,9 @@ func (c *call) readDocument(maxSize int) ([]byte, error) {
 	// The first buffer is uncounted, so a document holds at most twice the bytes that have arrived.
 	c.growBodyBuffer(&c.server.documentBytes, 0)
 	data, err := c.readWholeBody(source, maxSize, errDocumentTooLarge)
-	if err != nil {
+	if errors.Is(err, errDocumentTooLarge) {
+		return nil, errDocumentTooLarge.WithField("MaxMessageLengthBytes", maxSize)
+	} else if err != nil {
 		return nil, err
 	}
 	if c.operation.createsObject() {
@@ -120,8 +123,11 @@ func (c *call) readDocument(maxSize int) ([]byte, error) {
 	if err := resolveTrailingChecksum(&payload); err != nil {
 		return nil, err
 	}
-	if payload.ContentMD5 != nil && md5.Sum(data) != [md5.Size]byte(payload.ContentMD5) {
-		return nil, object.ErrBadDigest
+	if payload.ContentMD5 != nil {
+		digest := md5.Sum(data)
+		if err := payload.VerifyContentMD5(digest[:]); err != nil {
+			return nil, err
+		}
 	}
 	if payload.Checksum.Digest != nil {
 		actual := payload.Checksum.Algorithm.NewHash()

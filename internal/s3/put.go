@@ -74,7 +74,7 @@ func (c *call) copyObject() (err error) {
 func (c *call) parseDirective(header string) (isReplace bool, err error) {
 	value := c.getHeader(header)
 	if value != "" && value != "COPY" && value != "REPLACE" {
-		return false, newError("InvalidArgument", "%s is %q; expected COPY or REPLACE.", header, value)
+		return false, object.NewArgumentError(header, value, "%s is %q; expected COPY or REPLACE.", header, value)
 	}
 	return value == "REPLACE", nil
 }
@@ -86,7 +86,7 @@ func (c *call) parseCopySource() (source object.CopySource, err error) {
 	path, err := url.QueryUnescape(encoded)
 	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || source.Bucket == "" || source.Key == "" {
-		return source, newError("InvalidArgument", "%s is %q; expected BUCKET/KEY, percent-encoded.", copySourceHeader, encoded)
+		return source, object.NewArgumentError(copySourceHeader, encoded, "%s is %q; expected BUCKET/KEY, percent-encoded.", copySourceHeader, encoded)
 	}
 	if !c.accessKey.AllowsKey(source.Bucket, source.Key, false) {
 		return source, errAccessDenied

@@ -58,9 +58,13 @@ func listParameters(names ...string) []string {
 var unknownOperation = &operation{name: "Unknown"}
 
 // operations is searched in order, so each default follows the other operations of its method.
-var operations = indexOperations([]*operation{
-	unknownOperation,
+var operations = indexOperations(slices.Concat(
+	[]*operation{unknownOperation},
+	listProbeOperations(resourceObject, objectProbes), objectOperations,
+	listProbeOperations(resourceBucket, bucketProbes), bucketOperations,
+))
 
+var objectOperations = []*operation{
 	{name: "GetObjectTagging", resource: resourceObject, method: "GET", selector: "tagging", parameters: versionParameter, handle: (*call).getObjectTagging},
 	{name: "GetObjectAttributes", resource: resourceObject, method: "GET", selector: "attributes", parameters: versionParameter, handle: (*call).getObjectAttributes},
 	{name: "ListParts", resource: resourceObject, method: "GET", selector: "uploadId", parameters: []string{"max-parts", "part-number-marker"}, handle: (*call).listParts},
@@ -76,12 +80,13 @@ var operations = indexOperations([]*operation{
 	{name: "DeleteObjectTagging", resource: resourceObject, method: "DELETE", selector: "tagging", parameters: versionParameter, handle: (*call).deleteObjectTagging},
 	{name: "AbortMultipartUpload", resource: resourceObject, method: "DELETE", selector: "uploadId", handle: (*call).abortUpload},
 	{name: "DeleteObject", resource: resourceObject, method: "DELETE", parameters: versionParameter, handle: (*call).deleteObject},
+}
 
+var bucketOperations = []*operation{
 	{name: "ListObjectsV2", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner"), handle: (*call).listObjectsV2},
 	{name: "ListObjectVersions", resource: resourceBucket, method: "GET", selector: "versions", scope: scopePrefix, parameters: listParameters("max-keys", "key-marker", "version-id-marker"), handle: (*call).listObjectVersions},
 	{name: "ListMultipartUploads", resource: resourceBucket, method: "GET", selector: "uploads", scope: scopePrefix, parameters: listParameters("max-uploads", "key-marker", "upload-id-marker"), handle: (*call).listUploads},
 	{name: "GetBucketLocation", resource: resourceBucket, method: "GET", selector: "location", scope: scopeAnyPrefix, handle: (*call).getBucketLocation},
-	{name: "GetBucketVersioning", resource: resourceBucket, method: "GET", selector: "versioning", scope: scopeAnyPrefix, handle: (*call).getBucketVersioning},
 	{name: "ListObjects", resource: resourceBucket, method: "GET", scope: scopePrefix, parameters: listParameters("max-keys", "marker"), handle: (*call).listObjectsV1},
 	{name: "HeadBucket", resource: resourceBucket, method: "HEAD", scope: scopeAnyPrefix, handle: (*call).headBucket},
 	{name: "CreateBucket", resource: resourceBucket, method: "PUT", handle: (*call).createBucket},
@@ -89,7 +94,7 @@ var operations = indexOperations([]*operation{
 	{name: "DeleteBucket", resource: resourceBucket, method: "DELETE", handle: (*call).deleteBucket},
 
 	{name: "ListBuckets", resource: resourceService, method: "GET", scope: scopeFiltered, parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, handle: (*call).listBuckets},
-})
+}
 
 func indexOperations(list []*operation) []*operation {
 	for index, operation := range list {
@@ -105,12 +110,7 @@ func (c *call) route() error {
 			return err
 		}
 	}
-	target := resourceObject
-	if c.bucket == "" {
-		target = resourceService
-	} else if c.key == "" {
-		target = resourceBucket
-	}
+	target := c.getResource()
 	_, isCopy := c.findHeader(copySourceHeader)
 	for _, candidate := range operations[1:] {
 		if candidate.resource != target || candidate.method != c.request.Method || (candidate.isCopy && !isCopy) {
@@ -121,8 +121,8 @@ func (c *call) route() error {
 				return err
 			}
 			c.operation = candidate
-			if len(c.key) > object.MaxKeyLength {
-				return object.ErrKeyTooLong
+			if err := object.CheckKeyLength(c.key); err != nil {
+				return err
 			}
 			return c.checkHeaders()
 		}
@@ -132,6 +132,16 @@ func (c *call) route() error {
 	}
 	c.exchange.AddHeader("Allow", strings.Join(listMethods(target), ", "))
 	return newError("MethodNotAllowed", "The method %s is not allowed on this resource.", c.request.Method)
+}
+
+func (c *call) getResource() resource {
+	switch {
+	case c.bucket == "":
+		return resourceService
+	case c.key == "":
+		return resourceBucket
+	}
+	return resourceObject
 }
 
 func listMethods(target resource) (methods []string) {
@@ -148,10 +158,10 @@ func (c *call) checkParameters(selected *operation) error {
 		switch name := parameter.Name; {
 		case name == selected.selector || slices.Contains(selected.parameters, name):
 			if !utf8.ValidString(parameter.Value) {
-				return newError("InvalidArgument", "The query parameter %s is not valid UTF-8.", name)
+				return object.NewArgumentError(name, parameter.Value, "The query parameter %s is not valid UTF-8.", name)
 			}
 			if index > 0 && c.request.Query[index-1].Name == name {
-				return newError("InvalidArgument", "The query parameter %s is repeated.", name)
+				return object.NewArgumentError(name, parameter.Value, "The query parameter %s is repeated.", name)
 			}
 			if name == "versionId" {
 				if err := checkVersionID(parameter.Value); err != nil {
@@ -191,7 +201,7 @@ func (c *call) moveParametersToHeaders() error {
 		}
 		name := ascii.ToLower(parameter.Name)
 		if !httpserver.IsToken(name) {
-			return newError("InvalidArgument", "The query parameter %q is not a valid header name.", parameter.Name)
+			return object.NewArgumentError(parameter.Name, parameter.Value, "The query parameter %q is not a valid header name.", parameter.Name)
 		}
 		c.request.Headers = append(c.request.Headers, sigv4.Field{Name: name, Value: parameter.Value})
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +18,8 @@ import (
 func TestEveryOperationIsRouted(t *testing.T) {
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
-	require.Len(t, validRequests, len(operations)-1)
+	// TestProbesAnswerAsS3Does covers the probes, of which only GetBucketVersioning is in validRequests.
+	require.Len(t, validRequests, len(objectOperations)+len(bucketOperations)+1)
 	for name, request := range validRequests {
 		for index, isPresigned := range []bool{false, true} {
 			request.isPresigned = isPresigned
@@ -36,6 +38,9 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 	for name, valid := range validRequests {
 		var requests []testRequest
 		for _, parameter := range []string{"acl", "policy", "retention", "legal-hold", "lifecycle", "encryption", "renameObject", "versionId=3"} {
+			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
+				continue // That request is a probe.
+			}
 			request := valid
 			request.line = strings.Replace(request.line, "versionId=null", "", 1) + "&" + parameter
 			requests = append(requests, request)

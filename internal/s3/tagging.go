@@ -12,7 +12,7 @@ import (
 func parseTaggingHeader(text string) (tags object.Pairs, err error) {
 	fields, err := sigv4.AppendQuery(nil, text)
 	if err != nil {
-		return nil, newError("InvalidArgument", "x-amz-tagging is not encoded as a query string: %v.", err)
+		return nil, object.NewArgumentError("x-amz-tagging", text, "x-amz-tagging is not encoded as a query string: %v.", err)
 	}
 	for _, field := range fields {
 		tags = object.AppendPair(tags, field.Name, field.Value)

@@ -211,16 +211,23 @@ func (a *Authorization) checkTime(now time.Time) error {
 // checkSignedHeaders refuses an unsigned x-amz-* header, which could turn a signed request into
 // another one: x-amz-copy-source makes an upload a read of any object.
 func (a *Authorization) checkSignedHeaders(headers []Field) error {
+	if names := a.listUnsignedHeaders(headers); len(names) > 0 {
+		return fmt.Errorf("%w: %s", ErrUnsignedHeader, names[0])
+	}
+	return nil
+}
+
+func (a *Authorization) listUnsignedHeaders(headers []Field) (names []string) {
 	if !a.isSigned("host") {
-		return fmt.Errorf("%w: host", ErrUnsignedHeader)
+		names = append(names, "host")
 	}
 	for index := range headers {
 		name := headers[index].Name
 		if strings.HasPrefix(name, "x-amz-") && name != payloadHashHeader && !a.isSigned(name) {
-			return fmt.Errorf("%w: %s", ErrUnsignedHeader, name)
+			names = append(names, name)
 		}
 	}
-	return nil
+	return names
 }
 
 func (a *Authorization) isSigned(name string) bool {

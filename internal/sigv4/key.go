@@ -25,6 +25,8 @@ type workspace struct {
 	buffer []byte
 }
 
+func formatScope(date, region string) string { return date + "/" + region + scopeSuffix }
+
 func deriveSigningKey(secret, date, region string) *signingKey {
 	material := []byte("AWS4" + secret)
 	for _, element := range []string{date, region, "s3", "aws4_request"} {
@@ -32,7 +34,7 @@ func deriveSigningKey(secret, date, region string) *signingKey {
 		mac.Write([]byte(element))
 		material = mac.Sum(nil)
 	}
-	key := &signingKey{scope: date + "/" + region + scopeSuffix}
+	key := &signingKey{scope: formatScope(date, region)}
 	key.workspaces.New = func() any { return &workspace{mac: hmac.New(sha256.New, material)} }
 	return key
 }

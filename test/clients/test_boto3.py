@@ -80,6 +80,44 @@ def test_presigned_urls(writer: Endpoint, reader: Endpoint, bucket: str) -> None
     assert requests.get(get_url, timeout=30).content == b"presigned"
 
 
+def test_probes_report_no_configuration_and_one_owner(reader: Endpoint, bucket: str) -> None:
+    client = reader.create_client()
+    for operation, expected_code in {
+        "get_bucket_cors": "NoSuchCORSConfiguration",
+        "get_bucket_encryption": "ServerSideEncryptionConfigurationNotFoundError",
+        "get_bucket_lifecycle_configuration": "NoSuchLifecycleConfiguration",
+        "get_bucket_policy": "NoSuchBucketPolicy",
+        "get_bucket_tagging": "NoSuchTagSet",
+        "get_object_lock_configuration": "ObjectLockConfigurationNotFoundError",
+    }.items():
+        with pytest.raises(ClientError, match=expected_code):
+            getattr(client, operation)(Bucket=bucket)
+
+    owner = client.list_buckets()["Owner"]
+    grants = [{"Grantee": owner | {"Type": "CanonicalUser"}, "Permission": "FULL_CONTROL"}]
+    for operation, expected in {
+        "get_bucket_abac": {"AbacStatus": {"Status": "Disabled"}},
+        "get_bucket_accelerate_configuration": {},
+        "get_bucket_acl": {"Owner": owner, "Grants": grants},
+        "get_bucket_logging": {},
+        "get_bucket_notification_configuration": {},
+        "get_bucket_ownership_controls": {
+            "OwnershipControls": {"Rules": [{"ObjectOwnership": "BucketOwnerEnforced"}]}
+        },
+        "get_bucket_request_payment": {"Payer": "BucketOwner"},
+        "list_bucket_inventory_configurations": {"IsTruncated": False},
+    }.items():
+        actual = getattr(client, operation)(Bucket=bucket)
+        del actual["ResponseMetadata"]
+        assert actual == expected, operation
+
+    name = {"Bucket": bucket, "Key": "key"}
+    client.put_object(**name, ExpectedBucketOwner=owner["ID"])
+    with pytest.raises(ClientError, match="AccessDenied"):
+        client.delete_object(**name, ExpectedBucketOwner="111122223333")
+    assert client.get_object_acl(**name)["Grants"] == grants
+
+
 def test_one_conditional_put_wins(cluster: Cluster, reader: Endpoint, bucket: str) -> None:
     clients = [endpoint.create_client() for zone in "abc" for endpoint in cluster.get_endpoints(zone)]
 

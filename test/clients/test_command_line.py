@@ -6,6 +6,8 @@ import os
 import random
 from pathlib import Path
 
+import pytest
+
 from cluster import MIB, Endpoint, run_program
 
 
@@ -52,6 +54,29 @@ def test_aws_cli_syncs_copies_and_removes(
 
     run_aws(writer, "s3", "rb", "--force", "s3://aws-cli")
     assert "aws-cli" not in run_aws(reader, "s3", "ls")
+
+
+@pytest.mark.parametrize("transfer_client", ["classic", "crt"])
+def test_aws_cli_downloads_an_empty_object(
+    reader: Endpoint, bucket: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, transfer_client: str
+) -> None:
+    # With a target_bandwidth, the CRT does not look up the machine's instance type.
+    settings = f"  preferred_transfer_client = {transfer_client}\n  target_bandwidth = 1Gb/s\n"
+    (tmp_path / "config").write_text(f"[default]\ns3 =\n{settings}")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    reader.create_client().put_object(Bucket=bucket, Key="_SUCCESS")
+    run_aws(reader, "s3", "cp", f"s3://{bucket}/_SUCCESS", tmp_path / "_SUCCESS")
+    assert (tmp_path / "_SUCCESS").read_bytes() == b""
+
+
+def test_aws_cli_sync_with_exact_timestamps_downloads_once(
+    writer: Endpoint, reader: Endpoint, bucket: str, source_directory: Path, tmp_path: Path
+) -> None:
+    run_aws(writer, "s3", "sync", source_directory, f"s3://{bucket}")
+    arguments = ["s3", "sync", "--exact-timestamps", f"s3://{bucket}", str(tmp_path / "downloaded")]
+    run_aws(reader, *arguments)
+    assert hash_tree(tmp_path / "downloaded") == hash_tree(source_directory)
+    assert run_aws(reader, *arguments) == ""
 
 
 def test_rclone_syncs_checks_and_purges(

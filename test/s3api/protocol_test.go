@@ -45,6 +45,8 @@ func TestProtocol(t *testing.T) {
 		"pagination lists each live key once":       checkPagination,
 		"keys are decoded once":                     checkKeyEncoding,
 		"presigned URLs work":                       checkPresignedURLs,
+		"errors have the fields of S3":              checkErrorFields,
+		"signature errors have the fields of S3":    checkSignatureErrorFields,
 	} {
 		t.Run(name, func(t *testing.T) { check(createFixture(t, cluster)) })
 	}
@@ -206,6 +208,7 @@ func checkETags(f *fixture) {
 			require.Equal(f.t, expected[*entry.Key], actual.Get("ETag"))
 			require.Equal(f.t, fmt.Sprint(len(content)), actual.Get("Content-Length"))
 			require.Equal(f.t, entry.LastModified.Format(http.TimeFormat), actual.Get("Last-Modified"))
+			require.Zero(f.t, entry.LastModified.Nanosecond())
 			require.NotContains(f.t, actual, "Content-Encoding")
 		}
 	}

@@ -1,0 +1,68 @@
+package s3
+
+import (
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+func TestProbesAnswerAsS3Does(t *testing.T) {
+	store := &recordingStore{}
+	server := startServer(t, Config{Objects: store})
+	emptyServer := startServer(t, Config{Objects: &recordingStore{err: object.ErrNoSuchBucket}})
+	otherBucketKey := server.createKey("read:other")
+	for expected, targets := range map[string]string{
+		"200 ": "?abac ?accelerate ?acl ?logging ?notification ?ownershipControls ?requestPayment ?versioning " +
+			"?analytics ?intelligent-tiering ?inventory ?metrics /key?acl",
+		"400 InvalidRequest":                                 "/key?legal-hold /key?retention&versionId=null",
+		"404 NoSuchBucketPolicy":                             "?policy ?policyStatus",
+		"404 NoSuchCORSConfiguration":                        "?cors",
+		"404 NoSuchConfiguration":                            "?analytics&id=a ?intelligent-tiering&id=a ?inventory&id=a ?metrics&id=a",
+		"404 NoSuchLifecycleConfiguration":                   "?lifecycle",
+		"404 NoSuchPublicAccessBlockConfiguration":           "?publicAccessBlock",
+		"404 NoSuchTagSet":                                   "?tagging",
+		"404 NoSuchWebsiteConfiguration":                     "?website",
+		"404 ObjectLockConfigurationNotFoundError":           "?object-lock",
+		"404 ReplicationConfigurationNotFoundError":          "?replication",
+		"404 ServerSideEncryptionConfigurationNotFoundError": "?encryption",
+	} {
+		for target := range strings.FieldsSeq(targets) {
+			line := "GET /lake" + target
+			actual := server.send(testRequest{line: line})
+			require.Equal(t, expected, fmt.Sprint(actual.status, " ", actual.code), line)
+			require.NoError(t, xml.Unmarshal([]byte(actual.body), &struct{}{}), line)
+			require.Len(t, store.takeCalls(), 1, line)
+
+			require.Equal(t, "NoSuchBucket", emptyServer.send(testRequest{line: line}).code, line)
+			require.Equal(t, "AccessDenied", server.send(testRequest{line: line, key: otherBucketKey}).code, line)
+			for _, method := range []string{http.MethodPut, http.MethodDelete} {
+				require.Equal(t, "NotImplemented", server.send(testRequest{line: method + " /lake" + target}).code, "%s %s", method, target)
+			}
+			require.Empty(t, store.takeCalls(), line)
+		}
+	}
+	require.Equal(t, "AccessDenied", server.send(testRequest{line: "GET /lake/key?acl", key: server.createKey("read:lake/logs/")}).code)
+}
+
+func TestExpectedOwnerIsCheckedOnEveryOperation(t *testing.T) {
+	store := &recordingStore{}
+	server := startServer(t, Config{Objects: store})
+	for name, request := range validRequests {
+		headers := []string{expectedOwnerHeader}
+		if strings.Contains(name, "Copy") {
+			headers = append(headers, expectedSourceOwnerHeader)
+		}
+		for _, header := range headers {
+			require.Equal(t, http.StatusForbidden, server.send(request.withHeaders(header+": 111122223333")).status, name)
+			require.Empty(t, store.takeCalls(), name)
+			require.Less(t, server.send(request.withHeaders(header+": tyto")).status, http.StatusMultipleChoices, name)
+			require.Len(t, store.takeCalls(), 1, name)
+		}
+	}
+}

@@ -97,7 +97,9 @@ func requirePassword(expected string, next http.Handler) http.Handler {
 			http.Error(writer, "the admin password is missing or belongs to another join token", http.StatusUnauthorized)
 			return
 		}
-		next.ServeHTTP(writer, request)
+		if markAuthenticated(request) {
+			next.ServeHTTP(writer, request)
+		}
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -21,6 +20,7 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
@@ -135,6 +135,14 @@ func (o *serverOptions) completeConfig() (err error) {
 	if config.CacheBytes = int64(cacheBytes); err != nil || config.CacheBytes < minCacheBytes {
 		return fmt.Errorf("--cache-size=%q: expected a size of at least %s", o.cacheSize, humanize.IBytes(minCacheBytes))
 	}
+	// The Go runtime has already raised the soft limit to the hard limit.
+	var openFiles syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	if config.Descriptors, err = descriptors.NewBudget(openFiles.Cur, len(o.diskPaths)); err != nil {
+		return err
+	}
 	if o.certificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(o.certificateFile, o.privateKeyFile)
 		if err != nil {
@@ -207,12 +215,9 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	adminServer := &http.Server{
-		Handler:           admin.NewHandler(admin.Config{Backend: server, Token: o.config.Token, Gatherer: registry, FaultInjection: o.faultInjection}),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-	}
-	go adminServer.Serve(adminListener) //nolint:errcheck // It returns only when it is closed.
+	adminServer := admin.StartServer(adminListener, o.config.Descriptors.AdminConnections, admin.Config{
+		Backend: server, Token: o.config.Token, Gatherer: registry, FaultInjection: o.faultInjection,
+	})
 	defer adminServer.Close()
 
 	select {

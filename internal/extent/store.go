@@ -35,6 +35,8 @@ type StoreConfig struct {
 	Table Table
 	// Cache is the node's block cache, from which the store answers other nodes too.
 	Cache *Cache
+	// MaxOpenFilesPerDisk lowers the concurrency of each disk, if it is below what that needs. Zero means no limit.
+	MaxOpenFilesPerDisk int
 	// RecentBytes bounds the memory for the latest appends of small objects. Negative means none.
 	RecentBytes int64
 	Throttle    *Throttle
@@ -84,7 +86,7 @@ func NewStore(config StoreConfig) *Store {
 
 // AddDisk serves the replicas in the directory "extents" of device under id.
 func (s *Store) AddDisk(id topology.DiskID, device *disk.Disk) error {
-	added, err := openVolume(device)
+	added, err := openVolume(device, s.config.MaxOpenFilesPerDisk)
 	if err != nil {
 		return fmt.Errorf("open the extents of disk %d: %w", id, err)
 	}

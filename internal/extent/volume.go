@@ -71,10 +71,16 @@ func (q *diskQueue) run(ctx context.Context, operation func() error) error {
 	return operation()
 }
 
-func openVolume(device *disk.Disk) (*volume, error) {
+// openVolume scales the queues down to maxOpenFiles, unless that is 0. A running operation has one file open.
+func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
+	writeCount, readCount, backgroundCount := 32, 16, 4
+	if total := writeCount + readCount + backgroundCount; maxOpenFiles != 0 && maxOpenFiles < total {
+		readCount, backgroundCount = max(1, readCount*maxOpenFiles/total), max(1, backgroundCount*maxOpenFiles/total)
+		writeCount = max(1, maxOpenFiles-readCount-backgroundCount)
+	}
 	v := &volume{
 		device: device, directory: device.Join(DirectoryName), busy: make(map[ID]chan struct{}),
-		writeQueue: newDiskQueue(32), readQueue: newDiskQueue(16), backgroundQueue: newDiskQueue(4),
+		writeQueue: newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
 	}
 	return v, device.MakeDirectory(v.directory)
 }

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/descriptors"
 )
 
 const (
@@ -31,6 +33,7 @@ type connection struct {
 	server *Server
 	// transport is the accepted connection, beneath TLS.
 	transport net.Conn
+	slot      *descriptors.Slot
 	socket    socket
 	// isIdle is set while no request is in progress. Whoever clears it owns the connection's next step:
 	// the goroutine of the connection serves a request, or Shutdown closes the connection.
@@ -45,8 +48,8 @@ type connection struct {
 	hasUnreadInput bool
 }
 
-func newConnection(server *Server, transport net.Conn) *connection {
-	c := &connection{server: server, transport: transport}
+func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *connection {
+	c := &connection{server: server, transport: transport, slot: slot}
 	c.socket = socket{conn: transport, config: &server.config}
 	if server.config.TLS != nil {
 		c.socket.conn = tls.Server(transport, server.config.TLS)
@@ -192,4 +195,5 @@ func (c *connection) close() {
 		}
 	}
 	_ = conn.Close()
+	c.slot.Release()
 }

@@ -54,6 +54,10 @@ func acquireExchange(c *connection) *Exchange {
 	return e
 }
 
+// MarkAuthenticated keeps new connections from evicting this one. If it returns false, that has already
+// happened, and the handler must return without waiting for anything.
+func (e *Exchange) MarkAuthenticated() bool { return e.connection.slot.MarkAuthenticated() }
+
 func (e *Exchange) release() {
 	clear(e.Headers)
 	*e = Exchange{Headers: e.Headers[:0], head: e.head[:statusLineCapacity]}

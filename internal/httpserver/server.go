@@ -18,12 +18,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/descriptors"
 )
 
 const (
 	defaultIdleTimeout     = 5 * time.Minute
 	defaultProgressTimeout = 30 * time.Second
-	defaultMaxConnections  = 100_000
 	acceptRetryInterval    = 100 * time.Millisecond
 )
 
@@ -38,14 +39,15 @@ type Config struct {
 	// ProgressTimeout is how long the server waits for a client to send 4 KiB of a request, or to accept
 	// 256 KiB of a response. A transfer has no total deadline. The default is 30 seconds.
 	ProgressTimeout time.Duration
-	// MaxConnections is the count beyond which new connections are closed. The default is 100,000.
-	MaxConnections int
-	Logger         *slog.Logger
+	// GetMaxConnections is the capacity of the server's descriptors.Pool. See Exchange.MarkAuthenticated.
+	GetMaxConnections func() int
+	Logger            *slog.Logger
 }
 
 // Server serves connections. It is safe for concurrent use.
 type Server struct {
 	config     Config
+	pool       *descriptors.Pool
 	isStopping atomic.Bool
 	// running counts the goroutines of connections.
 	running sync.WaitGroup
@@ -60,9 +62,8 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, defaultProgressTimeout)
-	config.MaxConnections = cmp.Or(config.MaxConnections, defaultMaxConnections)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	return &Server{config: config, connections: map[*connection]struct{}{}}
+	return &Server{config: config, pool: descriptors.NewPool(config.GetMaxConnections), connections: map[*connection]struct{}{}}
 }
 
 // Serve accepts connections until Shutdown, and then returns nil. It closes listener.
@@ -75,8 +76,9 @@ func (s *Server) Serve(listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			if !s.startConnection(socket) {
+			if slot := s.pool.Admit(socket); slot != nil && !s.startConnection(socket, slot) {
 				_ = socket.Close()
+				slot.Release()
 			}
 		case s.isStopping.Load():
 		case errors.Is(err, net.ErrClosed):
@@ -90,13 +92,13 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-func (s *Server) startConnection(socket net.Conn) bool {
+func (s *Server) startConnection(socket net.Conn, slot *descriptors.Slot) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isStopping.Load() || len(s.connections) >= s.config.MaxConnections {
+	if s.isStopping.Load() {
 		return false
 	}
-	c := newConnection(s, socket)
+	c := newConnection(s, socket, slot)
 	s.connections[c] = struct{}{}
 	s.running.Go(func() {
 		c.serve()

@@ -238,13 +238,32 @@ func TestClientsWithoutProgressTimeOut(t *testing.T) {
 }
 
 func TestConnectionLimit(t *testing.T) {
-	server := startServer(t, Config{Handler: echoBody, MaxConnections: 1})
-	first := server.connect(t)
-	server.connect(t).expectClosed()
-	first.send(formatHead("GET /"))
-	first.expectResponse(http.StatusOK, "/")
-	require.NoError(t, first.conn.Close())
-	require.Eventually(t, func() bool { return server.CountConnections() == 0 }, testTimeout, time.Millisecond)
+	authenticateAndEcho := func(exchange *Exchange) {
+		if exchange.Path == "/anonymous" || exchange.MarkAuthenticated() {
+			echoBody(exchange)
+		}
+	}
+	forEachTransport(t, Config{Handler: authenticateAndEcho, GetMaxConnections: func() int { return 1 }}, func(t *testing.T, server *testServer) {
+		unauthenticated := server.connect(t)
+		unauthenticated.send(formatHead("GET /anonymous"))
+		unauthenticated.expectResponse(http.StatusOK, "/anonymous")
+		established := server.connect(t)
+		unauthenticated.expectClosed()
+		established.send(formatHead("GET /"))
+		established.expectResponse(http.StatusOK, "/")
+
+		refused, err := net.Dial("tcp", established.conn.RemoteAddr().String())
+		require.NoError(t, err)
+		defer refused.Close()
+		require.NoError(t, refused.SetDeadline(time.Now().Add(testTimeout)))
+		_, err = refused.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+
+		established.send(formatHead("GET /"))
+		established.expectResponse(http.StatusOK, "/")
+		require.NoError(t, established.conn.Close())
+		require.Eventually(t, func() bool { return server.CountConnections() == 0 }, testTimeout, time.Millisecond)
+	})
 }
 
 func TestShutdownFinishesRequestsUntilItsContextEnds(t *testing.T) {

@@ -30,6 +30,9 @@ type Config struct {
 	Timing      Timing
 	// CacheBytes is the size of the block cache.
 	CacheBytes int64
+	// MaxOpenFiles is the store's share of file descriptors. Cached tables may use half of it. The rest is for
+	// the log, snapshots, and tables that an iterator keeps open after their eviction.
+	MaxOpenFiles int
 	// MemtableBytes bounds the writes that a restart must apply again.
 	MemtableBytes int64
 	// SegmentBytes is the largest size of a log file.
@@ -64,6 +67,7 @@ func (c *Config) applyDefaults() error {
 	c.Directory = c.Disk.Join(cmp.Or(c.Directory, "journal"))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.CacheBytes = cmp.Or(c.CacheBytes, 256<<20)
+	c.MaxOpenFiles = cmp.Or(c.MaxOpenFiles, 2000)
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)

@@ -45,6 +45,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
 		CacheSize:                   config.CacheBytes + 2*config.MemtableBytes, // Memtables are charged to the cache.
+		MaxOpenFiles:                config.MaxOpenFiles / 2,
 		MemTableSize:                uint64(config.MemtableBytes),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,

@@ -171,7 +171,9 @@ func (r *logReclaimer) removeSegments(obsolete []frameLocation) error {
 
 // readLog is logFiles.readFrames for a part that may be reclaimed during the read, which is no error.
 func (s *Store) readLog(part frameLocation, visit func(*LogFrame, frameLocation)) error {
+	s.logReadSlots <- struct{}{}
 	err := s.logFiles.readFrames(part, visit)
+	<-s.logReadSlots
 	if err != nil {
 		s.update(func() {
 			if part.segment < s.logQueue.segments[0].segment {

@@ -29,11 +29,13 @@ const (
 
 // Store holds the replicas of one node on one disk. It is safe for concurrent use.
 type Store struct {
-	config    Config
-	metrics   *metrics
-	db        *database
-	logFiles  logFiles
-	snapshots *snapshotReceiver
+	config   Config
+	metrics  *metrics
+	db       *database
+	logFiles logFiles
+	// logReadSlots bounds the open log files, which would otherwise grow with the number of shards.
+	logReadSlots chan struct{}
+	snapshots    *snapshotReceiver
 	// snapshotLimiter paces the outgoing snapshots.
 	snapshotLimiter *rate.Limiter
 	openedAt        clock.Instant
@@ -82,6 +84,7 @@ func Open(config Config) (*Store, error) {
 		stopped:       make(chan struct{}),
 		groups:        make(map[topology.ShardID]*group),
 		removedFloors: make(map[topology.ShardID]position),
+		logReadSlots:  make(chan struct{}, max(1, config.MaxOpenFiles/8)),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
 		latencyMeter:  newLatencyMeter(),
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -56,6 +57,8 @@ type Config struct {
 	Region     string
 	// Domains are the suffixes of virtual-hosted bucket names.
 	Domains []string
+	// Descriptors defaults to the budget of descriptors.DefaultLimit.
+	Descriptors descriptors.Budget
 
 	CacheBytes       int64
 	Coherence        coherence.Mode
@@ -85,7 +88,7 @@ type Config struct {
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9\[][A-Za-z0-9._:\]-]{0,254}$`)
 
 // applyDefaults also checks the settings.
-func (c *Config) applyDefaults() error {
+func (c *Config) applyDefaults() (err error) {
 	const expectedName = "expected letters, digits and the characters . _ : -"
 	switch {
 	case !namePattern.MatchString(c.Zone):
@@ -107,7 +110,10 @@ func (c *Config) applyDefaults() error {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	return nil
+	if c.Descriptors == (descriptors.Budget{}) {
+		c.Descriptors, err = descriptors.NewBudget(descriptors.DefaultLimit, len(c.Disks))
+	}
+	return err
 }
 
 // tune returns componentConfig with the changes of Config.Tune.

@@ -78,7 +78,7 @@ func (n *Node) start() (err error) {
 	}
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: n.config.Network, ListenAddress: n.config.ListenAddress, AdvertiseAddress: n.config.AdvertiseAddress,
-		Token: n.config.Token, Logger: n.logger, Registerer: n.config.Registerer,
+		Token: n.config.Token, MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
 	})
 	if err != nil {
 		return err
@@ -219,6 +219,10 @@ func (n *Node) GetRepairService() (*repair.Service, error) {
 	return nil, errNotJoined
 }
 
+func (s *services) getMaxS3Connections() int {
+	return s.node.config.Descriptors.GetS3Connections(len(s.view.Snapshot().Nodes))
+}
+
 // CheckReady implements admin.Backend.
 func (n *Node) CheckReady() error {
 	started := n.services.Load()
@@ -227,6 +231,8 @@ func (n *Node) CheckReady() error {
 		return errors.New("the node is stopping")
 	case started == nil:
 		return errNotJoined
+	case started.getMaxS3Connections() == 0:
+		return errors.New("the limit on open files (ulimit -n) leaves no descriptor for S3 clients in a cluster of this size")
 	default:
 		return started.checkReady()
 	}

@@ -70,7 +70,8 @@ func (s *services) startStorage() {
 	}
 	s.extentStore = extent.NewStore(tune(n, extent.StoreConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
-		Logger: logger, Registerer: registerer,
+		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk,
+		Logger:              logger, Registerer: registerer,
 	}))
 	s.extentWriter = extent.NewWriter(tune(n, extent.WriterConfig{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
@@ -104,7 +105,7 @@ func (s *services) startGateway() {
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock,
 	})
 	s.s3Server = s3.NewServer(s3.Config{
-		Objects: s.objects, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
+		Objects: s.objects, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS, GetMaxConnections: s.getMaxS3Connections,
 		Credentials: func(id string) (*topology.AccessKey, bool) { return view.Snapshot().FindAccessKey(id) },
 		Clock:       config.Clock, Logger: logger, Registerer: registerer,
 	})

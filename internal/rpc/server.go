@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+
+	"github.com/tyto-store/tyto/internal/descriptors"
 )
 
 // maxRunningHandlers bounds the blocking handlers of one connection, except in ClassControl.
@@ -48,14 +50,17 @@ func newServer(transport *Transport, class Class) *server {
 	return s
 }
 
-func (s *server) run(raw net.Conn) {
+func (s *server) run(raw net.Conn, handshakeSlot *descriptors.Slot) {
 	if err := s.acceptHello(raw); err != nil {
 		if errors.Is(err, errWrongToken) || errors.Is(err, errOtherCluster) {
 			s.transport.refusalLog.Do(func() { s.transport.logger.Warn("refused a connection", "remote", raw.RemoteAddr(), "error", err) })
 		}
 		s.close(err)
+		_ = raw.Close() // s.close does this asynchronously, and the slot must outlast the descriptor.
+		handshakeSlot.Release()
 		return
 	}
+	handshakeSlot.Release()
 	s.isReady.Store(true)
 	s.transport.goroutines.Go(s.runWriter)
 	s.runReader()

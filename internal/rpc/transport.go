@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+
+	"github.com/tyto-store/tyto/internal/descriptors"
 )
 
 // Liveness is counted in ticks rather than measured, so that a process that was itself paused does
@@ -44,20 +46,24 @@ type Config struct {
 	AdvertiseAddress string
 	// Token is the cluster's join token. It must be hard to guess: any host that can connect can
 	// test guesses offline.
-	Token      string
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	Token string
+	// MaxHandshakes bounds the accepted connections that have not proven the token, by the rule of
+	// descriptors.Pool. Zero selects descriptors.DefaultLimit.
+	MaxHandshakes int
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Transport is one node's end of all its connections. It is safe for concurrent use.
 type Transport struct {
-	network   Network
-	listener  net.Listener
-	address   string
-	tlsConfig *tls.Config
-	logger    *slog.Logger
-	metrics   metrics
-	startTime time.Time
+	network    Network
+	listener   net.Listener
+	address    string
+	tlsConfig  *tls.Config
+	handshakes *descriptors.Pool
+	logger     *slog.Logger
+	metrics    metrics
+	startTime  time.Time
 	// refusalLog limits the warnings about refused peers, which redial continuously.
 	refusalLog rate.Sometimes
 
@@ -91,6 +97,7 @@ func NewTransport(config Config) (*Transport, error) {
 		network:     cmp.Or(config.Network, TCPNetwork),
 		address:     config.AdvertiseAddress,
 		tlsConfig:   tlsConfig,
+		handshakes:  descriptors.NewPool(func() int { return cmp.Or(config.MaxHandshakes, descriptors.DefaultLimit) }),
 		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics:     newMetrics(config.Registerer),
 		startTime:   time.Now(),
@@ -228,9 +235,14 @@ func (t *Transport) acceptConnections() {
 			time.Sleep(redialInterval)
 			continue
 		}
+		slot := t.handshakes.Admit(raw)
+		if slot == nil {
+			continue
+		}
 		accepted := newServer(t, ClassControl)
-		if !t.addConnection(&accepted.connection, func() { accepted.run(raw) }) {
+		if !t.addConnection(&accepted.connection, func() { accepted.run(raw, slot) }) {
 			_ = raw.Close()
+			slot.Release()
 		}
 	}
 }

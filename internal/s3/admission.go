@@ -165,6 +165,9 @@ func (t *ticket) releaseSlot() {
 
 // admit queues reads and writes apart, so that saturated disks do not stop reads.
 func (c *call) admit() error {
+	if !c.exchange.MarkAuthenticated() {
+		return errSlowDown
+	}
 	selected := c.server.readGate
 	if c.operation.isWrite() {
 		selected = c.server.writeGate

@@ -46,9 +46,11 @@ type Config struct {
 	TLS *tls.Config
 	// ProgressTimeout is how long a client may stall within a request. The default is 30 seconds.
 	ProgressTimeout time.Duration
-	Clock           clock.Clock
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// GetMaxConnections is that of httpserver.Config.
+	GetMaxConnections func() int
+	Clock             clock.Clock
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Server serves the S3 API. It is safe for concurrent use.
@@ -81,6 +83,7 @@ func NewServer(config Config) *Server {
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.handleExchange, TLS: config.TLS, ProgressTimeout: config.ProgressTimeout, Logger: config.Logger,
+		GetMaxConnections: config.GetMaxConnections,
 	})
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "tyto_s3_connections", Help: "Open client connections."},
 		func() float64 { return float64(s.http.CountConnections()) })

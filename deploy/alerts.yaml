@@ -40,6 +40,15 @@ groups:
         expr: increase(tyto_repair_damaged_replicas_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found corrupt or missing replicas."}
+      - alert: TytoDiskReadErrors
+        expr: increase(tyto_node_disk_read_errors_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Disk {{ $labels.path }} of {{ $labels.instance }} has unreadable sectors."}
+      - alert: TytoScrubOverdue
+        # The age counts from the start of the last complete pass, so it reaches two periods when scrub is on time.
+        expr: tyto_repair_unverified_age_seconds > 2.1 * tyto_repair_scrub_period_seconds + 3600 or tyto_journal_unverified_age_seconds > 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has data that may not have been verified for {{ $value | humanizeDuration }}."}
       - alert: TytoServerErrors
         expr: sum(rate(tyto_s3_requests_total{status=~"5.."}[5m])) / sum(rate(tyto_s3_requests_total[5m])) > 0.01
         for: 5m

@@ -3,6 +3,7 @@
 // Every operation passes through one gate, which tracks the disk's health and injects faults. The
 // first I/O error marks the disk failed, and every later operation returns ErrFailed: after a failed
 // fsync the kernel may have dropped the dirty pages, so a retry that succeeds would prove nothing.
+// The exception is a media error in the read of a file, which is damage to that file alone.
 package disk
 
 import (
@@ -18,6 +19,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 var (
@@ -25,6 +28,9 @@ var (
 	ErrFailed = errors.New("disk failed")
 	// ErrFull matches an error that is due to a lack of space. The disk stays usable.
 	ErrFull = errors.New("disk full")
+	// ErrUnreadable matches a media error in the read of a file. The disk stays usable, and a write to
+	// the sector usually makes it readable again.
+	ErrUnreadable = errors.New("unreadable sector")
 )
 
 // Usage is the size and the free space of the file system that holds a disk.
@@ -38,6 +44,8 @@ type Disk struct {
 	backend  vfs.FS
 	failed   chan struct{}
 	isExempt atomic.Pointer[func(path string) bool]
+
+	readErrorCount atomic.Uint64
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -88,6 +96,9 @@ func (d *Disk) Err() error {
 	return d.err
 }
 
+// GetReadErrorCount returns the number of reads that have failed with ErrUnreadable.
+func (d *Disk) GetReadErrorCount() uint64 { return d.readErrorCount.Load() }
+
 // StalledFor returns the age of the oldest pending operation, or zero.
 func (d *Disk) StalledFor() time.Duration {
 	d.mutex.Lock()
@@ -113,10 +124,10 @@ func (d *Disk) Usage() (Usage, error) {
 	if isFull {
 		usage.AvailBytes = 0
 	}
-	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes}, d.classifyError(err)
+	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes}, d.classifyError(lookup, err)
 }
 
-// operationKind says which injected faults apply to an operation.
+// operationKind says which injected faults and which errors apply to an operation.
 type operationKind uint8
 
 const (
@@ -124,6 +135,7 @@ const (
 	transfers  operationKind = 1 // Is slowed by SetDelay.
 	needsSpace operationKind = 2 // Is refused after SetFull.
 	neverWaits operationKind = 4 // See SetWaitExemption.
+	readsData  operationKind = 8 // Can return ErrUnreadable.
 )
 
 // run passes operation through the gate.
@@ -157,7 +169,7 @@ func (d *Disk) run(kind operationKind, operation func() error) error {
 	if failure != nil {
 		return failure
 	}
-	return d.classifyError(err)
+	return d.classifyError(kind, err)
 }
 
 func runWithResult[T any](d *Disk, kind operationKind, operation func() (T, error)) (result T, err error) {
@@ -175,10 +187,17 @@ var harmlessErrors = []error{
 	syscall.ENAMETOOLONG, syscall.ENFILE, syscall.ENOMEM, syscall.ENOTDIR,
 }
 
-func (d *Disk) classifyError(err error) error {
+// mediaErrors are what drivers and checksumming file systems return for a bad sector.
+var mediaErrors = []error{syscall.EIO, syscall.ENODATA, syscall.EBADMSG, syscall.EILSEQ}
+
+func (d *Disk) classifyError(kind operationKind, err error) error {
+	matches := func(target error) bool { return errors.Is(err, target) }
 	switch {
-	case err == nil || slices.ContainsFunc(harmlessErrors, func(harmless error) bool { return errors.Is(err, harmless) }):
+	case err == nil || slices.ContainsFunc(harmlessErrors, matches):
 		return err
+	case kind&readsData != 0 && slices.ContainsFunc(mediaErrors, matches) && !failpoint.IsEnabled("read-error-fails-disk"):
+		d.readErrorCount.Add(1)
+		return fmt.Errorf("%w: %s: %w", ErrUnreadable, d.path, err)
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w: %s: %w", ErrFull, d.path, err)
 	default:

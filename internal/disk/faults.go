@@ -124,6 +124,20 @@ func (d *Disk) corruptTree(path string, stride int64, random *rand.Rand) (int, e
 	return total, nil
 }
 
+// MakeUnreadable makes every read of the sectors at offsets of a file fail, until they are overwritten.
+// It needs a memory disk, whose clones keep the damage.
+func (d *Disk) MakeUnreadable(path string, offsets ...int64) error {
+	return d.backend.(*memoryFS).withEntry("damage", path, true, func(found entry) error {
+		for _, offset := range offsets {
+			found.node.unreadableSectors = append(found.node.unreadableSectors, offset/Alignment*Alignment)
+		}
+		return nil
+	})
+}
+
+// FailReads makes every read of a file fail with an I/O error, while other operations succeed. It needs a memory disk.
+func (d *Disk) FailReads() { d.backend.(*memoryFS).failsReads.Store(true) }
+
 // FlipBits silently flips the lowest bit of the bytes at offsets in an existing file.
 func (d *Disk) FlipBits(path string, offsets ...int64) error {
 	if memory, ok := d.backend.(*memoryFS); ok {

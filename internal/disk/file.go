@@ -100,11 +100,11 @@ func (f *file) transfer(kind operationKind, buffer []byte, offset int64, operati
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
-	return f.transfer(transfers, buffer, 0, func() (int, error) { return f.File.Read(buffer) })
+	return f.transfer(transfers|readsData, buffer, 0, func() (int, error) { return f.File.Read(buffer) })
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
-	return f.transfer(transfers, buffer, offset, func() (int, error) { return f.File.ReadAt(buffer, offset) })
+	return f.transfer(transfers|readsData, buffer, offset, func() (int, error) { return f.File.ReadAt(buffer, offset) })
 }
 
 func (f *file) Write(data []byte) (int, error) {

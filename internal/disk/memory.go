@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +70,8 @@ type memoryFS struct {
 	mutex sync.Mutex
 	root  *inode
 	locks map[string]bool
+
+	failsReads atomic.Bool
 }
 
 // entry is a name in a directory. Its node is nil if the name does not exist.
@@ -118,7 +121,7 @@ func (m *memoryFS) open(name string, mode OpenMode) (opened vfs.File, err error)
 			found.node = &inode{}
 			found.directory.children[found.name] = found.node
 		}
-		opened = &memoryFile{mutex: &m.mutex, node: found.node, name: found.name, isWritable: mode != 0}
+		opened = &memoryFile{owner: m, node: found.node, name: found.name, isWritable: mode != 0}
 		return nil
 	})
 	return opened, err

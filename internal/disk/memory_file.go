@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -17,6 +16,8 @@ type inode struct {
 	data, syncedData []byte
 	// data differs from syncedData only in length and within [dirtyStart, dirtyEnd).
 	dirtyStart, dirtyEnd int
+	// unreadableSectors has the offsets of the sectors, of Alignment bytes, whose reads fail.
+	unreadableSectors []int64
 
 	// Both maps are nil for a file.
 	children, syncedChildren map[string]*inode
@@ -57,14 +58,14 @@ func (n *inode) sync() {
 func (n *inode) clone() *inode {
 	return &inode{
 		data: slices.Clone(n.data), syncedData: slices.Clone(n.syncedData),
-		dirtyStart: n.dirtyStart, dirtyEnd: n.dirtyEnd,
+		dirtyStart: n.dirtyStart, dirtyEnd: n.dirtyEnd, unreadableSectors: slices.Clone(n.unreadableSectors),
 		children: maps.Clone(n.children), syncedChildren: maps.Clone(n.syncedChildren),
 	}
 }
 
 // cloneAfterPowerLoss is like clone, but keeps each unsynced change only if survives returns true.
 func (n *inode) cloneAfterPowerLoss(survives func() bool) *inode {
-	result := &inode{data: slices.Clone(n.syncedData), children: maps.Clone(n.syncedChildren)}
+	result := &inode{data: slices.Clone(n.syncedData), children: maps.Clone(n.syncedChildren), unreadableSectors: slices.Clone(n.unreadableSectors)}
 	for _, name := range slices.Sorted(maps.Keys(n.syncedChildren)) {
 		if n.children[name] == nil && !n.isRenamed(name) && survives() {
 			delete(result.children, name)
@@ -127,7 +128,7 @@ func (memoryFileInfo) Sys() any               { return nil }
 func (memoryFileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
 
 type memoryFile struct {
-	mutex      *sync.Mutex
+	owner      *memoryFS
 	node       *inode
 	name       string
 	position   int64
@@ -137,8 +138,8 @@ type memoryFile struct {
 
 // access runs action under the mutex if the file is open in a suitable mode.
 func (f *memoryFile) access(isWrite bool, action func()) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	f.owner.mutex.Lock()
+	defer f.owner.mutex.Unlock()
 	if f.isClosed {
 		return fs.ErrClosed
 	}
@@ -152,7 +153,17 @@ func (f *memoryFile) access(isWrite bool, action func()) error {
 func (f *memoryFile) Close() error { return f.access(false, func() { f.isClosed = true }) }
 
 func (f *memoryFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
-	err = f.access(false, func() { count = copy(buffer, f.node.data[min(int(offset), len(f.node.data)):]) })
+	isUnreadable := false
+	err = f.access(false, func() {
+		count = copy(buffer, f.node.data[min(int(offset), len(f.node.data)):])
+		isUnreadable = slices.ContainsFunc(f.node.unreadableSectors, func(sector int64) bool {
+			return sector < offset+int64(count) && offset < sector+Alignment
+		})
+	})
+	if isUnreadable || f.owner.failsReads.Load() {
+		clear(buffer)
+		return 0, syscall.EIO
+	}
 	if err == nil && count < len(buffer) {
 		err = io.EOF
 	}
@@ -173,6 +184,9 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		f.node.data = resize(f.node.data, max(len(f.node.data), end))
 		count = copy(f.node.data[offset:], data)
 		f.node.markDirty(int(offset), end)
+		f.node.unreadableSectors = slices.DeleteFunc(f.node.unreadableSectors, func(sector int64) bool {
+			return offset <= sector && sector+Alignment <= int64(end)
+		})
 	})
 	return count, err
 }

@@ -47,12 +47,15 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *Resto
 	if err != nil {
 		return err
 	}
-	local := &scanSource{getWindowSize: func() int { return localWindowSize }, read: func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
+	local := &scanSource{getWindowSize: func() int { return localWindowSize }}
+	local.read = func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
 		if offset < localLength {
-			err = s.readBackground(ctx, target, id, int64(offset), length, func(read []byte) { data = bytes.Clone(read) })
+			err = s.readBackground(ctx, target, id, int64(offset), length, func(read []byte, hasUnreadableSector bool) {
+				data, local.hasUnreadableSector = bytes.Clone(read), local.hasUnreadableSector || hasUnreadableSector
+			})
 		}
 		return data, err
-	}}
+	}
 	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
 	sources := append([]*scanSource{local}, s.client.openSources(id, remoteDisks)...)
 	r := &restorer{target: target, id: id, offset: request.Offset}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // Frame is one verified data frame of an extent.
@@ -42,6 +44,8 @@ type scanSource struct {
 	err          error         // The source is not used again after an error.
 	// hasDamage means that the source was asked for a unit and did not supply it, other than through delay.
 	hasDamage bool
+	// hasUnreadableSector is set by the read function of a local source, which does not read ahead.
+	hasUnreadableSector bool
 }
 
 type windowRead struct {
@@ -210,6 +214,9 @@ func (s *scanner) beginSkip(offset uint64, err error) bool {
 // skipBytes takes unverified bytes from the first source that has them. It fails if the first source,
 // which onUnit may overwrite, cannot be read: that could hold the only intact copy.
 func (s *scanner) skipBytes(ctx context.Context, size int) ([]byte, error) {
+	if s.sources[0].hasUnreadableSector && !failpoint.IsEnabled("overwrite-unreadable-sector") {
+		return nil, fmt.Errorf("extent %v may have its only copy of offset %d in an unreadable sector: %w", s.id, s.offset, ErrUnavailable)
+	}
 	return s.scanVerifiedUnit(ctx, size, func([]byte) bool { return s.sources[0].err == nil })
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -258,14 +257,27 @@ type Replica struct {
 	Disk   topology.DiskID
 }
 
-// ListReplicas returns the replicas, and the fences without one, on the local disks that answer.
-func (s *Store) ListReplicas(ctx context.Context) []Replica {
+// ListDisks returns the disks that the store serves.
+func (s *Store) ListDisks() map[topology.DiskID]*disk.Disk {
 	s.mutex.RLock()
-	volumes := maps.Clone(s.volumes)
-	s.mutex.RUnlock()
+	defer s.mutex.RUnlock()
+	disks := make(map[topology.DiskID]*disk.Disk)
+	for id, source := range s.volumes {
+		disks[id] = source.device
+	}
+	return disks
+}
+
+// ListExtents returns the extents that have a replica or a fence on a local disk, in ascending order.
+func (s *Store) ListExtents(ctx context.Context, id topology.DiskID) ([]ID, error) {
+	return s.findVolume(id).listExtents(ctx)
+}
+
+// ListReplicas is ListExtents for all local disks that answer.
+func (s *Store) ListReplicas(ctx context.Context) []Replica {
 	var replicas []Replica
-	for diskID, source := range volumes {
-		ids, err := source.listExtents(ctx)
+	for diskID := range s.ListDisks() {
+		ids, err := s.ListExtents(ctx, diskID)
 		if err != nil {
 			s.config.Logger.Debug("cannot list extents", "disk", diskID, "error", err)
 		}
@@ -343,13 +355,13 @@ func (s *Store) readFile(source *volume, request *ReadRequest, consume func([]by
 	s.diskReads.Inc()
 	id, offset, length := ID(request.ExtentId), int64(request.Offset), int(request.Length)
 	if request.Background {
-		return s.readBackground(s.ctx, source, id, offset, length, consume)
+		return s.readBackground(s.ctx, source, id, offset, length, func(data []byte, _ bool) { consume(data) })
 	}
 	// Small reads use the page cache, because other gateways tend to read the same object. Filling it
 	// with large reads would cost more than reading them again.
 	isDirect := length > maxSmallSize+alignment
 	return source.readQueue.run(s.ctx, func() error {
-		return source.read(id, offset, length, isDirect, func(data []byte) error {
+		return source.read(id, offset, length, isDirect, func(data []byte, _ bool) error {
 			if len(data) < length {
 				return fs.ErrNotExist
 			}
@@ -360,20 +372,20 @@ func (s *Store) readFile(source *volume, request *ReadRequest, consume func([]by
 }
 
 // readBackground reads from the medium, and treats an absent replica as an empty one.
-func (s *Store) readBackground(ctx context.Context, source *volume, id ID, offset int64, length int, consume func([]byte)) error {
+func (s *Store) readBackground(ctx context.Context, source *volume, id ID, offset int64, length int, consume func(data []byte, hasUnreadableSector bool)) error {
 	ctx, cancel := context.WithTimeout(ctx, backgroundReadTimeout)
 	defer cancel()
 	if err := s.config.Throttle.wait(ctx, directionOut, length); err != nil {
 		return err
 	}
 	err := source.backgroundQueue.run(ctx, func() error {
-		return source.read(id, offset, length, true, func(data []byte) error {
-			consume(data)
+		return source.read(id, offset, length, true, func(data []byte, hasUnreadableSector bool) error {
+			consume(data, hasUnreadableSector)
 			return nil
 		})
 	})
 	if errors.Is(err, fs.ErrNotExist) {
-		consume(nil)
+		consume(nil, false)
 		return nil
 	}
 	return err

@@ -2,6 +2,7 @@ package extent
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -191,8 +192,10 @@ func (v *volume) write(id ID, offset int64, data []byte, level syncLevel) error 
 	return err
 }
 
-// read passes up to length bytes to consume, which must not retain them.
-func (v *volume) read(id ID, offset int64, length int, isDirect bool, consume func([]byte) error) error {
+// read passes up to length bytes to consume, which must not retain them. With hasUnreadableSector, random bytes
+// stand for the sectors that the disk cannot read. Those fail their checksums (I11), so they are handled and
+// repaired like any corruption, and the other blocks of the range stay usable.
+func (v *volume) read(id ID, offset int64, length int, isDirect bool, consume func(data []byte, hasUnreadableSector bool) error) error {
 	var mode disk.OpenMode
 	skipped, size := 0, length
 	if isDirect {
@@ -206,13 +209,35 @@ func (v *volume) read(id ID, offset int64, length int, isDirect bool, consume fu
 	buffer := getAlignedBuffer(size)
 	defer putAlignedBuffer(buffer)
 	count, err := file.ReadAt(*buffer, offset-int64(skipped))
+	hasUnreadableSector := errors.Is(err, disk.ErrUnreadable)
+	if hasUnreadableSector && !isDirect {
+		_ = file.Close() // The page cache can fail more than the sector.
+		return v.read(id, offset, length, true, consume)
+	} else if hasUnreadableSector {
+		count, err = readBySector(file, *buffer, offset-int64(skipped))
+	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
 	if err = errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return consume((*buffer)[min(skipped, count):min(skipped+length, count)])
+	return consume((*buffer)[min(skipped, count):min(skipped+length, count)], hasUnreadableSector)
+}
+
+// readBySector is ReadAt with random bytes for unreadable sectors. A fixed pattern could equal the lost
+// content, which would then never be rewritten.
+func readBySector(file disk.File, buffer []byte, offset int64) (total int, err error) {
+	for sector := range slices.Chunk(buffer, alignment) {
+		count, err := file.ReadAt(sector, offset+int64(total))
+		if errors.Is(err, disk.ErrUnreadable) {
+			count, err = rand.Read(sector)
+		}
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
 }
 
 // fence durably creates the marker that appendBatch checks, and returns the replica's length.

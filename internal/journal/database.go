@@ -120,7 +120,7 @@ func (d *database) close() error { return errors.Join(d.Close(), d.options.Lock.
 
 // classifyError adds ErrCorrupt to an error that damaged or missing files caused.
 func classifyError(err error) error {
-	if !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)) {
+	if !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrUnreadable)) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err

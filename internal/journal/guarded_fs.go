@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tyto-store/tyto/internal/disk"
 )
 
 const (
@@ -140,7 +142,12 @@ func (f *guardedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	if err := f.guard.refuseRead(); err != nil {
 		return 0, err
 	}
-	return f.File.ReadAt(buffer, offset)
+	count, err := f.File.ReadAt(buffer, offset)
+	// Pebble would only fail the one lookup, and the store would keep its damage until the next scrub.
+	if errors.Is(err, disk.ErrUnreadable) {
+		f.guard.onFailure(err)
+	}
+	return count, err
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {

@@ -1,9 +1,6 @@
 package journal
 
-import (
-	"math/rand/v2"
-	"time"
-)
+import "time"
 
 const sizeInterval = 2 * time.Second
 
@@ -11,9 +8,7 @@ const sizeInterval = 2 * time.Second
 func (s *Store) runInspections() error {
 	ticker := time.NewTicker(sizeInterval)
 	defer ticker.Stop()
-	interval := s.config.Timing.ScrubInterval
-	// A random phase keeps the nodes of a cluster from scrubbing together.
-	nextScrub := time.Now().Add(interval/2 + rand.N(interval/2+1))
+	scrub := newPeriodicScrub(s)
 	for {
 		select {
 		case <-s.ctx.Done():
@@ -24,11 +19,8 @@ func (s *Store) runInspections() error {
 		if err := s.estimateSizes(); err != nil {
 			return err
 		}
-		if time.Now().After(nextScrub) {
-			if err := s.Scrub(s.ctx); err != nil {
-				return err
-			}
-			nextScrub = time.Now().Add(interval)
+		if err := scrub.runIfDue(); err != nil {
+			return err
 		}
 	}
 }

@@ -11,6 +11,7 @@ type metrics struct {
 	splits, merges                         prometheus.Counter
 	syncSeconds                            prometheus.Histogram
 	roundTripSeconds, divergedReplicas     prometheus.Gauge
+	unverifiedAgeSeconds                   prometheus.Gauge
 	registerer                             prometheus.Registerer
 	collectors                             []prometheus.Collector
 }
@@ -45,7 +46,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "tyto_journal_diverged_replicas",
 		Help: "Local replicas whose committed entries contradict those of other voters.",
 	})
-	m.collectors = append(m.collectors, m.syncSeconds, m.roundTripSeconds, m.divergedReplicas)
+	m.unverifiedAgeSeconds = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "tyto_journal_unverified_age_seconds",
+		Help: "Time since the start of the store's last complete periodic scrub.",
+	})
+	m.collectors = append(m.collectors, m.syncSeconds, m.unverifiedAgeSeconds, m.roundTripSeconds, m.divergedReplicas)
 	return m
 }
 

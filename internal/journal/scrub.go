@@ -5,8 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math"
+	"math/rand/v2"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
@@ -16,12 +20,51 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 )
 
-// scrubBytesPerSecond keeps a scrub from competing with the log for the disk.
-const scrubBytesPerSecond = 64 << 20
+const (
+	// scrubBytesPerSecond keeps a scrub from competing with the log for the disk.
+	scrubBytesPerSecond = 64 << 20
+	// minScrubDelay lets a store that has just opened catch up before a scrub that is overdue.
+	minScrubDelay = 30 * time.Second
+)
 
 // Scrub reads the log, the tables and the manifest from the disk and verifies their checksums. Damage
 // fails the store with ErrCorrupt, which Scrub also returns. It runs by itself every ScrubInterval.
-func (s *Store) Scrub(ctx context.Context) error {
+func (s *Store) Scrub(ctx context.Context) error { return s.scrubFrom(ctx, 0, func(uint64) {}) }
+
+// periodicScrub scrubs a store every ScrubInterval, also across restarts.
+type periodicScrub struct {
+	store    *Store
+	progress *disk.ScrubProgress
+	dueAt    time.Time
+}
+
+func newPeriodicScrub(s *Store) *periodicScrub {
+	progress, interval := s.config.Disk.OpenScrubProgress(s.config.Directory, s.config.Clock.Wall), s.config.Timing.ScrubInterval
+	// A random phase keeps the nodes of a cluster from scrubbing together.
+	delay := interval/2 + rand.N(interval/2+1) - progress.GetAge()
+	return &periodicScrub{store: s, progress: progress, dueAt: time.Now().Add(max(delay, min(interval/2, minScrubDelay)))}
+}
+
+// runIfDue continues the stored pass, or makes a new one.
+func (p *periodicScrub) runIfDue() error {
+	s := p.store
+	if s.metrics.unverifiedAgeSeconds.Set(p.progress.GetAge().Seconds()); time.Now().Before(p.dueAt) {
+		return nil
+	}
+	if !p.progress.IsInPass() {
+		p.progress.Pass = disk.ScrubPass{StartTime: s.config.Clock.Wall(), Last: math.MaxUint64}
+	}
+	if err := s.scrubFrom(s.ctx, p.progress.Pass.Next, p.progress.AdvancePast); err != nil {
+		return err
+	}
+	p.progress.FinishPass()
+	p.dueAt = time.Now().Add(s.config.Timing.ScrubInterval)
+	return nil
+}
+
+// scrubFrom is Scrub without the tables below firstTable. It calls onTable with the number of each verified
+// table, in ascending order.
+func (s *Store) scrubFrom(ctx context.Context, firstTable uint64, onTable func(number uint64)) error {
 	if !s.db.acquire() {
 		return s.Err()
 	}
@@ -33,7 +76,7 @@ func (s *Store) Scrub(ctx context.Context) error {
 	pace := func(byteCount int64) bool { return waitForBytes(ctx, limiter, int(byteCount)) == nil }
 	isComplete, err := s.scrubLog(pace)
 	if isComplete && err == nil {
-		isComplete, err = s.scrubDatabase(pace)
+		isComplete, err = s.scrubDatabase(pace, firstTable, onTable)
 	}
 	if err != nil {
 		s.fail(err)
@@ -58,22 +101,27 @@ func (s *Store) scrubLog(pace func(int64) bool) (isComplete bool, err error) {
 	return true, nil
 }
 
-func (s *Store) scrubDatabase(pace func(int64) bool) (isComplete bool, err error) {
+func (s *Store) scrubDatabase(pace func(int64) bool, firstTable uint64, onTable func(number uint64)) (isComplete bool, err error) {
 	tables, err := s.listTables()
 	if err != nil {
 		return false, err
 	}
 	directory := path.Join(s.config.Directory, databaseDirectory)
-	for name, size := range tables {
-		if !pace(int64(size)) {
+	for _, number := range slices.Sorted(maps.Keys(tables)) {
+		if number < firstTable {
+			continue
+		}
+		if !pace(int64(tables[number])) {
 			return false, nil
 		}
+		name := fmt.Sprintf("%06d%s", number, tableSuffix)
 		if damage := s.scrubTable(path.Join(directory, name)); damage != nil {
 			// A compaction may have deleted the table meanwhile.
-			if current, err := s.listTables(); err != nil || current[name] != 0 {
+			if current, err := s.listTables(); err != nil || current[number] != 0 {
 				return false, errors.Join(s.describeDamage(name, damage), err)
 			}
 		}
+		onTable(number)
 	}
 	return true, s.scrubManifest(directory)
 }
@@ -85,12 +133,12 @@ func (s *Store) describeDamage(name string, damage error) error {
 	return fmt.Errorf("%w: %s: %w", ErrCorrupt, name, damage)
 }
 
-// listTables returns the size of each live table by file name.
-func (s *Store) listTables() (map[string]uint64, error) {
+// listTables returns the size of each live table by file number.
+func (s *Store) listTables() (map[uint64]uint64, error) {
 	levels, err := s.db.SSTables()
-	tables := make(map[string]uint64)
+	tables := make(map[uint64]uint64)
 	for _, table := range slices.Concat(levels...) {
-		tables[fmt.Sprintf("%06d%s", uint64(table.BackingSSTNum), tableSuffix)] += max(1, table.Size)
+		tables[uint64(table.BackingSSTNum)] += max(1, table.Size)
 	}
 	return tables, err
 }

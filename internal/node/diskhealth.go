@@ -8,6 +8,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -71,16 +72,37 @@ func (n *Node) watchDisk(ctx context.Context, watched *nodeDisk) {
 
 // keepLabelIntact rewrites a damaged label while the node still knows it. Otherwise the next start
 // would refuse a disk that the cluster counts as healthy.
+//
+// The labels are also checked after every read error, to tell a bad sector from a dead disk: the latter fails the
+// rewrite, or cannot read either label back.
 func (n *Node) keepLabelIntact(ctx context.Context, watched *nodeDisk) {
-	for clock.Sleep(ctx, labelCheckInterval) && watched.Err() == nil {
-		isDamaged := slices.ContainsFunc(labelFileNames, func(name string) bool {
-			_, err := readChecksummedFile(watched.Disk, name)
-			return errors.Is(err, errChecksumMismatch)
-		})
-		if isDamaged {
-			n.logger.Warn("rewriting a damaged label", "disk", watched.Path(), "error", watched.writeLabel())
+	checkedAt, checkedErrorCount := time.Now(), uint64(0)
+	for clock.Sleep(ctx, diskCheckInterval) && watched.Err() == nil {
+		errorCount := watched.GetReadErrorCount()
+		if errorCount == checkedErrorCount && time.Since(checkedAt) < labelCheckInterval {
+			continue
+		}
+		if checkedAt, checkedErrorCount = time.Now(), errorCount; watched.countLabelErrors(disk.ErrChecksumMismatch, disk.ErrUnreadable) == 0 {
+			continue
+		}
+		n.logger.Warn("rewriting a damaged label", "disk", watched.Path(), "error", watched.writeLabel())
+		if watched.countLabelErrors(disk.ErrUnreadable) == len(labelFileNames) && !failpoint.IsEnabled("ignore-unreadable-disk") {
+			n.logger.Error("the disk cannot read any label", "disk", watched.Path())
+			watched.Fail()
+		}
+		checkedErrorCount = watched.GetReadErrorCount()
+	}
+}
+
+// countLabelErrors returns the number of label files whose read fails with one of causes.
+func (d *nodeDisk) countLabelErrors(causes ...error) (count int) {
+	for _, name := range labelFileNames {
+		_, err := d.ReadChecksummedFile(d.Join(name))
+		if slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
+			count++
 		}
 	}
+	return count
 }
 
 // attachDisk gives a data disk to the extent store as soon as the map has an ID for it.

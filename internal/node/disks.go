@@ -45,7 +45,7 @@ func isDataDirectory(name string) bool {
 func (d *nodeDisk) readLabel() error {
 	var failure error
 	for _, name := range labelFileNames {
-		content, err := readChecksummedFile(d.Disk, name)
+		content, err := d.ReadChecksummedFile(d.Join(name))
 		if err == nil {
 			return json.Unmarshal(content, &d.label)
 		}
@@ -66,7 +66,7 @@ func (d *nodeDisk) readLabel() error {
 func (d *nodeDisk) writeLabel() error {
 	content, err := json.Marshal(d.label)
 	for _, name := range labelFileNames {
-		err = cmp.Or(err, writeChecksummedFile(d.Disk, name, append(content, '\n')))
+		err = cmp.Or(err, d.WriteChecksummedFile(d.Join(name), append(content, '\n')))
 	}
 	return err
 }

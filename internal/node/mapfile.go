@@ -23,7 +23,7 @@ func (n *Node) loadMap() (*topology.Map, error) {
 	var newest *topology.Map
 	for _, source := range n.listWorkingDisks() {
 		stored := &topology.Map{}
-		content, err := readChecksummedFile(source.Disk, mapFileName)
+		content, err := source.ReadChecksummedFile(source.Join(mapFileName))
 		if err == nil {
 			err = stored.UnmarshalVT(content)
 		}
@@ -44,7 +44,7 @@ func (n *Node) loadMap() (*topology.Map, error) {
 func (n *Node) saveMap(target *nodeDisk, clusterMap *topology.Map) {
 	content, err := clusterMap.MarshalVT()
 	if err == nil {
-		err = writeChecksummedFile(target.Disk, mapFileName, content)
+		err = target.WriteChecksummedFile(target.Join(mapFileName), content)
 	}
 	if err != nil {
 		n.logger.Warn("cannot save the cluster map", "disk", target.Path(), "error", err)

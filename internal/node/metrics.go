@@ -13,6 +13,7 @@ var (
 	diskFailedMetric    = prometheus.NewDesc("tyto_node_disk_failed", "1 if the disk has failed.", []string{"path"}, nil)
 	diskTotalMetric     = prometheus.NewDesc("tyto_node_disk_total_bytes", "Size of the disk's file system.", []string{"path"}, nil)
 	diskAvailableMetric = prometheus.NewDesc("tyto_node_disk_available_bytes", "Free space of the disk's file system.", []string{"path"}, nil)
+	readErrorsMetric    = prometheus.NewDesc("tyto_node_disk_read_errors_total", "Reads that found an unreadable sector.", []string{"path"}, nil)
 	knownShardsMetric   = prometheus.NewDesc("tyto_node_known_shards", "Shards in this node's cluster map.", nil, nil)
 	ledShardsMetric     = prometheus.NewDesc("tyto_node_led_shards", "Shards that this node leads.", nil, nil)
 	liveVotersMetric    = prometheus.NewDesc("tyto_node_min_live_voters", "Fewest live voters of a shard that this node leads.", nil, nil)
@@ -35,6 +36,7 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	for _, measured := range c.node.disks {
+		metrics <- prometheus.MustNewConstMetric(readErrorsMetric, prometheus.CounterValue, float64(measured.GetReadErrorCount()), measured.Path())
 		usage, err := measured.Usage()
 		if err != nil || measured.Err() != nil {
 			sendGauge(diskFailedMetric, 1, measured.Path())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -54,9 +55,11 @@ func (s *Service) checkOrphansContinuously(ctx context.Context) {
 }
 
 // checkReplicas makes one pass over the local replicas, and calls visitListed for those that their rows list.
+// The order is random, so that frequent restarts leave no replica out.
 func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter, report *ScrubReport, visitListed func(*extent.Row, extent.Replica)) {
-	absent := maps.Clone(o.checkedTails)
-	for _, replica := range o.config.Store.ListReplicas(ctx) {
+	absent, replicas := maps.Clone(o.checkedTails), o.config.Store.ListReplicas(ctx)
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	for _, replica := range replicas {
 		if delete(absent, replica); limiter.Wait(ctx) != nil {
 			return
 		}

@@ -3,40 +3,15 @@ package repair
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
-
-const (
-	// minScrubRate, in bytes per second, lets a node with little data finish long before ScrubPeriod.
-	minScrubRate = 2 << 20
-	passInterval = 30 * time.Second
-)
-
-func (s *Service) scrubContinuously(ctx context.Context) {
-	for clock.Sleep(ctx, passInterval) {
-		replicas := s.config.Store.ListReplicas(ctx)
-		rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-		var dueAt time.Time
-		for _, replica := range replicas {
-			if !clock.Sleep(ctx, time.Until(dueAt)) {
-				return
-			}
-			row, err := s.getRow(ctx, replica.Extent)
-			// Damage is rarely alone, so the next replica follows at once.
-			if startedAt := time.Now(); err == nil && slices.Contains(row.Disks, replica.Disk) && s.scrubReplica(ctx, row, replica, &ScrubReport{}) {
-				dueAt = startedAt.Add(min(s.config.ScrubPeriod/time.Duration(len(replicas)), time.Duration(float64(row.Length)/minScrubRate*float64(time.Second))))
-			}
-		}
-	}
-}
 
 // scrubReplica verifies a replica, repairs it in place, and reports whether it was intact.
 func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica extent.Replica, report *ScrubReport) bool {
@@ -87,10 +62,16 @@ func (s *Service) serveScrub(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*Sc
 	}
 	// The journal goes first, because the replicas can take hours.
 	journalError := s.config.ScrubJournal(ctx)
-	report := &ScrubReport{}
+	report, startTime, isVisited := &ScrubReport{}, s.config.Clock.Wall(), make(map[topology.DiskID]bool)
 	s.newOrphanChecker().checkReplicas(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, replica extent.Replica) {
+		isVisited[replica.Disk] = true
 		s.scrubReplica(ctx, row, replica, report)
 	})
+	for id := range isVisited {
+		if progress, found := s.scrubProgress.Load(id); found && report.FailedCount == 0 && ctx.Err() == nil {
+			progress.(*disk.ScrubProgress).MarkVerified(startTime)
+		}
+	}
 	if journalError != nil {
 		report.JournalError = journalError.Error()
 	}

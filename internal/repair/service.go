@@ -89,6 +89,8 @@ type Service struct {
 	// scrubSlot admits one requested scrub at a time.
 	scrubSlot     chan struct{}
 	awaitedCloses awaitedCloses
+	// scrubProgress maps the ID of each working data disk to its *disk.ScrubProgress.
+	scrubProgress sync.Map
 
 	sealedExtents, completedReplicas, scrubbedBytes, damagedReplicas, rebalancedBytes, recoveredReplicas prometheus.Counter
 }
@@ -117,6 +119,12 @@ func NewService(config Config) *Service {
 	s.coordinator = newCoordinator(s)
 	s.registerGauge("under_replicated_bytes", "Bytes with too few copies", (*Summary).GetUnderReplicatedBytes)
 	s.registerGauge("rebalance_pending_bytes", "Bytes that are to move to emptier disks", (*Summary).GetRebalanceBytes)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tyto_repair_unverified_age_seconds", Help: "Upper bound of the time since any local replica was written or verified.",
+	}, func() float64 { return s.getUnverifiedAge().Seconds() })
+	promauto.With(config.Registerer).NewGauge(prometheus.GaugeOpts{
+		Name: "tyto_repair_scrub_period_seconds", Help: "The longest time that one pass of the scrub should take.",
+	}).Set(config.ScrubPeriod.Seconds())
 	summaryMethod.Handle(config.Transport, s.coordinator.serveSummary)
 	scrubMethod.Handle(config.Transport, s.serveScrub)
 	incarnationMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*IncarnationResponse, error)) {

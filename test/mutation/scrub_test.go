@@ -12,3 +12,15 @@ func TestReplicaDeletionRules(t *testing.T) {
 		{failpoint: "drop-without-confirmed-copies", directory: "internal/repair", run: "TestDropKeepsTheFile"},
 	})
 }
+
+func TestUnreadableSectorRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "read-error-fails-disk", directory: "internal/repair", run: "TestUnreadableSectorInEveryReplica"},
+		{failpoint: "overwrite-unreadable-sector", directory: "internal/repair", run: "TestUnreadableSectorWithoutAnotherCopy"},
+		{failpoint: "ignore-unreadable-disk", directory: "internal/node", run: "TestReadErrorFailsOnlyADisk"},
+	})
+}
+
+func TestScrubProgressRules(t *testing.T) {
+	checkMutants(t, []mutant{{failpoint: "forget-scrub-progress", directory: "internal/repair", run: "TestScrubFinishesAPass"}})
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+func TestUnreadableLabelMapAndLogAreReplacedOnTheSameDisk(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		store := cluster.nodes["b2"].storeDirectory.Load()
+		config := cluster.stopNode("b2")
+		device := config.JournalDisk
+		paths := []string{device.Join(labelFileNames[0]), device.Join(mapFileName)}
+		for _, path := range paths {
+			require.NoError(t, device.MakeUnreadable(path, 0))
+		}
+		segments, err := device.FS().List(device.Join(store.getName(), "log"))
+		require.NoError(t, err)
+		require.NoError(t, device.MakeUnreadable(device.Join(store.getName(), "log", segments[0]), 0))
+		restarted := cluster.startNode(config)
+		cluster.waitUntilHealthy()
+		for _, path := range paths {
+			_, err := device.ReadChecksummedFile(path)
+			require.NoError(t, err)
+		}
+		require.NotEqual(t, store.nonce, restarted.storeDirectory.Load().nonce)
+		require.Same(t, device, restarted.storeDirectory.Load().disk.Disk)
+	})
+}
+
+func TestReadErrorFailsOnlyADiskThatCannotReadItsRewrittenLabels(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		damaged, dead := cluster.configs["b2"].Disks[0], cluster.configs["b2"].Disks[1]
+		for _, name := range labelFileNames {
+			require.NoError(t, damaged.MakeUnreadable(damaged.Join(name), 0))
+		}
+		dead.FailReads()
+		for _, device := range []*disk.Disk{damaged, dead} {
+			_, err := device.ReadFile(device.Join(labelFileNames[0]))
+			require.ErrorIs(t, err, disk.ErrUnreadable)
+		}
+		time.Sleep(2 * diskCheckInterval)
+		require.ErrorIs(t, dead.Err(), disk.ErrFailed)
+		_, err := damaged.ReadChecksummedFile(damaged.Join(labelFileNames[0]))
+		require.NoError(t, err)
+	})
+}

@@ -1,0 +1,44 @@
+# Deleting a replica needs a proof
+
+## Problem
+
+Scrub deleted every file that the extent table did not list. A row and the records that reference its bytes are in different
+shards, so the loss of one shard of the table destroyed objects whose records and five copies were intact.
+`TestReplicasOfAReferencedExtentOutliveTheirRow` showed it. Reading every path that deletes found more of the kind:
+
+| Row | What deleted referenced bytes |
+|---|---|
+| Missing | Scrub, all copies |
+| Older list of disks | Scrub, every copy that had moved. Repair, when it dropped a sixth copy on the word of a row whose other copies were gone |
+| Older length | Compaction proved the shorter length dead, and deleted whole files |
+| Open again | If the copies had moved, scrub deleted them, and the seal found an empty extent |
+
+A seal and the cut of a last batch change only the row. No path truncates a file.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Restore every missing row, and leave the proof to compaction | After a zone outage, each extent that was compacted meanwhile would return with one or two copies. Repair would urgently copy garbage, and the status would be unhealthy. Not built. |
+| A tombstone for each deleted row | Tombstones revert too, need their own collection, and do not exist for the release's orphans. Not built. |
+| The node with the file fences the owners' shards and asks them; it restores the row only for a live frame | Chosen. Garbage costs one scan of headers and keys, and no write to the table. |
+
+A deletion now carries the length that its sender has proven. Files with an unacknowledged last batch are longer than their rows, so
+compaction's deletion is refused for them. The store remembers the proven length, and the next pass reads only the tail.
+A node of the release sends no length, so an upgraded disk refuses its deletions and makes the proof itself. A disk that still
+runs the release deletes as before.
+
+A restored row is empty and sealed, with all copies unexamined. That reuses the code for [late replicas](late-replicas.md), and needs no new field.
+
+## Wrong guesses
+
+- The first version asked for a live tail to be examined in every pass. A tail that is referenced but corrupt cannot lengthen the extent, so
+  the disk became unexamined every 30 s. `TestCorruptReplicaThatReturnsFirstDoesNotEndTheWait` failed in 17 of 30 runs. A listed tail is now
+  checked once for each length and process.
+- It also remembered the length of a refused drop. That proof is about other copies and can stop being true, so only deletions without a row are remembered.
+
+## Not proven
+
+If no copy verifies a frame's header or key, its shard is unknown, and only a scan of all records could prove it dead. Keeping all such files
+would leak every torn or corrupt orphan. They are kept if four copies contain the frame. So a loss needs a lost row, no other live frame in the
+extent, at most three copies, and the same header or key damaged in each. Beyond a reverted length, one copy with a damaged header can go, while the intact ones stay.

@@ -50,9 +50,11 @@ type connection struct {
 
 func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *connection {
 	c := &connection{server: server, transport: transport, slot: slot}
-	c.socket = socket{conn: transport, config: &server.config}
+	progress := progressConn{transport, server.config.ProgressTimeout}
+	c.socket = socket{conn: transport, config: &server.config, writer: progress}
 	if server.config.TLS != nil {
-		c.socket.conn = tls.Server(transport, server.config.TLS)
+		c.socket.conn = tls.Server(progress, server.config.TLS)
+		c.socket.writer = c.socket.conn
 	}
 	c.isIdle.Store(true)
 	return c

@@ -37,7 +37,7 @@ type Config struct {
 	// IdleTimeout closes a connection that sends no request. The default is five minutes.
 	IdleTimeout time.Duration
 	// ProgressTimeout is how long the server waits for a client to send 4 KiB of a request, or to accept
-	// 256 KiB of a response. A transfer has no total deadline. The default is 30 seconds.
+	// 4 KiB of a response. A transfer has no total deadline. The default is 30 seconds.
 	ProgressTimeout time.Duration
 	// GetMaxConnections is the capacity of the server's descriptors.Pool. See Exchange.MarkAuthenticated.
 	GetMaxConnections func() int

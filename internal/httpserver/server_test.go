@@ -220,10 +220,10 @@ func TestClientsWithoutProgressTimeOut(t *testing.T) {
 
 		// A transfer that makes progress has no total deadline.
 		steady := server.connect(t)
-		steady.send(formatHead("PUT /", fmt.Sprint("Content-Length: ", 60*readProgressSize)))
+		steady.send(formatHead("PUT /", fmt.Sprint("Content-Length: ", 60*progressSize)))
 		for range 60 {
 			time.Sleep(20 * time.Millisecond)
-			steady.send(strings.Repeat("x", readProgressSize))
+			steady.send(strings.Repeat("x", progressSize))
 		}
 		steady.expectResponse(http.StatusOK, "/x")
 

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A client makes progress by sending readProgressSize bytes, or by accepting writeProgressSize.
-	readProgressSize  = 4 << 10
-	writeProgressSize = 256 << 10
+	// A client makes progress by sending or accepting progressSize bytes.
+	progressSize = 4 << 10
+	maxWriteSize = 256 << 10
 	// maxRecordSize is the most that one TLS record holds.
 	maxRecordSize = 16 << 10
 )
@@ -25,6 +25,8 @@ var (
 type socket struct {
 	conn   net.Conn
 	config *Config
+	// writer is conn, with a progressConn around it or beneath it.
+	writer io.Writer
 	// descriptor is valid while hasDescriptor is set. Reads then never block.
 	descriptor    uintptr
 	hasDescriptor bool
@@ -72,7 +74,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	count, err := s.conn.Read(buffer)
-	if s.received += count; s.received >= readProgressSize {
+	if s.received += count; s.received >= progressSize {
 		s.waited, s.received = 0, 0
 	} else {
 		s.waited += time.Since(s.recentTime)
@@ -83,7 +85,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 // writeParts sends head and then body, in one system call or TLS record if they are small.
 func (s *socket) writeParts(head, body []byte) error {
 	if s.hasDescriptor && len(head) > 0 {
-		count := writeNonblocking(s.descriptor, head, body[:min(len(body), writeProgressSize)])
+		count := writeNonblocking(s.descriptor, head, body[:min(len(body), maxWriteSize)])
 		head, body = head[min(count, len(head)):], body[max(count-len(head), 0):]
 	} else if len(head) > 0 && len(head) < maxRecordSize && len(body) > 0 {
 		record := recordPool.Get().(*[maxRecordSize]byte)
@@ -103,7 +105,7 @@ func (s *socket) writeAll(data []byte) error {
 		if err := s.conn.SetWriteDeadline(s.recentTime.Add(s.config.ProgressTimeout)); err != nil {
 			return err
 		}
-		count, err := s.conn.Write(data[:min(len(data), writeProgressSize)])
+		count, err := s.writer.Write(data[:min(len(data), maxWriteSize)])
 		if err != nil {
 			return err
 		}

@@ -132,6 +132,17 @@ func (f *fixture) newServices() (services []*Service) {
 	return services
 }
 
+// newReclaimer returns a service on which reclaimExtent can be called.
+func (f *fixture) newReclaimer() *Service {
+	service := f.newServices()[1]
+	service.workers.Go(service.pollPins)
+	f.t.Cleanup(func() {
+		service.cancel()
+		service.workers.Wait()
+	})
+	return service
+}
+
 func (f *fixture) startCompaction() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var services sync.WaitGroup

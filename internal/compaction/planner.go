@@ -144,6 +144,9 @@ func (s *Service) reclaimExtent(row *extent.Row, onEvacuationEnd func()) error {
 	if !clock.Sleep(s.ctx, s.config.Interval) {
 		return s.ctx.Err()
 	}
+	if err := s.pins.waitUntilUnpinned(s.ctx, row.Id); err != nil {
+		return err
+	}
 	return s.deleteExtent(row)
 }
 

@@ -41,6 +41,8 @@ const (
 	fenceSweepIntervals  = 60
 	retryIntervals       = 3
 
+	pinPollsPerInterval = 10
+
 	// stepTimeout bounds one metadata operation, and sweepTimeout the sweep of one shard.
 	stepTimeout  = 30 * time.Second
 	sweepTimeout = 10 * time.Minute
@@ -76,8 +78,7 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// Interval is the pause between two passes over the extents of the shards that the node leads.
-	// It is also how long an evacuated extent stays readable, for the GETs in progress. A GET that
-	// outlasts it resolves its key again, and fails if the object has been replaced.
+	// It is also the time that a GET has to pin an extent between its evacuation and the poll for pins.
 	Interval time.Duration
 }
 
@@ -85,6 +86,7 @@ type Config struct {
 type Service struct {
 	config  Config
 	extents *extent.Client
+	pins    *pinPoller
 	metrics metrics
 
 	estimateLimiter *rate.Limiter
@@ -129,6 +131,10 @@ func NewService(config Config) *Service {
 			expiredUploads: newCounter("expired_uploads", "Multipart uploads aborted for inactivity or a deleted bucket."),
 		},
 	}
+	service.pins = newPinPoller(config.View, service.extents)
+	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tyto_compaction_pinned_extents", Help: "Evacuated extents whose deletion waits for a download or for a node's answer.",
+	}, service.pins.countWaits)
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	evacuateMethod.Handle(config.Transport, service.serveEvacuate)
 	return service
@@ -141,10 +147,15 @@ func (s *Service) Run(ctx context.Context) {
 	s.workers.Go(func() { s.repeat(uploadSweepIntervals*interval, s.expireUploads) })
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
 	s.workers.Go(func() { s.repeat(fenceSweepIntervals*interval, s.raiseWatermarks) })
+	s.workers.Go(s.pollPins)
 	<-ctx.Done()
 	evacuateMethod.RemoveHandler(s.config.Transport)
 	s.cancel()
 	s.workers.Wait()
+}
+
+func (s *Service) pollPins() {
+	s.repeat(s.config.Interval/pinPollsPerInterval, func() { s.pins.pollNodes(s.ctx) })
 }
 
 func (s *Service) repeat(interval time.Duration, task func()) {

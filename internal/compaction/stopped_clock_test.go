@@ -22,7 +22,7 @@ func TestI14WriterWithAStoppedClockCannotCommitIntoADeletedStandby(t *testing.T)
 	for name, hasEpochEnded := range map[string]bool{"watermark": true, "single fence": false} {
 		t.Run(name, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
-				sealed, reclaimer := f.sealStandbys(), f.newServices()[1]
+				sealed, reclaimer := f.sealStandbys(), f.newReclaimer()
 				if hasEpochEnded {
 					// The writer has not received this map.
 					clusterMap := reclaimer.config.View.Snapshot().CloneVT()

@@ -41,7 +41,7 @@ func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
 
 func TestReadCachedDoesNotAllocate(t *testing.T) {
 	cache, writeID := NewCache(1<<20), NewWriteID()
-	reader := NewReader(ReaderConfig{Cache: cache})
+	reader := &Reader{config: ReaderConfig{Cache: cache}}
 	cache.Put(writeID, 1, []byte("0123456789"))
 	var actual []byte
 	require.Zero(t, testing.AllocsPerRun(100, func() { actual, _ = reader.ReadCached(writeID, BlockSize+2, 3) }))

@@ -61,6 +61,7 @@ type Reader struct {
 	fetches, fetchedBytes, hedges, corruptReads prometheus.Counter
 
 	locations *locationCache
+	pins      pinTable
 
 	mutex sync.Mutex // Guards flights.
 	// flights has the fetches in progress by their first block, for concurrent misses to share.
@@ -104,19 +105,21 @@ func (b blockRange) getStoredSize() int {
 	return min(b.count*BlockSize, int(b.segment.Length)-b.first*BlockSize) + b.count*checksumSize
 }
 
-// NewReader returns a reader.
+// NewReader returns a reader, and registers the handler that reports its pins.
 func NewReader(config ReaderConfig) *Reader {
 	config.Logger = getLogger(config.Logger)
 	client := NewClient(config.Transport, config.View)
-	return &Reader{
+	reader := &Reader{
 		config: config, client: client, health: newHealthTracker(client), budget: semaphore.NewWeighted(readBudgetBytes),
-		latencies: readLatencies{origin: time.Now()},
-		flights:   make(map[cacheKey]*flight), locations: newLocationCache(),
+		latencies: readLatencies{origin: time.Now()}, pins: pinTable{counts: make(map[ID]int)},
+		flights: make(map[cacheKey]*flight), locations: newLocationCache(),
 		fetches:      newCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
 		fetchedBytes: newCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
 		hedges:       newCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
 		corruptReads: newCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
 	}
+	pinsMethod.Handle(config.Transport, reader.servePins)
+	return reader
 }
 
 // fetchShared is fetchBlocks through the cache. It may return fewer blocks than requested, or more.

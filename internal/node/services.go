@@ -102,7 +102,7 @@ func (s *services) startGateway() {
 	config, view := s.node.config, s.view
 	logger, registerer := s.node.logger, config.Registerer
 	s.objects = object.NewService(object.Config{
-		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock,
+		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock, Stopped: s.node.ctx.Done(),
 	})
 	s.s3Server = s3.NewServer(s3.Config{
 		Objects: s.objects, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS, GetMaxConnections: s.getMaxS3Connections,

@@ -6,31 +6,35 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// layoutWindow is how many bytes' worth of part locations a body loads at a time. It bounds the memory
-// for the layout of an object of terabytes.
-const layoutWindow = 4 << 30
-
-// prefetchDistance is how far before the end of a part the fetches of the next part start.
-const prefetchDistance = 3 << 20
+const (
+	// prefetchDistance is how far before the end of a part the fetches of the next part start.
+	prefetchDistance = 3 << 20
+	// A response that has begun cannot become a 503, so a failed fetch is repeated for resumeTimeout.
+	resumeTimeout  = 30 * time.Second
+	minResumeDelay = 50 * time.Millisecond
+	maxResumeDelay = 2 * time.Second
+)
 
 // body streams a byte range of one version, part by part.
 type body struct {
-	service     *Service
-	ctx         context.Context
-	stall       *stallTimer
-	bucket, key string
+	service *Service
+	// ctx ends with requestContext, or when stall expires.
+	requestContext, ctx context.Context
+	stall               *stallTimer
+	bucket, key         string
 	// record changes when compaction moves the bytes, but its write ID never does.
 	record *metadata.Object
 	// position is the offset of the first byte that has not been fetched, and end that of the range's end.
 	position, end uint64
-	// parts are loaded but not yet opened. Their segments beyond partsEnd may be missing.
-	parts         []*metadata.Part
-	partsEnd      uint64
+	layout        pinnedLayout
 	current, next partStream
 	// chunk is fetched but not yet delivered. It is valid until the next call on current.
 	chunk []byte
@@ -39,13 +43,32 @@ type body struct {
 
 // openBody fetches the first chunk, so that an unreadable object fails before any header is sent.
 func (s *Service) openBody(ctx context.Context, bucket, key string, record *metadata.Object, offset, length int64) (Body, error) {
-	opened := &body{service: s, bucket: bucket, key: key, record: record, position: uint64(offset), end: uint64(offset + length)}
+	opened := &body{service: s, requestContext: ctx, bucket: bucket, key: key, record: record, position: uint64(offset), end: uint64(offset + length)}
 	opened.ctx, opened.stall = startStallTimer(ctx, nil)
-	if err := opened.fetchChunk(); err != nil {
+	err := opened.loadLayout()
+	if err == nil {
+		err = opened.fetchChunk()
+	}
+	if err != nil {
 		opened.release()
 		return nil, err
 	}
 	return opened, nil
+}
+
+// loadLayout pins the extents that b.record has for the rest of the range, in place of any earlier ones.
+func (b *body) loadLayout() error {
+	layout, err := b.service.loadLayout(b.position, b.end, func(offset, length uint64) ([]*metadata.Part, error) {
+		if offset > b.position {
+			b.stall.restart()
+		}
+		return b.service.metadata.ReadParts(b.ctx, b.bucket, b.key, b.record, offset, length)
+	})
+	if err == nil {
+		b.layout.release()
+		b.layout = layout
+	}
+	return err
 }
 
 // fetchChunk expects a running stall timer, and pauses it. It returns metadata.ErrObjectReplaced if the
@@ -62,6 +85,7 @@ func (b *body) fetchChunk() error {
 		if err == nil {
 			b.chunk = chunk
 			b.position += uint64(len(chunk))
+			b.layout.unpinExtentsBefore(b.position)
 			b.prefetchNextPart()
 			continue
 		}
@@ -83,53 +107,70 @@ func (b *body) fetchChunk() error {
 
 // advancePart makes current the stream of the part at position.
 func (b *body) advancePart() (err error) {
-	if b.current, b.next = b.next, (partStream{}); b.current.Stream != nil {
-		return nil
+	if b.current, b.next = b.next, (partStream{}); b.current.Stream == nil {
+		b.current, err = b.openPart(b.position)
 	}
-	if len(b.parts) == 0 {
-		b.partsEnd = min(b.end, b.position+layoutWindow)
-		if b.parts, err = b.service.metadata.ReadParts(b.ctx, b.bucket, b.key, b.record, b.position, b.partsEnd-b.position); err != nil {
-			return err
-		}
-	}
-	if b.current = b.openPart(b.position); b.current.Stream == nil {
-		return ErrInternal.withCause(fmt.Errorf("version %x has no part at offset %d", b.record.WriteId, b.position))
-	}
-	return nil
+	return err
 }
 
-// openPart consumes the first of parts if it holds offset, and otherwise returns the zero value.
-func (b *body) openPart(offset uint64) partStream {
-	if len(b.parts) == 0 || offset < b.parts[0].Offset || offset >= b.parts[0].Offset+b.parts[0].Size {
-		return partStream{}
+func (b *body) openPart(offset uint64) (partStream, error) {
+	part, end, err := b.layout.findPart(offset)
+	if err != nil {
+		return partStream{}, ErrInternal.withCause(fmt.Errorf("version %x: %w", b.record.WriteId, err))
 	}
-	part := b.parts[0]
-	b.parts = b.parts[1:]
-	end := min(b.partsEnd, part.Offset+part.Size)
-	return partStream{b.service.reader.Open(b.ctx, extent.WriteID(part.WriteId), part.Segments, int64(offset-part.Offset), int64(end-offset)), end}
+	return partStream{b.service.reader.Open(b.ctx, extent.WriteID(part.WriteId), part.Segments, int64(offset-part.Offset), int64(end-offset)), end}, nil
 }
 
 // prefetchNextPart keeps the read-ahead running across the boundary between two parts.
 func (b *body) prefetchNextPart() {
-	if b.next.Stream == nil && b.current.end-b.position <= prefetchDistance {
-		if b.next = b.openPart(b.current.end); b.next.Stream != nil {
+	if b.next.Stream == nil && b.current.end < b.end && b.current.end-b.position <= prefetchDistance {
+		// advancePart reports an error when the body reaches that part.
+		if next, err := b.openPart(b.current.end); err == nil {
+			b.next = next
 			b.next.Prefetch()
 		}
 	}
 }
 
-// resolveAgain loads the new location of the same version (I12).
+// resolveAgain loads the new location of the same version (I12), after a compaction that missed the pins.
 func (b *body) resolveAgain() error {
 	record, err := b.service.metadata.GetObject(b.ctx, b.bucket, b.key)
 	switch {
-	case errors.Is(err, metadata.ErrNoSuchKey), err == nil && !bytes.Equal(record.WriteId, b.record.WriteId):
+	case errors.Is(err, metadata.ErrNoSuchKey), errors.Is(err, metadata.ErrNoSuchBucket),
+		err == nil && !bytes.Equal(record.WriteId, b.record.WriteId):
 		return metadata.ErrObjectReplaced
 	case err != nil:
 		return err
 	}
 	b.next.release()
-	b.record, b.parts = record, nil
-	return nil
+	b.record = record
+	return b.loadLayout()
+}
+
+// fetchChunkWithRetries outlasts an overload, a failover or a pause of this node. Those may also have failed a
+// read-ahead long before a slow client reaches its bytes.
+func (b *body) fetchChunkWithRetries() error {
+	b.stall.restart()
+	err := b.fetchChunk()
+	if err == nil || failpoint.IsEnabled("end-download-at-first-failure") {
+		return err
+	}
+	deadline := time.Now().Add(resumeTimeout)
+	for delay := minResumeDelay; b.canRetry(err) && time.Now().Before(deadline) && clock.Sleep(b.requestContext, delay); delay = min(2*delay, maxResumeDelay) {
+		b.closeStreams()
+		b.ctx, b.stall = startStallTimer(b.requestContext, nil)
+		err = b.fetchChunk()
+	}
+	return err
+}
+
+func (b *body) canRetry(err error) bool {
+	select {
+	case <-b.service.stopped:
+		return false
+	default:
+		return err != nil && !errors.Is(err, metadata.ErrObjectReplaced) && !errors.Is(err, ErrInternal)
+	}
 }
 
 // fill returns nil if chunk has bytes, and otherwise io.EOF or a server-side error: the response has
@@ -140,8 +181,7 @@ func (b *body) fill() error {
 	case b.position == b.end:
 		b.err = io.EOF
 	default:
-		b.stall.restart()
-		if err := b.fetchChunk(); err != nil {
+		if err := b.fetchChunkWithRetries(); err != nil {
 			b.err = toStorageFailure(err)
 		}
 	}
@@ -177,10 +217,15 @@ func (b *body) Close() error {
 	return nil
 }
 
-func (b *body) release() {
+func (b *body) closeStreams() {
 	b.stall.stop()
 	b.current.release()
 	b.next.release()
+}
+
+func (b *body) release() {
+	b.closeStreams()
+	b.layout.release()
 	b.chunk, b.err = nil, io.ErrClosedPipe
 }
 

@@ -2,6 +2,7 @@ package object
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -19,6 +20,8 @@ type Config struct {
 	Writer   *extent.Writer
 	Reader   *extent.Reader
 	Clock    clock.Clock
+	// Stopped is closed when the node stops, which ends the retries of downloads. It may be nil.
+	Stopped <-chan struct{}
 }
 
 // Service implements Operations. It starts no goroutine.
@@ -27,7 +30,10 @@ type Service struct {
 	writer    *extent.Writer
 	reader    *extent.Reader
 	clock     clock.Clock
+	stopped   <-chan struct{}
 	deadlines deadlines
+	// encodedLayoutBytes is the sum of pinnedLayout.encodedBytes.
+	encodedLayoutBytes atomic.Int64
 }
 
 var _ Operations = (*Service)(nil)
@@ -39,6 +45,7 @@ func NewService(config Config) *Service {
 		writer:   config.Writer,
 		reader:   config.Reader,
 		clock:    config.Clock,
+		stopped:  config.Stopped,
 	}
 }
 

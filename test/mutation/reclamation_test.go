@@ -12,3 +12,11 @@ func TestReclamationRules(t *testing.T) {
 		{failpoint: "trust-seal-time", directory: "internal/compaction", run: "TestI14OldSealTime"},
 	})
 }
+
+func TestDownloadRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "delete-pinned-extent", directory: "internal/node", run: "TestDownloadOutlasts"},
+		{failpoint: "end-download-at-first-failure", directory: "internal/object", run: "TestBodyResumes"},
+		{failpoint: "time-out-slow-reader", directory: "internal/httpserver", run: "TestWriteTimesOut"},
+	})
+}

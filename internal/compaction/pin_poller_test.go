@@ -1,0 +1,81 @@
+package compaction
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+const pinnedID, unpinnedID = 1, 2
+
+// pollerFixture waits for pinnedID, which gateway has pinned, and for unpinnedID.
+type pollerFixture struct {
+	*extenttest.Cluster
+	t               *testing.T
+	leader, gateway *extenttest.Node
+	poller          *pinPoller
+}
+
+func runWithPoller(t *testing.T, test func(*pollerFixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := extenttest.Start(t)
+		f := &pollerFixture{Cluster: cluster, t: t, leader: cluster.Nodes[0], gateway: cluster.Nodes[4]}
+		f.poller = newPinPoller(f.leader.View, f.leader.Client)
+		f.gateway.Reader.PinExtent(pinnedID)
+		f.poller.addWait(pinnedID)
+		f.poller.addWait(unpinnedID)
+		test(f)
+	})
+}
+
+// requireWaitsAfter polls for duration, and then compares the extents that still wait.
+func (f *pollerFixture) requireWaitsAfter(duration time.Duration, expected ...uint64) {
+	f.t.Helper()
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(time.Second) {
+		f.poller.pollNodes(f.t.Context())
+	}
+	require.Len(f.t, f.poller.waits, len(expected))
+	for _, id := range expected {
+		require.Contains(f.t, f.poller.waits, id)
+	}
+}
+
+func TestPinLastsUntilItsLastDownloadReleasesIt(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		f.gateway.Reader.PinExtent(pinnedID)
+		f.gateway.Reader.UnpinExtent(pinnedID)
+		f.requireWaitsAfter(3*silentNodeTimeout, pinnedID)
+		require.Len(f.t, f.poller.nodes, 1, "only the gateway is still polled")
+		f.gateway.Reader.UnpinExtent(pinnedID)
+		f.requireWaitsAfter(time.Second)
+		require.Empty(f.t, f.poller.nodes)
+	})
+}
+
+func TestPinsAreFoundAcrossAPartialPartition(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		f.Network.Partition([]string{f.leader.Transport.Address()}, []string{f.gateway.Transport.Address()})
+		f.requireWaitsAfter(3*silentNodeTimeout, pinnedID)
+	})
+}
+
+func TestSilentNodeHoldsExtentsOnlyUntilTheTimeout(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		f.gateway.Transport.SetIsolated(true)
+		f.requireWaitsAfter(silentNodeTimeout-5*time.Second, pinnedID, unpinnedID)
+		f.requireWaitsAfter(15 * time.Second)
+	})
+}
+
+func TestNodeOfProtocolVersion1HoldsNoExtent(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		rpc.NewMethod[extent.PinsRequest, extent.PinsResponse](0x0240, rpc.ClassMetadata).RemoveHandler(f.gateway.Transport)
+		f.requireWaitsAfter(time.Second)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -27,12 +28,13 @@ const operatorTimeout = 6 * time.Second
 // Client calls the controller, wherever it currently runs.
 type Client struct {
 	transport *rpc.Transport
+	view      *topology.View
 	metadata  *metadata.Client
 }
 
 // NewClient returns a client that finds the controller through metadataClient.
-func NewClient(transport *rpc.Transport, metadataClient *metadata.Client) *Client {
-	return &Client{transport: transport, metadata: metadataClient}
+func NewClient(transport *rpc.Transport, view *topology.View, metadataClient *metadata.Client) *Client {
+	return &Client{transport: transport, view: view, metadata: metadataClient}
 }
 
 func callController[Request any, Response interface{ GetOutcome() *Outcome }](
@@ -69,7 +71,19 @@ func buildOutcome(err error) *Outcome {
 
 // GetReports returns the map and the last heartbeat of every node that is up.
 func (c *Client) GetReports(ctx context.Context) (*ReportsResponse, error) {
-	return callController(ctx, c, operatorTimeout, &ReportsRequest{}, reportsMethod.Call)
+	heartbeats := map[topology.NodeID]*HeartbeatRequest{}
+	for request := (&ReportsRequest{AcceptsPages: true}); ; {
+		response, err := callController(ctx, c, operatorTimeout, request, reportsMethod.Call)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(heartbeats, response.Heartbeats)
+		if request.FirstNode = response.NextNode; response.NextNode == 0 {
+			response.Heartbeats = heartbeats
+			response.Map, err = receiveMap(ctx, c.transport, c.view, response.Map, response.MapOffer)
+			return response, err
+		}
+	}
 }
 
 // ChangeMap applies change, and waits briefly until the nodes that are up have the new map.
@@ -79,5 +93,10 @@ func (c *Client) ChangeMap(ctx context.Context, change *ChangeRequest) error {
 }
 
 func (c *Client) sendHeartbeat(ctx context.Context, request *HeartbeatRequest) (*HeartbeatResponse, error) {
-	return callController(ctx, c, heartbeatTimeout, request, heartbeatMethod.Call)
+	request.AcceptsPages = true
+	response, err := callController(ctx, c, heartbeatTimeout, request, heartbeatMethod.Call)
+	if err == nil {
+		response.Map, err = receiveMap(ctx, c.transport, c.view, response.Map, response.MapOffer)
+	}
+	return response, err
 }

@@ -400,8 +400,10 @@ type HeartbeatRequest struct {
 	IsStopping bool `protobuf:"varint,6,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The shards whose replica on this node holds committed entries that contradict those of other voters.
 	DivergedShards []uint64 `protobuf:"varint,15,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender understands MapOffer.
+	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -483,6 +485,13 @@ func (x *HeartbeatRequest) GetDivergedShards() []uint64 {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetAcceptsPages() bool {
+	if x != nil {
+		return x.AcceptsPages
+	}
+	return false
+}
+
 // Outcome is part of every response of the controller.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,8 +557,10 @@ type HeartbeatResponse struct {
 	Liveness        *topology.Liveness `protobuf:"bytes,3,opt,name=liveness,proto3" json:"liveness,omitempty"`
 	LivenessVersion uint64             `protobuf:"varint,4,opt,name=liveness_version,json=livenessVersion,proto3" json:"liveness_version,omitempty"`
 	Actions         []*ShardAction     `protobuf:"bytes,5,rep,name=actions,proto3" json:"actions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set instead of a large map.
+	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -624,18 +635,178 @@ func (x *HeartbeatResponse) GetActions() []*ShardAction {
 	return nil
 }
 
+func (x *HeartbeatResponse) GetMapOffer() *MapOffer {
+	if x != nil {
+		return x.MapOffer
+	}
+	return nil
+}
+
+// MapOffer stands for a map that is too large for one message.
+type MapOffer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Manifest *topology.MapManifest  `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The RPC address of the node that has the pages.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapOffer) Reset() {
+	*x = MapOffer{}
+	mi := &file_internal_control_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapOffer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapOffer) ProtoMessage() {}
+
+func (x *MapOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapOffer.ProtoReflect.Descriptor instead.
+func (*MapOffer) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MapOffer) GetManifest() *topology.MapManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+func (x *MapOffer) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type MapPageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapPageRequest) Reset() {
+	*x = MapPageRequest{}
+	mi := &file_internal_control_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapPageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapPageRequest) ProtoMessage() {}
+
+func (x *MapPageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapPageRequest.ProtoReflect.Descriptor instead.
+func (*MapPageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MapPageRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type MapPageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  *topology.Map          `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	// The receiver's current map, if that does not have the page.
+	Manifest      *topology.MapManifest `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapPageResponse) Reset() {
+	*x = MapPageResponse{}
+	mi := &file_internal_control_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapPageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapPageResponse) ProtoMessage() {}
+
+func (x *MapPageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapPageResponse.ProtoReflect.Descriptor instead.
+func (*MapPageResponse) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MapPageResponse) GetPage() *topology.Map {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *MapPageResponse) GetManifest() *topology.MapManifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Registration *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
 	// The sender's join addresses, sorted.
-	Seeds         []string `protobuf:"bytes,2,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	Seeds []string `protobuf:"bytes,2,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	// The sender understands MapOffer.
+	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[7]
+	mi := &file_internal_control_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +818,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[7]
+	mi := &file_internal_control_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +831,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinRequest) GetRegistration() *Registration {
@@ -677,20 +848,29 @@ func (x *JoinRequest) GetSeeds() []string {
 	return nil
 }
 
+func (x *JoinRequest) GetAcceptsPages() bool {
+	if x != nil {
+		return x.AcceptsPages
+	}
+	return false
+}
+
 type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver's node name.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// A map that lists the sender. Unset if the receiver is not part of a cluster either.
-	Map           *topology.Map `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
-	Refusal       string        `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Map     *topology.Map `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	Refusal string        `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Set instead of a large map.
+	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[8]
+	mi := &file_internal_control_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +882,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[8]
+	mi := &file_internal_control_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +895,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinResponse) GetName() string {
@@ -739,20 +919,29 @@ func (x *JoinResponse) GetRefusal() string {
 	return ""
 }
 
+func (x *JoinResponse) GetMapOffer() *MapOffer {
+	if x != nil {
+		return x.MapOffer
+	}
+	return nil
+}
+
 // DiscoveryRequest asks another member for what it knows, and announces the sender's address.
 type DiscoveryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	MapVersion    uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	NodeId        uint32                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	NodeId     uint32                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address    string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	// The sender understands MapOffer.
+	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscoveryRequest) Reset() {
 	*x = DiscoveryRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[9]
+	mi := &file_internal_control_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +953,7 @@ func (x *DiscoveryRequest) String() string {
 func (*DiscoveryRequest) ProtoMessage() {}
 
 func (x *DiscoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[9]
+	mi := &file_internal_control_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +966,7 @@ func (x *DiscoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryRequest.ProtoReflect.Descriptor instead.
 func (*DiscoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DiscoveryRequest) GetClusterId() string {
@@ -808,19 +997,28 @@ func (x *DiscoveryRequest) GetAddress() string {
 	return ""
 }
 
+func (x *DiscoveryRequest) GetAcceptsPages() bool {
+	if x != nil {
+		return x.AcceptsPages
+	}
+	return false
+}
+
 type DiscoveryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set if the receiver's map is newer than the sender's.
 	Map *topology.Map `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// Node ID to the address that the node has recently announced to the receiver.
-	Addresses     map[uint32]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Addresses map[uint32]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Set instead of a large map.
+	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscoveryResponse) Reset() {
 	*x = DiscoveryResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[10]
+	mi := &file_internal_control_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1030,7 @@ func (x *DiscoveryResponse) String() string {
 func (*DiscoveryResponse) ProtoMessage() {}
 
 func (x *DiscoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[10]
+	mi := &file_internal_control_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1043,7 @@ func (x *DiscoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryResponse.ProtoReflect.Descriptor instead.
 func (*DiscoveryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DiscoveryResponse) GetMap() *topology.Map {
@@ -858,6 +1056,13 @@ func (x *DiscoveryResponse) GetMap() *topology.Map {
 func (x *DiscoveryResponse) GetAddresses() map[uint32]string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *DiscoveryResponse) GetMapOffer() *MapOffer {
+	if x != nil {
+		return x.MapOffer
 	}
 	return nil
 }
@@ -879,7 +1084,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[11]
+	mi := &file_internal_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1096,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[11]
+	mi := &file_internal_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1109,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -1004,7 +1209,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[12]
+	mi := &file_internal_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1221,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[12]
+	mi := &file_internal_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1234,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangeResponse) GetOutcome() *Outcome {
@@ -1040,14 +1245,18 @@ func (x *ChangeResponse) GetOutcome() *Outcome {
 }
 
 type ReportsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender understands MapOffer.
+	AcceptsPages bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
+	// The next_node of the previous response.
+	FirstNode     uint32 `protobuf:"varint,31,opt,name=first_node,json=firstNode,proto3" json:"first_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[13]
+	mi := &file_internal_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1268,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[13]
+	mi := &file_internal_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1281,21 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReportsRequest) GetAcceptsPages() bool {
+	if x != nil {
+		return x.AcceptsPages
+	}
+	return false
+}
+
+func (x *ReportsRequest) GetFirstNode() uint32 {
+	if x != nil {
+		return x.FirstNode
+	}
+	return 0
 }
 
 type ReportsResponse struct {
@@ -1082,13 +1305,17 @@ type ReportsResponse struct {
 	// Node ID to its last heartbeat, for the nodes that are up.
 	Heartbeats     map[uint32]*HeartbeatRequest `protobuf:"bytes,3,rep,name=heartbeats,proto3" json:"heartbeats,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	ControllerNode uint32                       `protobuf:"varint,4,opt,name=controller_node,json=controllerNode,proto3" json:"controller_node,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set instead of a large map.
+	MapOffer *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
+	// If not 0, the map and the heartbeats from this node ID on need another request.
+	NextNode      uint32 `protobuf:"varint,31,opt,name=next_node,json=nextNode,proto3" json:"next_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportsResponse) Reset() {
 	*x = ReportsResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[14]
+	mi := &file_internal_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1327,7 @@ func (x *ReportsResponse) String() string {
 func (*ReportsResponse) ProtoMessage() {}
 
 func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[14]
+	mi := &file_internal_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1340,7 @@ func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsResponse.ProtoReflect.Descriptor instead.
 func (*ReportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportsResponse) GetOutcome() *Outcome {
@@ -1144,6 +1371,20 @@ func (x *ReportsResponse) GetControllerNode() uint32 {
 	return 0
 }
 
+func (x *ReportsResponse) GetMapOffer() *MapOffer {
+	if x != nil {
+		return x.MapOffer
+	}
+	return nil
+}
+
+func (x *ReportsResponse) GetNextNode() uint32 {
+	if x != nil {
+		return x.NextNode
+	}
+	return 0
+}
+
 // Traffic holds one gateway's counters since it started.
 type Traffic struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1162,7 +1403,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_control_control_proto_msgTypes[15]
+	mi := &file_internal_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1415,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[15]
+	mi := &file_internal_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1428,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Traffic) GetRequests() float64 {
@@ -1258,7 +1499,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_internal_control_control_proto_msgTypes[16]
+	mi := &file_internal_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1511,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[16]
+	mi := &file_internal_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1524,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LatencyHistogram) GetOperation() string {
@@ -1351,7 +1592,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xbe\x02\n" +
+	"isAddition\"\xe3\x02\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1361,34 +1602,48 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\foldest_epoch\x18\x05 \x01(\rR\voldestEpoch\x12\x1f\n" +
 	"\vis_stopping\x18\x06 \x01(\bR\n" +
 	"isStopping\x12'\n" +
-	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\"J\n" +
+	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\x12#\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xb5\x02\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xea\x02\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
 	"\tmap_delta\x18\x06 \x01(\v2\x17.tyto.topology.MapDeltaR\bmapDelta\x123\n" +
 	"\bliveness\x18\x03 \x01(\v2\x17.tyto.topology.LivenessR\bliveness\x12)\n" +
 	"\x10liveness_version\x18\x04 \x01(\x04R\x0flivenessVersion\x123\n" +
-	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\"c\n" +
+	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\x123\n" +
+	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\\\n" +
+	"\bMapOffer\x126\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"$\n" +
+	"\x0eMapPageRequest\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"q\n" +
+	"\x0fMapPageResponse\x12&\n" +
+	"\x04page\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x04page\x126\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\"\x88\x01\n" +
 	"\vJoinRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x14\n" +
-	"\x05seeds\x18\x02 \x03(\tR\x05seeds\"b\n" +
+	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x97\x01\n" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\x85\x01\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x123\n" +
+	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\xaa\x01\n" +
 	"\x10DiscoveryRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x04 \x01(\tR\aaddress\"\xc5\x01\n" +
+	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xfa\x01\n" +
 	"\x11DiscoveryResponse\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x03map\x12L\n" +
-	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x1a<\n" +
+	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x123\n" +
+	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x01\n" +
@@ -1402,15 +1657,20 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"removeNodeB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\"\x10\n" +
-	"\x0eReportsRequest\"\xbf\x02\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\"T\n" +
+	"\x0eReportsRequest\x12#\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\x12\x1d\n" +
+	"\n" +
+	"first_node\x18\x1f \x01(\rR\tfirstNode\"\x91\x03\n" +
 	"\x0fReportsResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x12M\n" +
 	"\n" +
 	"heartbeats\x18\x03 \x03(\v2-.tyto.control.ReportsResponse.HeartbeatsEntryR\n" +
 	"heartbeats\x12'\n" +
-	"\x0fcontroller_node\x18\x04 \x01(\rR\x0econtrollerNode\x1a]\n" +
+	"\x0fcontroller_node\x18\x04 \x01(\rR\x0econtrollerNode\x123\n" +
+	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x12\x1b\n" +
+	"\tnext_node\x18\x1f \x01(\rR\bnextNode\x1a]\n" +
 	"\x0fHeartbeatsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.tyto.control.HeartbeatRequestR\x05value:\x028\x01\"\xbb\x02\n" +
@@ -1442,61 +1702,72 @@ func file_internal_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_control_proto_rawDescData
 }
 
-var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_control_control_proto_goTypes = []any{
-	(*Registration)(nil),       // 0: tyto.control.Registration
-	(*DiskReport)(nil),         // 1: tyto.control.DiskReport
-	(*ShardReport)(nil),        // 2: tyto.control.ShardReport
-	(*ShardAction)(nil),        // 3: tyto.control.ShardAction
-	(*HeartbeatRequest)(nil),   // 4: tyto.control.HeartbeatRequest
-	(*Outcome)(nil),            // 5: tyto.control.Outcome
-	(*HeartbeatResponse)(nil),  // 6: tyto.control.HeartbeatResponse
-	(*JoinRequest)(nil),        // 7: tyto.control.JoinRequest
-	(*JoinResponse)(nil),       // 8: tyto.control.JoinResponse
-	(*DiscoveryRequest)(nil),   // 9: tyto.control.DiscoveryRequest
-	(*DiscoveryResponse)(nil),  // 10: tyto.control.DiscoveryResponse
-	(*ChangeRequest)(nil),      // 11: tyto.control.ChangeRequest
-	(*ChangeResponse)(nil),     // 12: tyto.control.ChangeResponse
-	(*ReportsRequest)(nil),     // 13: tyto.control.ReportsRequest
-	(*ReportsResponse)(nil),    // 14: tyto.control.ReportsResponse
-	(*Traffic)(nil),            // 15: tyto.control.Traffic
-	(*LatencyHistogram)(nil),   // 16: tyto.control.LatencyHistogram
-	nil,                        // 17: tyto.control.DiscoveryResponse.AddressesEntry
-	nil,                        // 18: tyto.control.ReportsResponse.HeartbeatsEntry
-	(topology.DiskState)(0),    // 19: tyto.topology.DiskState
-	(*topology.Shard)(nil),     // 20: tyto.topology.Shard
-	(*topology.Map)(nil),       // 21: tyto.topology.Map
-	(*topology.MapDelta)(nil),  // 22: tyto.topology.MapDelta
-	(*topology.Liveness)(nil),  // 23: tyto.topology.Liveness
-	(*topology.AccessKey)(nil), // 24: tyto.topology.AccessKey
+	(*Registration)(nil),         // 0: tyto.control.Registration
+	(*DiskReport)(nil),           // 1: tyto.control.DiskReport
+	(*ShardReport)(nil),          // 2: tyto.control.ShardReport
+	(*ShardAction)(nil),          // 3: tyto.control.ShardAction
+	(*HeartbeatRequest)(nil),     // 4: tyto.control.HeartbeatRequest
+	(*Outcome)(nil),              // 5: tyto.control.Outcome
+	(*HeartbeatResponse)(nil),    // 6: tyto.control.HeartbeatResponse
+	(*MapOffer)(nil),             // 7: tyto.control.MapOffer
+	(*MapPageRequest)(nil),       // 8: tyto.control.MapPageRequest
+	(*MapPageResponse)(nil),      // 9: tyto.control.MapPageResponse
+	(*JoinRequest)(nil),          // 10: tyto.control.JoinRequest
+	(*JoinResponse)(nil),         // 11: tyto.control.JoinResponse
+	(*DiscoveryRequest)(nil),     // 12: tyto.control.DiscoveryRequest
+	(*DiscoveryResponse)(nil),    // 13: tyto.control.DiscoveryResponse
+	(*ChangeRequest)(nil),        // 14: tyto.control.ChangeRequest
+	(*ChangeResponse)(nil),       // 15: tyto.control.ChangeResponse
+	(*ReportsRequest)(nil),       // 16: tyto.control.ReportsRequest
+	(*ReportsResponse)(nil),      // 17: tyto.control.ReportsResponse
+	(*Traffic)(nil),              // 18: tyto.control.Traffic
+	(*LatencyHistogram)(nil),     // 19: tyto.control.LatencyHistogram
+	nil,                          // 20: tyto.control.DiscoveryResponse.AddressesEntry
+	nil,                          // 21: tyto.control.ReportsResponse.HeartbeatsEntry
+	(topology.DiskState)(0),      // 22: tyto.topology.DiskState
+	(*topology.Shard)(nil),       // 23: tyto.topology.Shard
+	(*topology.Map)(nil),         // 24: tyto.topology.Map
+	(*topology.MapDelta)(nil),    // 25: tyto.topology.MapDelta
+	(*topology.Liveness)(nil),    // 26: tyto.topology.Liveness
+	(*topology.MapManifest)(nil), // 27: tyto.topology.MapManifest
+	(*topology.AccessKey)(nil),   // 28: tyto.topology.AccessKey
 }
 var file_internal_control_control_proto_depIdxs = []int32{
 	1,  // 0: tyto.control.Registration.disks:type_name -> tyto.control.DiskReport
-	19, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
-	20, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
+	22, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
+	23, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
 	0,  // 3: tyto.control.HeartbeatRequest.registration:type_name -> tyto.control.Registration
 	2,  // 4: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
 	5,  // 5: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
-	21, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
-	22, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
-	23, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
+	24, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
+	25, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
+	26, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
 	3,  // 9: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
-	0,  // 10: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
-	21, // 11: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
-	21, // 12: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
-	17, // 13: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
-	24, // 14: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
-	5,  // 15: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
-	5,  // 16: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	21, // 17: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	18, // 18: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
-	16, // 19: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
-	4,  // 20: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 10: tyto.control.HeartbeatResponse.map_offer:type_name -> tyto.control.MapOffer
+	27, // 11: tyto.control.MapOffer.manifest:type_name -> tyto.topology.MapManifest
+	24, // 12: tyto.control.MapPageResponse.page:type_name -> tyto.topology.Map
+	27, // 13: tyto.control.MapPageResponse.manifest:type_name -> tyto.topology.MapManifest
+	0,  // 14: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
+	24, // 15: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
+	7,  // 16: tyto.control.JoinResponse.map_offer:type_name -> tyto.control.MapOffer
+	24, // 17: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
+	20, // 18: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
+	7,  // 19: tyto.control.DiscoveryResponse.map_offer:type_name -> tyto.control.MapOffer
+	28, // 20: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
+	5,  // 21: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
+	5,  // 22: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
+	24, // 23: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	21, // 24: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	7,  // 25: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
+	19, // 26: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
+	4,  // 27: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_control_proto_init() }
@@ -1504,7 +1775,7 @@ func file_internal_control_control_proto_init() {
 	if File_internal_control_control_proto != nil {
 		return
 	}
-	file_internal_control_control_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_control_control_proto_msgTypes[14].OneofWrappers = []any{
 		(*ChangeRequest_AddAccessKey)(nil),
 		(*ChangeRequest_RevokeAccessKey)(nil),
 		(*ChangeRequest_DrainNode)(nil),
@@ -1517,7 +1788,7 @@ func file_internal_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_control_proto_rawDesc), len(file_internal_control_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	mapRowName = "cluster-map"
-
 	heartbeatInterval = 400 * time.Millisecond
 	heartbeatTimeout  = 2 * time.Second
 	// downThreshold is the silence after which a node is reported down.
@@ -69,14 +66,16 @@ func NewController(config Config) *Controller {
 	heartbeatMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *HeartbeatRequest) (*HeartbeatResponse, error) {
 		response := &HeartbeatResponse{}
 		response.Outcome = buildOutcome(controller.handleHeartbeat(ctx, request, response))
+		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map, request.AcceptsPages)
 		return response, nil
 	})
 	changeMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *ChangeRequest) (*ChangeResponse, error) {
 		return &ChangeResponse{Outcome: buildOutcome(controller.handleChange(ctx, request))}, nil
 	})
-	reportsMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, _ *ReportsRequest) (*ReportsResponse, error) {
+	reportsMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *ReportsRequest) (*ReportsResponse, error) {
 		response := &ReportsResponse{}
-		response.Outcome = buildOutcome(controller.handleReports(ctx, response))
+		response.Outcome = buildOutcome(controller.handleReports(ctx, request, response))
+		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map, request.AcceptsPages)
 		return response, nil
 	})
 	return controller
@@ -147,39 +146,42 @@ func (c *Controller) updateMap(ctx context.Context, change func(*topology.Map) e
 }
 
 func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map) error) error {
-	encoded, rowVersion, err := c.config.Metadata.GetRootRow(ctx, mapRowName)
+	view := c.config.View
+	stored, err := readStoredMap(ctx, c.config.Metadata)
 	if err != nil {
 		return err
 	}
-	stored := &topology.Map{}
-	if err := stored.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("decode the cluster map: %w", err)
-	}
 	// The view is ahead of the row before that is first written, and after a rebuild has lost writes.
 	// If it is ahead for another reason, the swap fails.
-	c.config.View.Update(stored)
+	if known := view.Snapshot().Map; stored.getMapVersion() > known.Version {
+		loaded, err := stored.loadMap(ctx, view.Paginate(known).Pages)
+		if err != nil {
+			// A deletion that was delayed across a rebuild can remove a page. The next change restores it.
+			c.fetchNewestMap(ctx)
+			return err
+		}
+		view.Update(loaded)
+	}
 	root := c.getRootStatus().Shard
 	if root == nil {
 		return errNotController
 	}
-	if isRootRebuiltSince(c.config.View.Snapshot().Map, root) {
+	if isRootRebuiltSince(view.Snapshot().Map, root) {
 		c.fetchNewestMap(ctx)
 	}
-	changed := c.config.View.Snapshot().CloneVT()
+	base := view.Snapshot().Map
+	changed := base.CloneSharingShards()
 	if isRootRebuiltSince(changed, root) {
 		recordRootRebuild(changed, root)
 	}
-	if err := change(changed); err != nil || changed.EqualVT(stored) {
+	if err := change(changed); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
 		return err
 	}
 	changed.Version++
-	if encoded, err = changed.MarshalVT(); err != nil {
+	if err := stored.replaceMap(ctx, changed, view.Paginate(base)); err != nil {
 		return err
 	}
-	if _, err := c.config.Metadata.SwapRootRow(ctx, mapRowName, rowVersion, encoded); err != nil {
-		return err
-	}
-	c.config.View.Update(changed)
+	view.Update(changed)
 	return nil
 }
 
@@ -239,13 +241,32 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 	})
 }
 
-func (c *Controller) handleReports(ctx context.Context, response *ReportsResponse) error {
+func (c *Controller) handleReports(ctx context.Context, request *ReportsRequest, response *ReportsResponse) error {
 	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		response.Map, response.ControllerNode = snapshot.Map, c.config.View.SelfID()
 		response.Heartbeats = observed.getHeartbeats(now)
+		if request.AcceptsPages {
+			limitReports(response, request.FirstNode)
+		}
 		return observed.isComplete(snapshot, now), nil
 	})
+}
+
+// limitReports reduces response to about maxInlineBytes of heartbeats, starting at firstNode.
+func limitReports(response *ReportsResponse, firstNode topology.NodeID) {
+	heartbeats, totalBytes := response.Heartbeats, 0
+	response.Heartbeats, response.NextNode = map[topology.NodeID]*HeartbeatRequest{}, 0
+	for _, node := range slices.Sorted(maps.Keys(heartbeats)) {
+		if totalBytes >= maxInlineBytes {
+			response.Map, response.NextNode = nil, node
+			return
+		}
+		if node >= firstNode {
+			response.Heartbeats[node] = heartbeats[node]
+			totalBytes += heartbeats[node].SizeVT()
+		}
+	}
 }
 
 func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) error {

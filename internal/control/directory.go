@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -11,15 +12,19 @@ func startsBeforeEnd(shard, other *topology.Shard) bool {
 	return len(other.EndKey) == 0 || bytes.Compare(shard.StartKey, other.EndKey) < 0
 }
 
-func rangesOverlap(left, right *topology.Shard) bool {
-	return startsBeforeEnd(left, right) && startsBeforeEnd(right, left)
+// findOverlap returns the range of directory, which is sorted and disjoint, that shard overlaps.
+func findOverlap(directory []*topology.Shard, shard *topology.Shard) (start, end int) {
+	start = sort.Search(len(directory), func(index int) bool { return startsBeforeEnd(shard, directory[index]) })
+	for end = start; end < len(directory) && startsBeforeEnd(directory[end], shard); {
+		end++
+	}
+	return start, end
 }
 
 // isNewerThanDirectory reports whether shard supersedes every entry of directory that it overlaps.
 func isNewerThanDirectory(directory []*topology.Shard, shard *topology.Shard) bool {
-	return !slices.ContainsFunc(directory, func(entry *topology.Shard) bool {
-		return entry.Generation >= shard.Generation && rangesOverlap(entry, shard)
-	})
+	start, end := findOverlap(directory, shard)
+	return !slices.ContainsFunc(directory[start:end], func(entry *topology.Shard) bool { return entry.Generation >= shard.Generation })
 }
 
 // updateDirectory records a descriptor that a shard's leader reported, unless it is outdated.
@@ -29,11 +34,6 @@ func updateDirectory(clusterMap *topology.Map, shard *topology.Shard) {
 	if !isNewerThanDirectory(clusterMap.Shards, shard) {
 		return
 	}
-	clusterMap.Shards = slices.DeleteFunc(clusterMap.Shards, func(entry *topology.Shard) bool {
-		return rangesOverlap(entry, shard)
-	})
-	clusterMap.Shards = append(clusterMap.Shards, shard.CloneVT())
-	slices.SortFunc(clusterMap.Shards, func(left, right *topology.Shard) int {
-		return bytes.Compare(left.StartKey, right.StartKey)
-	})
+	start, end := findOverlap(clusterMap.Shards, shard)
+	clusterMap.Shards = slices.Replace(clusterMap.Shards, start, end, shard.CloneVT())
 }

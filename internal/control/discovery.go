@@ -57,6 +57,7 @@ type Discovery struct {
 func NewDiscovery(config Config) *Discovery {
 	discovery := &Discovery{config: config, received: announcements{}}
 	discoveryMethod.Handle(config.Transport, discovery.handleRequest)
+	serveMapPages(config.Transport, config.View)
 	return discovery
 }
 
@@ -76,7 +77,7 @@ func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *Disc
 	d.mutex.Unlock()
 	response.Addresses[d.config.View.SelfID()] = d.config.Transport.Address()
 	if snapshot.Version > request.MapVersion {
-		response.Map = snapshot.Map
+		response.Map, response.MapOffer = offerMap(d.config.Transport, d.config.View, snapshot.Map, request.AcceptsPages)
 	}
 	if snapshot.Version >= request.MapVersion {
 		deleteMappedAddresses(response.Addresses, snapshot)
@@ -109,21 +110,25 @@ func (d *Discovery) Run(ctx context.Context, seeds []string, getHeartbeatCount f
 
 // queryMembers installs the newest map that any of members has, and returns the addresses that they report.
 func queryMembers(ctx context.Context, config Config, members []string) map[topology.NodeID]string {
-	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	callContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	view := config.View
 	request := &DiscoveryRequest{
 		ClusterId: view.Snapshot().ClusterId, MapVersion: view.Snapshot().Version, NodeId: view.SelfID(), Address: config.Transport.Address(),
+		AcceptsPages: true,
 	}
 	responses := make([]*DiscoveryResponse, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
 		// A member that does not answer contributes nothing.
-		calls.Go(func() { responses[index], _ = discoveryMethod.Call(ctx, config.Transport, member, request) })
+		calls.Go(func() { responses[index], _ = discoveryMethod.Call(callContext, config.Transport, member, request) })
 	}
 	calls.Wait()
 	addresses := map[topology.NodeID]string{}
 	for _, response := range responses {
+		if offer := response.GetMapOffer(); offer.GetManifest().GetHeader().GetVersion() > view.Snapshot().Version {
+			response.Map, _ = receiveMap(ctx, config.Transport, view, nil, offer) // Nil after a failure.
+		}
 		// A view must list its own node. The controller refuses a node that was removed.
 		if response.GetMap().FindNodeByName(view.Self().GetName()).GetId() == view.SelfID() {
 			view.Update(response.Map)

@@ -84,15 +84,17 @@ func (j *Joiner) handleJoin(ctx context.Context, _ rpc.Peer, request *JoinReques
 	clusterMap := view.Snapshot().Map
 	if node := clusterMap.FindNodeByName(registration.GetName()); node != nil && node.StoreId != 0 &&
 		node.StoreId == getStoreID(node.Id, registration.StoreNonce) {
-		return &JoinResponse{Name: j.name, Map: clusterMap}, nil
+		inline, offer := offerMap(j.transport, view, clusterMap, request.AcceptsPages)
+		return &JoinResponse{Name: j.name, Map: inline, MapOffer: offer}, nil
 	}
-	response, err := client.sendHeartbeat(ctx, &HeartbeatRequest{Registration: registration})
+	heartbeat := &HeartbeatRequest{Registration: registration, AcceptsPages: request.AcceptsPages}
+	response, err := callController(ctx, client, heartbeatTimeout, heartbeat, heartbeatMethod.Call)
 	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 		return &JoinResponse{Name: j.name, Refusal: refusal.Reason}, nil
 	} else if err != nil {
 		return nil, err
 	}
-	return &JoinResponse{Name: j.name, Map: response.Map}, nil
+	return &JoinResponse{Name: j.name, Map: response.Map, MapOffer: response.MapOffer}, nil
 }
 
 // Join returns a map that lists the node. It retries until ctx ends or the cluster refuses the node.
@@ -116,7 +118,7 @@ func (j *Joiner) Join(ctx context.Context, registration *Registration, logger *s
 }
 
 func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*topology.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	callContext, cancel := context.WithTimeout(ctx, joinTimeout)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
@@ -125,12 +127,12 @@ func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*top
 		err      error
 	}
 	answers := make(chan answer, len(j.seeds))
-	for index, err := range j.checkSeeds(ctx) {
+	for index, err := range j.checkSeeds(callContext) {
 		seed := j.seeds[index]
 		calls.Go(func() {
 			var response *JoinResponse
 			if err == nil {
-				response, err = joinMethod.Call(ctx, j.transport, seed, &JoinRequest{Registration: registration, Seeds: j.seeds})
+				response, err = joinMethod.Call(callContext, j.transport, seed, &JoinRequest{Registration: registration, Seeds: j.seeds, AcceptsPages: true})
 			}
 			if err != nil {
 				err = fmt.Errorf("--join address %s: %w", seed, err)
@@ -146,8 +148,12 @@ func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*top
 			failure = answer.err
 		case answer.response.Refusal != "":
 			return nil, &RefusalError{Reason: answer.response.Refusal}
-		case answer.response.Map != nil:
-			return answer.response.Map, nil
+		case answer.response.Map != nil || answer.response.MapOffer != nil:
+			clusterMap, err := receiveMap(ctx, j.transport, nil, answer.response.Map, answer.response.MapOffer)
+			if err == nil && clusterMap.FindNodeByName(j.name) == nil {
+				return nil, errors.New("the node was removed while it fetched the cluster map")
+			}
+			return clusterMap, err
 		default:
 			names = append(names, answer.response.Name)
 		}

@@ -28,7 +28,8 @@ func (r *recentMaps) add(clusterMap *topology.Map) {
 	}
 }
 
-// getDelta returns the delta from baseVersion to current, or nil if that version is not retained.
+// getDelta returns the delta from baseVersion to current, or nil if that version is not retained or the
+// delta exceeds maxInlineBytes.
 func (r *recentMaps) getDelta(baseVersion uint64, current *topology.Map) *topology.MapDelta {
 	r.add(current)
 	index := slices.IndexFunc(*r, func(entry recentMap) bool { return entry.base.Version == baseVersion })
@@ -38,6 +39,9 @@ func (r *recentMaps) getDelta(baseVersion uint64, current *topology.Map) *topolo
 	entry := &(*r)[index]
 	if entry.delta.GetChanges().GetVersion() != current.Version {
 		entry.delta = topology.ComputeDelta(entry.base, current)
+	}
+	if entry.delta.SizeVT() > maxInlineBytes {
+		return nil
 	}
 	return entry.delta
 }

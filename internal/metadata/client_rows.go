@@ -66,3 +66,31 @@ func (c *Client) SwapRootRow(ctx context.Context, name string, expectedVersion u
 	}
 	return command.NewVersion, nil
 }
+
+// encodeMapPageKey returns the key of a page of the cluster map. The row's value is the hash. The content is
+// its attachment, so that a listing does not read it.
+func encodeMapPageKey(hash string) []byte { return keys.EncodeRootRow("map-page/" + hash) }
+
+// ListMapPages returns the row version of each stored page of the cluster map, by the page's hash.
+func (c *Client) ListMapPages(ctx context.Context) (map[string]uint64, error) {
+	versions := map[string]uint64{}
+	span := keys.Span{Start: encodeMapPageKey(""), End: keys.AdvancePastPrefix(encodeMapPageKey(""))}
+	return versions, c.scanVersionedRows(ctx, span, func(hash []byte, version uint64) error {
+		versions[string(hash)] = version
+		return nil
+	})
+}
+
+// GetMapPage returns no bytes if the page is absent.
+func (c *Client) GetMapPage(ctx context.Context, hash string) ([]byte, error) {
+	content, _, err := c.getRow(ctx, attachmentTable, encodeMapPageKey(hash))
+	return content, err
+}
+
+// SwapMapPage stores a page if its row has expectedVersion, and otherwise returns ErrConflict. Version 0 stands
+// for an absent row.
+func (c *Client) SwapMapPage(ctx context.Context, hash string, expectedVersion, newVersion uint64, content []byte) error {
+	command := newRowDeletion(encodeMapPageKey(hash), expectedVersion)
+	command.NewVersion, command.Value, command.Attachment = newVersion, []byte(hash), content
+	return c.commit(ctx, command)
+}

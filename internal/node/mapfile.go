@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,13 +9,15 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // Every disk holds a copy of the cluster map, because a restarted node needs its peers' addresses
-// before any shard can have a leader.
+// before any shard can have a leader. The copy is a base map and the delta from it to the latest map.
 const (
 	mapFileName        = "cluster-map"
+	mapDeltaFileName   = "cluster-map.delta"
 	minMapSaveInterval = 250 * time.Millisecond
 )
 
@@ -23,40 +26,90 @@ func (n *Node) loadMap() (*topology.Map, error) {
 	var newest *topology.Map
 	for _, source := range n.listWorkingDisks() {
 		stored := &topology.Map{}
-		content, err := source.ReadChecksummedFile(source.Join(mapFileName))
-		if err == nil {
-			err = stored.UnmarshalVT(content)
-		}
-		switch {
+		switch err := readMessageFile(source, mapFileName, stored); {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			n.logger.Warn("ignoring a damaged copy of the cluster map", "disk", source.Path(), "error", err)
 		case stored.FormatVersion != topology.MapFormatVersion:
 			return nil, fmt.Errorf("the cluster map on disk %s has format version %d: this build supports version %d",
 				source.Path(), stored.FormatVersion, topology.MapFormatVersion)
-		case stored.Version > newest.GetVersion():
-			newest = stored
+		default:
+			if stored = applySavedDelta(source, stored); stored.Version > newest.GetVersion() {
+				newest = stored
+			}
 		}
 	}
 	return newest, nil
 }
 
-func (n *Node) saveMap(target *nodeDisk, clusterMap *topology.Map) {
-	content, err := clusterMap.MarshalVT()
+// applySavedDelta returns base if the delta is absent, damaged, or left from an earlier base.
+func applySavedDelta(source *nodeDisk, base *topology.Map) *topology.Map {
+	delta := &topology.MapDelta{}
+	if readMessageFile(source, mapDeltaFileName, delta) != nil {
+		return base
+	}
+	return cmp.Or(topology.ApplyDelta(base, delta), base)
+}
+
+type fileMessage interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT(content []byte) error
+}
+
+func readMessageFile(source *nodeDisk, name string, message fileMessage) error {
+	content, err := source.ReadChecksummedFile(source.Join(name))
+	if err != nil {
+		return err
+	}
+	return message.UnmarshalVT(content)
+}
+
+func (n *Node) saveMapFile(target *nodeDisk, name string, message fileMessage) (isSaved bool) {
+	content, err := message.MarshalVT()
 	if err == nil {
-		err = target.WriteChecksummedFile(target.Join(mapFileName), content)
+		err = target.WriteChecksummedFile(target.Join(name), content)
 	}
 	if err != nil {
 		n.logger.Warn("cannot save the cluster map", "disk", target.Path(), "error", err)
 	}
+	return err == nil
+}
+
+func (n *Node) saveMap(target *nodeDisk, clusterMap *topology.Map) (isSaved bool) {
+	return n.saveMapFile(target, mapFileName, clusterMap)
+}
+
+// mapCopy is the state of one disk's copy.
+type mapCopy struct {
+	// base is nil if the content of its file is unknown.
+	base *topology.Map
+	// deltaBytes counts the bytes of all deltas written since base.
+	deltaBytes int
+}
+
+// updateMapCopy writes a new base once the deltas have cost as much as one. A build of protocol version 1
+// reads only the base.
+func (n *Node) updateMapCopy(target *nodeDisk, saved mapCopy, next *topology.Map) mapCopy {
+	if saved.base != nil && next.HasProtocolVersion(2) {
+		delta := topology.ComputeDelta(saved.base, next)
+		if saved.deltaBytes += max(delta.SizeVT(), disk.Alignment); saved.deltaBytes < next.SizeVT() {
+			n.saveMapFile(target, mapDeltaFileName, delta)
+			return saved
+		}
+	}
+	if !n.saveMap(target, next) {
+		return mapCopy{}
+	}
+	return mapCopy{base: next}
 }
 
 // keepMapSaved writes each new map to target. Every disk has its own goroutine, so a stalled one
 // delays no other.
 func (n *Node) keepMapSaved(ctx context.Context, view *topology.View, target *nodeDisk) {
+	var saved mapCopy
 	for {
 		snapshot := view.Snapshot()
-		n.saveMap(target, snapshot.Map)
+		saved = n.updateMapCopy(target, saved, snapshot.Map)
 		clock.Sleep(ctx, minMapSaveInterval)
 		select {
 		case <-snapshot.Replaced():

@@ -118,7 +118,7 @@ func (s *services) startControl() {
 		Transport: n.transport, View: view, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
 		GetStore: s.store.Load, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
 	}
-	s.controlClient = control.NewClient(n.transport, s.metadataClient)
+	s.controlClient = control.NewClient(n.transport, view, s.metadataClient)
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
 	n.startTask(s.agent.Run)
 	discovery := control.NewDiscovery(controlConfig)

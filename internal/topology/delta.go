@@ -30,20 +30,23 @@ func diffEntries[ID comparable, Entry keyedEntry[ID, Entry]](base, next []Entry)
 
 // patchEntries keeps the order of base, and appends new entries.
 func patchEntries[ID comparable, Entry keyedEntry[ID, Entry]](base, changed []Entry, removed []ID) []Entry {
-	entries := slices.DeleteFunc(slices.Clone(base), func(entry Entry) bool { return slices.Contains(removed, entry.GetId()) })
+	entries, indexByID := slices.Clone(base), make(map[ID]int, len(base))
+	for index, entry := range base {
+		indexByID[entry.GetId()] = index
+	}
 	for _, entry := range changed {
-		if index := slices.IndexFunc(entries, func(other Entry) bool { return other.GetId() == entry.GetId() }); index >= 0 {
+		if index, found := indexByID[entry.GetId()]; found {
 			entries[index] = entry
 		} else {
 			entries = append(entries, entry)
 		}
 	}
-	return entries
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return slices.Contains(removed, entry.GetId()) })
 }
 
 // ComputeDelta returns the changes from base to next.
 func ComputeDelta(base, next *Map) *MapDelta {
-	changes := next.CloneVT()
+	changes := next.cloneHeader()
 	delta := &MapDelta{BaseVersion: base.Version, Changes: changes}
 	changes.Nodes, delta.RemovedNodes = diffEntries[NodeID](base.Nodes, next.Nodes)
 	changes.Shards, delta.RemovedShards = diffEntries[ShardID](base.Shards, next.Shards)

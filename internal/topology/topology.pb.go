@@ -290,6 +290,61 @@ func (x *MapDelta) GetRemovedAccessKeys() []string {
 	return nil
 }
 
+// MapManifest describes a map of any size by its pages.
+type MapManifest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The map without its nodes, shards and access keys.
+	Header *Map `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	// In the order of the entries.
+	PageHashes    [][]byte `protobuf:"bytes,2,rep,name=page_hashes,json=pageHashes,proto3" json:"page_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapManifest) Reset() {
+	*x = MapManifest{}
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapManifest) ProtoMessage() {}
+
+func (x *MapManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapManifest.ProtoReflect.Descriptor instead.
+func (*MapManifest) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MapManifest) GetHeader() *Map {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *MapManifest) GetPageHashes() [][]byte {
+	if x != nil {
+		return x.PageHashes
+	}
+	return nil
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -313,7 +368,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +380,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +393,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetId() uint32 {
@@ -421,7 +476,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +488,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +501,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Disk) GetId() uint32 {
@@ -510,7 +565,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +577,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +590,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -596,7 +651,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +663,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +676,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AccessKey) GetId() string {
@@ -679,7 +734,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +746,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +759,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetBucket() string {
@@ -741,7 +796,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +808,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +821,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Liveness) GetDownMilliseconds() map[uint32]int64 {
@@ -811,7 +866,11 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x01(\v2\x12.tyto.topology.MapR\achanges\x12#\n" +
 	"\rremoved_nodes\x18\x03 \x03(\rR\fremovedNodes\x12%\n" +
 	"\x0eremoved_shards\x18\x04 \x03(\x04R\rremovedShards\x12.\n" +
-	"\x13removed_access_keys\x18\x05 \x03(\tR\x11removedAccessKeys\"\x87\x02\n" +
+	"\x13removed_access_keys\x18\x05 \x03(\tR\x11removedAccessKeys\"Z\n" +
+	"\vMapManifest\x12*\n" +
+	"\x06header\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x06header\x12\x1f\n" +
+	"\vpage_hashes\x18\x02 \x03(\fR\n" +
+	"pageHashes\"\x87\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -877,36 +936,38 @@ func file_internal_topology_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_topology_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_topology_topology_proto_goTypes = []any{
-	(DiskState)(0),    // 0: tyto.topology.DiskState
-	(*Map)(nil),       // 1: tyto.topology.Map
-	(*MapDelta)(nil),  // 2: tyto.topology.MapDelta
-	(*Node)(nil),      // 3: tyto.topology.Node
-	(*Disk)(nil),      // 4: tyto.topology.Disk
-	(*Shard)(nil),     // 5: tyto.topology.Shard
-	(*AccessKey)(nil), // 6: tyto.topology.AccessKey
-	(*Grant)(nil),     // 7: tyto.topology.Grant
-	(*Liveness)(nil),  // 8: tyto.topology.Liveness
-	nil,               // 9: tyto.topology.Liveness.DownMillisecondsEntry
-	nil,               // 10: tyto.topology.Liveness.LeadersEntry
+	(DiskState)(0),      // 0: tyto.topology.DiskState
+	(*Map)(nil),         // 1: tyto.topology.Map
+	(*MapDelta)(nil),    // 2: tyto.topology.MapDelta
+	(*MapManifest)(nil), // 3: tyto.topology.MapManifest
+	(*Node)(nil),        // 4: tyto.topology.Node
+	(*Disk)(nil),        // 5: tyto.topology.Disk
+	(*Shard)(nil),       // 6: tyto.topology.Shard
+	(*AccessKey)(nil),   // 7: tyto.topology.AccessKey
+	(*Grant)(nil),       // 8: tyto.topology.Grant
+	(*Liveness)(nil),    // 9: tyto.topology.Liveness
+	nil,                 // 10: tyto.topology.Liveness.DownMillisecondsEntry
+	nil,                 // 11: tyto.topology.Liveness.LeadersEntry
 }
 var file_internal_topology_topology_proto_depIdxs = []int32{
-	3,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
-	5,  // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
-	6,  // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
-	5,  // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
+	4,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
+	6,  // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
+	7,  // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
+	6,  // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
 	1,  // 4: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
-	4,  // 5: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
-	0,  // 6: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	7,  // 7: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
-	9,  // 8: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	10, // 9: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 5: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
+	5,  // 6: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
+	0,  // 7: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
+	8,  // 8: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
+	10, // 9: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	11, // 10: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }
@@ -920,7 +981,7 @@ func file_internal_topology_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topology_proto_rawDesc), len(file_internal_topology_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

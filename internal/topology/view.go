@@ -116,6 +116,10 @@ type View struct {
 	liveness    atomic.Pointer[Liveness]
 	// announcedAddresses is nil unless some addresses in the map are outdated.
 	announcedAddresses atomic.Pointer[map[NodeID]string]
+
+	// paginationMutex guards paged, the last result of Paginate.
+	paginationMutex sync.Mutex
+	paged           *PagedMap
 }
 
 // NewView returns the view of node self, which clusterMap must list.

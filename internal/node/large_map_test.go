@@ -1,0 +1,103 @@
+package node
+
+import (
+	"flag"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+var mapShardCountFlag = flag.Int("map-shards", 7400, "number of shards in the test of a large cluster map")
+
+// reportLongKeyedShards sends the heartbeats of a node that leads shardCount shards with 1,024-byte keys, until the
+// controller has recorded them. They replace the object shards in the directory, and have no replicas.
+func (c *testCluster) reportLongKeyedShards(shardCount int) {
+	encodeKey := func(index int) []byte {
+		return keys.EncodeObject(1, fmt.Sprintf("%08d", index)+strings.Repeat("k", 1016))
+	}
+	view := c.getView("a1")
+	for start := 0; start < shardCount; start += 2000 {
+		request := &control.HeartbeatRequest{AcceptsPages: true, Registration: &control.Registration{
+			Name: fmt.Sprint("reporter", start), Zone: "a", Address: "absent", ProtocolVersion: topology.ProtocolVersion,
+		}}
+		for index := start; index < min(start+2000, shardCount); index++ {
+			request.Shards = append(request.Shards, &control.ShardReport{Term: 1, IsBusy: true, Shard: &topology.Shard{
+				Id: 1<<52 + uint64(index), Generation: 1000, StartKey: encodeKey(index), EndKey: encodeKey(index + 1),
+				Voters: view.Snapshot().Shards[0].Voters,
+			}})
+		}
+		c.waitUntil(func() error {
+			_, err := rpc.NewMethod[control.HeartbeatRequest, control.HeartbeatResponse](0x0401, rpc.ClassBulk).
+				Call(c.t.Context(), c.nodes["a1"].transport, view.GetAddress(view.GetLeaderHint(topology.RootShardID)), request)
+			return err
+		})
+	}
+}
+
+func (c *testCluster) waitForDirectory(expected []*topology.Shard) {
+	c.waitUntil(func() error {
+		for name := range c.nodes {
+			if started := c.nodes[name].services.Load(); started == nil || !slices.EqualFunc(expected, started.view.Snapshot().Shards, (*topology.Shard).EqualVT) {
+				return fmt.Errorf("node %s has another shard directory", name)
+			}
+		}
+		return nil
+	})
+}
+
+func TestLargeMapIsCommittedDistributedAndReloaded(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(25)) // All disks are in memory, and each has copies of the map.
+	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		for _, name := range nineNodes {
+			config := cluster.newConfig(name)
+			config.Disks, config.JournalDisk = config.Disks[:1], nil
+			cluster.startNode(config)
+		}
+		cluster.waitUntilHealthy()
+		smallMap := cluster.getView("a1").Snapshot().Map
+		cluster.reportLongKeyedShards(*mapShardCountFlag)
+		time.Sleep(time.Second)
+		reports, err := cluster.nodes["b2"].services.Load().controlClient.GetReports(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, len(control.FindLedShards(reports.Heartbeats)), *mapShardCountFlag)
+		require.Greater(t, len(reports.Map.Shards), *mapShardCountFlag)
+		require.Greater(t, reports.Map.SizeVT(), journal.MaxCommandBytes)
+		expected := reports.Map.Shards
+		cluster.addGateway("g1")
+		cluster.waitForDirectory(expected)
+		time.Sleep(time.Second)
+
+		// The gateway's registration was saved as a delta.
+		savedMap, err := cluster.nodes["b2"].loadMap()
+		require.NoError(t, err)
+		require.NotNil(t, savedMap.FindNodeByName("g1"))
+		require.True(t, slices.EqualFunc(expected, savedMap.Shards, (*topology.Shard).EqualVT))
+		baseMap := &topology.Map{}
+		require.NoError(t, readMessageFile(cluster.nodes["b2"].disks[0], mapFileName, baseMap))
+		require.Nil(t, baseMap.FindNodeByName("g1"))
+
+		// After this restart, only the root shard has the large map.
+		for _, running := range cluster.nodes {
+			running.Close()
+		}
+		delete(cluster.nodes, "g1")
+		for _, name := range nineNodes {
+			stopped := cluster.nodes[name]
+			stopped.saveMap(stopped.disks[0], smallMap)
+			require.NoError(t, stopped.disks[0].FS().Remove(stopped.disks[0].Join(mapDeltaFileName)))
+			cluster.startNode(cluster.configs[name])
+		}
+		cluster.waitForDirectory(expected)
+	})
+}

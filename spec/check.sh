@@ -1,60 +1,69 @@
 #!/usr/bin/env bash
-# Checks coherence.pml exhaustively in each scenario, and checks that removing any rule gives a
-# counterexample. Needs spin and a C compiler. See README.md.
+# Searches each model exhaustively, and checks that removing any rule gives a counterexample.
+# An argument selects one model. Needs spin and a C compiler. See README.md.
 set -euo pipefail
 
-# Each line is the expected number of errors, a scenario, and an optional macro.
-checks="0 STEADY
-0 SPLIT
-0 TRANSFER
-0 FAILOVER
-1 STEADY EXPECT_NO_HIT
-1 FAILOVER WITHOUT_I4_WAIT
-1 FAILOVER WITHOUT_I4_DRIFT_MARGIN
-1 FAILOVER WITHOUT_I4_OWN_ENTRY
-1 TRANSFER WITHOUT_I4_REVOCATION
-1 TRANSFER WITHOUT_I4_FINAL_HANDOVER
-1 SPLIT WITHOUT_I4_REVOCATION
-1 STEADY WITHOUT_I5
-1 FAILOVER WITHOUT_I6_LEADER_BOUND
-1 STEADY WITHOUT_I6_SEND_TIME
-1 STEADY WITHOUT_I6_DRIFT_MARGIN
-1 STEADY WITHOUT_I7_WAIT
-1 STEADY WITHOUT_I7_PENDING_CHECK
-1 STEADY WITHOUT_I7_STAMP_CHECK
-1 STEADY WITHOUT_I7_EVICTION_WAIT
-1 STEADY WITHOUT_I8_RENEWAL_ORDER
-1 STEADY WITHOUT_I8_GAP_CHECK
-1 STEADY WITHOUT_I8_OVERTAKE_CHECK
-1 STEADY WITHOUT_I8_UNIQUE_SESSION"
+# Each line is a model, a part of the assertion that must fail or "-" if none may, and the macros to define.
+checks="coherence - STEADY
+coherence - SPLIT
+coherence - TRANSFER
+coherence - FAILOVER
+coherence _version STEADY EXPECT_NO_HIT
+coherence _version FAILOVER WITHOUT_I4_WAIT
+coherence _version FAILOVER WITHOUT_I4_DRIFT_MARGIN
+coherence _version FAILOVER WITHOUT_I4_OWN_ENTRY
+coherence _version TRANSFER WITHOUT_I4_REVOCATION
+coherence _version TRANSFER WITHOUT_I4_FINAL_HANDOVER
+coherence _version SPLIT WITHOUT_I4_REVOCATION
+coherence _version STEADY WITHOUT_I5
+coherence _version FAILOVER WITHOUT_I6_LEADER_BOUND
+coherence _version STEADY WITHOUT_I6_SEND_TIME
+coherence _version STEADY WITHOUT_I6_DRIFT_MARGIN
+coherence _version STEADY WITHOUT_I7_WAIT
+coherence _version STEADY WITHOUT_I7_PENDING_CHECK
+coherence _version STEADY WITHOUT_I7_STAMP_CHECK
+coherence _version STEADY WITHOUT_I7_EVICTION_WAIT
+coherence _version STEADY WITHOUT_I8_RENEWAL_ORDER
+coherence _version STEADY WITHOUT_I8_GAP_CHECK
+coherence _version STEADY WITHOUT_I8_OVERTAKE_CHECK
+coherence _version STEADY WITHOUT_I8_UNIQUE_SESSION
+recovery -
+recovery is_holder_up WITHOUT_I3_RESTORED_REPORTS
+recovery is_holder_up WITHOUT_I3_ABSENCE_TIMEOUT
+recovery is_holder_up WITHOUT_I3_RELAY
+recovery is_holder_up WITHOUT_I3_VOTE_FLOOR
+recovery can_elect WITHOUT_I3_EXPIRY
+boot_ids -
+boot_ids bound WITHOUT_I3_BOOT_VECTOR
+boot_ids bound WITHOUT_I3_BOOT_CHECK
+boot_ids bound WITHOUT_I3_RESIGNATION
+boot_ids bound WITHOUT_I3_REPORT_DISCARD"
 
 run_check() {
-	local expected_errors=$1 scenario=$2 macro=${3:-}
-	local name="$scenario${macro:+ $macro}" directory
+	local model=$1 assertion=$2 macros=("${@:3}") directory optimization=0
+	local name="$model${macros[*]:+ ${macros[*]}}"
 	directory=$(mktemp -d "$work_directory/check.XXXXXX")
-	cp "$model" "$directory"
+	cp "$model_directory/$model.pml" "$directory"
 	cd "$directory"
-	spin "-D$scenario" ${macro:+"-D$macro"} -a coherence.pml >/dev/null
+	spin "${macros[@]/#/-D}" -a "$model.pml" >output || { cat output >&2 && return 1; }
 	# Optimization pays off only in the exhaustive searches.
-	"${CC:-cc}" "-O$((1 - expected_errors))" -w -DSAFETY -DNOREDUCE -DMEMLIM=2048 -o pan pan.c
+	[[ $assertion != - ]] || optimization=1
+	"${CC:-cc}" "-O$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=2048 -o pan pan.c
 	./pan -E -w23 >output || true
-	if ! grep -q "errors: $expected_errors\$" output ||
-		{ ((expected_errors == 0)) && grep -Eq "not completed|too small|out of memory" output; } ||
-		{ ((expected_errors == 1)) && ! grep -Eq "assertion violated .*_version" output; }; then
-		echo "FAIL $name: expected $expected_errors errors" >&2
+	if [[ $assertion == - ]] && grep -q 'errors: 0$' output && ! grep -Eq "not completed|too small|out of memory" output; then
+		echo "ok   $name: no violation in $(awk '/states, stored/ {print $1}' output) states"
+	elif [[ $assertion != - ]] && grep -q 'errors: 1$' output && grep -Eq "assertion violated .*$assertion" output; then
+		echo "ok   $name: counterexample"
+	else
+		echo "FAIL $name: expected violation: $assertion" >&2
 		cat output >&2
 		return 1
 	fi
-	if ((expected_errors == 0)); then
-		echo "ok   $name: no stale read in $(awk '/states, stored/ {print $1}' output) states"
-	else
-		echo "ok   $name: counterexample"
-	fi
 }
 
-model=$(cd "$(dirname "$0")" && pwd)/coherence.pml
+model_directory=$(cd "$(dirname "$0")" && pwd)
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
-export model work_directory
+export model_directory work_directory
 export -f run_check
-xargs -L 1 -P "$(nproc)" bash -euc 'run_check "$@"' run_check <<<"$checks"
+grep "^${1:-[a-z_]*} " <<<"$checks" | xargs -r -L 1 -P "$(nproc)" bash -euc 'run_check "$@"' run_check

@@ -134,10 +134,11 @@ func (g *group) mayHaveDiverged() bool {
 // areAncestorsCurrent reports whether the splits that created the shard are part of the leaders' history.
 // Otherwise a directory without the shard does not prove a merge.
 func (g *group) areAncestorsCurrent() bool {
-	return !slices.ContainsFunc(g.listAncestors(), func(ancestor *group) bool {
-		return ancestor.leader == 0 || ancestor.log.getLast().term != ancestor.log.term
-	})
+	return !slices.ContainsFunc(g.listAncestors(), func(ancestor *group) bool { return !ancestor.isCurrent() })
 }
+
+// isCurrent reports whether the replica has a leader and an entry of that leader's term.
+func (g *group) isCurrent() bool { return g.leader != 0 && g.log.getLast().term == g.log.term }
 
 // hasUnreplicatedTermGap reports whether a voter of the leader's shard may still turn out to have diverged.
 // After a merge it would have nothing to compare its replica with, and would delete it.
@@ -148,6 +149,9 @@ func (g *group) hasUnreplicatedTermGap() bool {
 
 func (g *group) tickDivergence() {
 	d := &g.divergence
+	if len(d.peers) > 0 && g.isCurrent() {
+		maps.DeleteFunc(d.peers, func(store topology.StoreID, _ bool) bool { return !g.state.isMember(store) })
+	}
 	// The delay outlasts an election on the side that has a majority.
 	leaderlessFor := g.store.now.Sub(max(g.election.lastContact, g.store.getRecoveryStart()))
 	isDiverged := g.isExcluded() && leaderlessFor > g.getTiming().RecoveryWait

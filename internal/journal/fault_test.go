@@ -67,7 +67,20 @@ type faultRun struct {
 	histories map[string][]porcupine.Operation
 }
 
-func TestSeededFaults(t *testing.T) {
+func TestSeededFaults(t *testing.T) { runSeeds(t, (*faultRun).injectFault) }
+
+// Before each rollback, the zone takes part in writes, splits, merges and replacements while another zone is down.
+func TestSeededFaultsWithZoneRollbacks(t *testing.T) {
+	runSeeds(t, func(r *faultRun) {
+		if r.random.IntN(8) == 0 {
+			r.rollBackZone()
+		} else {
+			r.injectFault()
+		}
+	})
+}
+
+func runSeeds(t *testing.T, injectFault func(*faultRun)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			run := &faultRun{
@@ -77,12 +90,12 @@ func TestSeededFaults(t *testing.T) {
 			config := shortLog
 			config.SplitKeys, config.SpareNodeCount = [][]byte{[]byte(makeKey(keyCount / 2))}, 3
 			config.OnOpen = func(node *node) { run.stores[node.ID-1].Store(node.Store) }
-			runFaults(t, run, config, seed)
+			runFaults(t, run, config, seed, injectFault)
 		})
 	}
 }
 
-func runFaults(t *testing.T, run *faultRun, config journaltest.Config, seed uint64) {
+func runFaults(t *testing.T, run *faultRun, config journaltest.Config, seed uint64, injectFault func(*faultRun)) {
 	runCluster(t, config, func(t *testing.T, c *testCluster) {
 		run.testCluster = c
 		c.Network.SetSeed(seed)
@@ -93,7 +106,7 @@ func runFaults(t *testing.T, run *faultRun, config journaltest.Config, seed uint
 			clients.Go(func() { run.runClient(ctx, rand.New(rand.NewPCG(seed, client+1))) })
 		}
 		for range faultCount {
-			run.injectFault()
+			injectFault(run)
 			time.Sleep(time.Duration(run.random.IntN(1200)) * time.Millisecond)
 		}
 		run.heal()
@@ -209,7 +222,12 @@ func (r *faultRun) startOperation(operate func(context.Context) error) {
 	})
 }
 
-func (r *faultRun) injectFault() {
+func (r *faultRun) injectFault() { r.injectFaultFrom(0) }
+
+// firstOperationChoice is the first choice of injectFaultFrom that is an operation of a leader.
+const firstOperationChoice = 13
+
+func (r *faultRun) injectFaultFrom(firstChoice int) {
 	random := r.random
 	key := makeKey(random.IntN(keyCount))
 	leader := r.pickLeader(random, key)
@@ -220,7 +238,7 @@ func (r *faultRun) injectFault() {
 	if random.IntN(2) == 0 {
 		r.publishDirectory()
 	}
-	choice := random.IntN(24)
+	choice := firstChoice + random.IntN(24-firstChoice)
 	r.test.Logf("%s: fault %d on %s", time.Now().Format("04:05.000"), choice, target.Name)
 	switch {
 	case choice < 3:
@@ -283,13 +301,23 @@ func (r *faultRun) restartAll() {
 	r.heal()
 }
 
-// rollBack returns one node to an earlier disk. I3 covers one such node at a time, so it first waits
-// until every node holds all its replicas again.
+// rollBack returns one node to an earlier disk. It first waits until every node holds all its replicas
+// again, so that some voter has each committed entry.
 func (r *faultRun) rollBack() {
 	index := slices.IndexFunc(r.Nodes, func(node *node) bool { return r.copies[node] != nil })
 	if index < 0 {
 		return
 	}
+	r.waitUntilCaughtUp()
+	target := r.Nodes[index]
+	r.test.Log("rolling back", target.Name)
+	r.Crash(target)
+	target.Disk = r.copies[target]
+	delete(r.copies, target)
+	r.Restart(target)
+}
+
+func (r *faultRun) waitUntilCaughtUp() {
 	r.heal()
 	for _, shard := range r.listShards() {
 		r.WaitUntil(fmt.Sprintf("the voters of shard %d are caught up", shard), func() bool {
@@ -297,10 +325,23 @@ func (r *faultRun) rollBack() {
 			return len(followers) > 0 && !slices.ContainsFunc(followers, func(f journal.FollowerStatus) bool { return !f.IsCaughtUp })
 		})
 	}
-	target := r.Nodes[index]
-	r.test.Log("rolling back", target.Name)
-	r.Crash(target)
-	target.Disk = r.copies[target]
-	delete(r.copies, target)
-	r.Restart(target)
+}
+
+func (r *faultRun) rollBackZone() {
+	r.waitUntilCaughtUp()
+	zones := r.random.Perm(topology.ZoneCount)
+	rolledBackZone, laggingZone := byte('a'+zones[0]), byte('a'+zones[1])
+	snapshots := r.cloneZoneDisks(rolledBackZone)
+	r.crashZones(string(laggingZone))
+	for range 1 + r.random.IntN(5) {
+		time.Sleep(time.Duration(r.random.IntN(2000)) * time.Millisecond)
+		r.injectFaultFrom(firstOperationChoice)
+	}
+	time.Sleep(time.Duration(r.random.IntN(500)) * time.Millisecond)
+	r.test.Logf("%s: rolling back zone %c while zone %c lags", time.Now().Format("04:05.000"), rolledBackZone, laggingZone)
+	r.restoreDisks(snapshots)
+	if r.random.IntN(2) == 0 {
+		r.restartAll()
+	}
+	r.waitUntilCaughtUp()
 }

@@ -306,7 +306,7 @@ func (w *worker) claimRange(merged *topology.Shard) (isClaimed bool) {
 				g.state = g.state.CloneVT()
 				g.state.Shard, isClaimed = merged, true
 			case isMergedInto(other.state.Shard, merged):
-				other.removeIfMerged(merged)
+				other.startRemoval(math.MaxUint64)
 				changed = other.getChangeSignal()
 			default:
 				if g.needsSnapshot = true; g.leadership != nil {

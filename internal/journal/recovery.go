@@ -28,6 +28,9 @@ type recovery struct {
 	lastPoll clock.Instant
 	// floor is at least as current as every committed entry that the replica may have acknowledged.
 	floor position
+	// isProvisional is true while floor rests on a timeout and no leader has verified the log. A voter
+	// that returns meanwhile raises the floor.
+	isProvisional bool
 	// verified is the highest index at which the log has matched the leader of verified.term.
 	verified position
 	// newest is the state with the highest generation that another replica has reported, or nil.
@@ -44,7 +47,7 @@ func (r *recovery) isCurrentEnough(last position) bool { return comparePositions
 
 // isRestored reports whether the log holds every committed entry that the replica ever acknowledged.
 func (g *group) isRestored() bool {
-	return g.recovery.isComplete && g.recovery.isCurrentEnough(g.log.getLast())
+	return g.recovery.isComplete && !g.recovery.isProvisional && g.recovery.isCurrentEnough(g.log.getLast())
 }
 
 // isCommittedAfterStart is false for every entry that was committed before the store started. A shard
@@ -56,7 +59,7 @@ func (r *recovery) isCommittedAfterStart(committed position) bool {
 
 func (r *recovery) noteVerified(matched position) {
 	if comparePositions(matched, r.verified) > 0 {
-		r.verified = matched
+		r.verified, r.isProvisional = matched, false
 	}
 }
 
@@ -151,20 +154,23 @@ func (g *group) tickRecovery() {
 
 func (g *group) isMember() bool { return g.getNewestState().isMember(g.store.ID()) }
 
-// updateFloor completes the recovery once the evidence gives a floor. Later evidence can only lower it.
+// updateFloor completes the recovery once the evidence gives a floor. Later evidence can lower it, and
+// can raise only a provisional one.
 func (g *group) updateFloor() {
 	if g.isRestored() {
 		return
 	}
 	recovery := &g.recovery
 	floor, basis := recovery.evidence.computeFloor(g.getFloorQuery())
-	switch {
-	case basis == basisNone:
-	case !recovery.isComplete:
-		recovery.floor = floor
+	if recovery.isProvisional && !failpoint.IsEnabled("floor-ignores-late-voter") {
+		recovery.floor = findHighestPosition(recovery.floor, floor)
+	}
+	if basis == basisNone || recovery.isComplete && comparePositions(floor, recovery.floor) > 0 {
+		return
+	}
+	recovery.floor, recovery.isProvisional = floor, basis == basisTimeout && recovery.verified == position{}
+	if !recovery.isComplete {
 		g.completeRecovery(basis)
-	case !recovery.isCurrentEnough(floor):
-		recovery.floor = floor
 	}
 }
 

@@ -73,15 +73,25 @@ func (c *testCluster) restartZones(zones string) {
 func (c *testCluster) commitOnlyOnZoneB(change func()) {
 	c.put(1, "key", "version 1")
 	time.Sleep(time.Second)
-	snapshots := make(map[*node]*disk.Disk)
-	for _, node := range c.listZoneNodes('a') {
-		snapshots[node] = node.Disk.Clone()
-	}
+	snapshots := c.cloneZoneDisks('a')
 	c.crashZones("c")
 	time.Sleep(2 * time.Second)
 	change()
-	c.crashZones("a")
+	c.restoreDisks(snapshots)
+}
+
+func (c *testCluster) cloneZoneDisks(zone byte) map[*node]*disk.Disk {
+	snapshots := make(map[*node]*disk.Disk)
+	for _, node := range c.listZoneNodes(zone) {
+		snapshots[node] = node.Disk.Clone()
+	}
+	return snapshots
+}
+
+// restoreDisks leaves the nodes down.
+func (c *testCluster) restoreDisks(snapshots map[*node]*disk.Disk) {
 	for node, snapshot := range snapshots {
+		c.Crash(node)
 		node.Disk = snapshot
 	}
 }
@@ -298,6 +308,21 @@ func TestI3FloorIncludesALogThatOnlyAnotherVoterReaches(t *testing.T) {
 		report := s.makeReport(10)
 		report.RelayedTerm, report.RelayedIndex = 1, 20
 		s.answerPollsFor(absenceTimeout+2*recoveryWait, answerFromFivePeers(report))
+		require.False(t, s.isVoteGranted(s.getStatus().Term+1, 19))
+		require.True(t, s.isVoteGranted(s.getStatus().Term+1, 20))
+	})
+}
+
+func TestI3VoterThatReturnsAfterTheTimeoutRaisesTheFloor(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		s.answerPollsFor(absenceTimeout+2*recoveryWait, answerFromFivePeers(s.makeReport(1)))
+		require.False(t, s.getStatus().IsRecovering)
+		s.answerPollsFor(time.Second, func(peer int) *message {
+			if peer == 7 {
+				return s.makeReport(20)
+			}
+			return nil
+		})
 		require.False(t, s.isVoteGranted(s.getStatus().Term+1, 19))
 		require.True(t, s.isVoteGranted(s.getStatus().Term+1, 20))
 	})

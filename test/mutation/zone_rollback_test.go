@@ -1,0 +1,37 @@
+//go:build mutation
+
+package mutation
+
+import "testing"
+
+// I3
+func TestZoneRollbackRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "recovery-trusts-five-reports", directory: "internal/journal", run: "VoterHolds/start_later"},
+		{failpoint: "recovery-ignores-silent-voters", directory: "internal/journal", run: "VoterHolds/start_later"},
+		{failpoint: "recovery-ignores-opening-store", directory: "internal/journal", run: "VoterHolds/open_slowly"},
+		{failpoint: "recovery-ignores-polls", directory: "internal/journal", run: "VoterHolds/receive_nothing"},
+		{failpoint: "recovery-ignores-relayed-logs", directory: "internal/journal", run: "TestI3FloorIncludes"},
+		{failpoint: "recovery-ignores-tombstones", directory: "internal/journal", run: "ForgotVoterReplacements"},
+		{failpoint: "floor-outlives-its-holder", directory: "internal/journal", run: "TestI3FloorFalls"},
+		{failpoint: "floor-forgets-applied-entries", directory: "internal/journal", run: "TestI3FloorFalls"},
+		{failpoint: "floor-ignores-late-voter", directory: "internal/journal", run: "ReturnsAfterTheTimeout"},
+	})
+}
+
+// I3, I14
+func TestBootIDRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "accept-response-of-earlier-boot", directory: "internal/journal", run: "OfAnEarlierBoot"},
+		{failpoint: "keep-responses-of-earlier-boot", directory: "internal/journal", run: "OfAnEarlierBoot"},
+		{failpoint: "boot-id-trusts-wall-clock", directory: "internal/journal", run: "TestI3BootIDRises"},
+	})
+}
+
+func TestDivergenceRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "ignore-divergence", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/snapshots"},
+		{failpoint: "recovery-reuses-terms", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/snapshots"},
+		{failpoint: "ignore-commit-hints", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/idle"},
+	})
+}

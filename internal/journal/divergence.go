@@ -98,22 +98,35 @@ func (d *divergence) addPeer(store topology.StoreID) {
 	d.peers[store] = true
 }
 
-// acceptHistory returns false for an append that contradicts a committed entry. The library would
-// acknowledge its commit index without comparing anything.
+// acceptHistory returns false for a Raft message that the library must not see, because it may belong to another history.
 func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
-	if !message.isRaft(raftpb.MsgApp) || message.Index >= g.log.commit || message.Term < g.log.term || failpoint.IsEnabled("ignore-divergence") {
-		return true
-	}
-	if g.contradictsEntry(position{message.LogTerm, message.Index}) ||
-		slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return g.contradictsEntry(position{entry.Term, entry.Index}) }) {
+	// The library answers such an append with its commit index, without comparing anything.
+	isBelowCommit := message.isRaft(raftpb.MsgApp) && message.Index < g.log.commit && message.Term >= g.log.term &&
+		!failpoint.IsEnabled("ignore-divergence")
+	if isBelowCommit && (g.contradictsEntry(position{message.LogTerm, message.Index}) ||
+		slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return g.contradictsEntry(position{entry.Term, entry.Index}) })) {
 		g.divergence.addPeer(from)
+	}
+	if g.divergence.peers[from] {
+		g.sendPoll(from) // The sender may not know yet.
 		return false
 	}
-	return true
+	lastIndex := message.Index + uint64(len(message.Entries))
+	if !isBelowCommit || lastIndex >= g.log.commit || message.Term < g.getCommitted().term+minTermGap {
+		return true
+	}
+	// The histories may part between lastIndex and the commit index.
+	if message.Term == g.log.term {
+		g.handleStorageResponse(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), To: new(from), Term: new(message.Term), Index: new(lastIndex)})
+	}
+	return false
 }
 
-// isExcluded is true on the side of a divergence that has no leader.
-func (g *group) isExcluded() bool { return len(g.divergence.peers) > 0 && g.leader == 0 }
+// isExcluded is true on the side of a divergence that has neither a leader nor a majority.
+func (g *group) isExcluded() bool {
+	return len(g.divergence.peers) > 0 && g.leader == 0 &&
+		len(g.recovery.evidence.listSightedLogs(g.getFloorQuery())) < len(g.state.Shard.Voters)/2
+}
 
 // listAncestors returns the local replicas of the shards from which this one was split.
 func (g *group) listAncestors() (ancestors []*group) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
@@ -86,5 +87,20 @@ func TestShardDoesNotMergeWhileAnAbsentVoterMayHaveDiverged(t *testing.T) {
 		require.ErrorIs(t, c.getLeaderReplica(2).Merge(t.Context(), journal.MaxMergeBytes), journal.ErrBusy)
 		c.Network.Heal()
 		c.WaitUntil("the shard merges", func() bool { return c.getLeaderReplica(2).Merge(t.Context(), journal.MaxMergeBytes) == nil })
+	})
+}
+
+func TestReplicaAcknowledgesNoEntryOfAnotherHistory(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		const laterTerm = 5000
+		s.report(1, 1, 1, 1, 1, 1)
+		s.send(0, makeMessage(raftpb.MsgApp, &message{Term: 2, LogTerm: 1, Index: 1, Commit: 2, Entries: []*journal.Entry{makeEntry(2, 2, "key=value")}}))
+		s.send(1, makeMessage(raftpb.MsgHeartbeat, &message{Term: laterTerm}))
+		s.send(1, makeMessage(raftpb.MsgApp, &message{Term: laterTerm, LogTerm: 1, Index: 1}))
+		require.Equal(t, uint64(1), s.waitFor(1, matchType(raftpb.MsgAppResp)).Index)
+		s.send(1, makeMessage(raftpb.MsgApp, &message{Term: laterTerm, LogTerm: 1, Index: 1, Entries: []*journal.Entry{makeEntry(laterTerm, 2, "key=other")}}))
+		require.Nil(t, s.take(1, matchType(raftpb.MsgAppResp)))
+		s.send(1, makeMessage(raftpb.MsgHeartbeat, &message{Term: laterTerm}))
+		require.NotNil(t, s.take(1, isPoll), "the other side is not told of the divergence")
 	})
 }

@@ -161,14 +161,18 @@ func (e *floorEvidence) hasTimedOut(query floorQuery) bool {
 	return query.now.Sub(e.quorumSince) >= timeout || failpoint.IsEnabled("recovery-ignores-silent-voters")
 }
 
-// findHighestSighting returns the most current log that a voter has recently described as its own.
-func (e *floorEvidence) findHighestSighting(query floorQuery) (highest position) {
+// listSightedLogs returns the logs that voters have recently described as their own.
+func (e *floorEvidence) listSightedLogs(query floorQuery) (logs []position) {
 	for store, sighting := range e.sightings {
 		if query.state.isVoter(store) && !query.hasExpired(sighting.time) {
-			highest = findHighestPosition(highest, sighting.last)
+			logs = append(logs, sighting.last)
 		}
 	}
-	return highest
+	return logs
+}
+
+func (e *floorEvidence) findHighestSighting(query floorQuery) position {
+	return findHighestPosition(append(e.listSightedLogs(query), position{})...)
 }
 
 // findHighestReachable forgets the log of a voter that has fallen silent, because no candidate may ever

@@ -231,12 +231,12 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	if !g.recovery.isComplete && !failpoint.IsEnabled("answer-during-recovery") {
 		return // I3
 	}
-	if g.divergence.peers[from] || !g.acceptBootIDs(from, message) {
+	if !g.acceptHistory(from, message) || !g.acceptBootIDs(from, message) {
 		return
 	}
 	isAccepted := true
 	if isFromLeader {
-		isAccepted = g.acceptHistory(from, message) && g.acceptLeaderMessage(message)
+		isAccepted = g.acceptLeaderMessage(message)
 	} else if message.isRaft(raftpb.MsgVote) || message.isRaft(raftpb.MsgPreVote) {
 		isAccepted = g.acceptVoteRequest(message)
 	} else if message.isRaft(raftpb.MsgVoteResp) {

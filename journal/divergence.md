@@ -1,0 +1,43 @@
+# Keeping and reporting a diverged history
+
+## Problem
+
+A shard [recovers](zone-rollback.md) without a committed write if one zone is rolled back, one lags and the third is absent. When the third
+returned, nothing compared the histories. The library acknowledges its commit index for any append below it, a snapshot
+replaced any older state, and a replaced voter deleted itself. With the failpoint `ignore-divergence`,
+`TestDivergedZoneKeepsItsDataAndReportsIt` fails.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+|---|---|
+| Compare the terms at the commit index | The new history can reuse the lost terms, and the leader may have reclaimed that part of its log. |
+| A hash chain over the entries | Costs time for every entry, and needs the hash at an old index too. |
+| Treat every replaced suffix as a divergence | Every restart under load with a zone down would need an operator. |
+| **Skip a random number of terms when a recovery times out, and record the gap in the shard's state** | Costs nothing otherwise. Two states can be compared at any later time, in either direction. |
+
+The skip is random because the lost history may contain a skip from the same term. Two such skips collide with a probability
+of about the number of terms used after them, divided by 32,768.
+
+The log stores a commit index only with the next entries, so after a crash an idle shard did not know that its last write was committed.
+A log frame for the commit alone would put an fsync before the next append. A separate file is rewritten at most twice a second
+instead. Its effect on latency was not measured.
+
+The verdict is not stored. Polls derive it again after each start.
+
+## What failed
+
+- **Only one side knew.** The leader had seen a diverged voter's poll and dropped its responses, so it sent no append. The voter had missed the
+  report and followed the heartbeats as if all were well, and sent its split-off shard to another store. One test failed in 9 of 30 runs.
+  A dropped message is now answered with a poll.
+- **"The side without a leader has diverged"** also described a voter of the serving side that had just been replaced. A replica that agrees with
+  a majority is now never the diverged one.
+- **An append within the common prefix** was acknowledged up to the commit index, beyond the point where the histories part. This was a wrong
+  guess at the first failure, but a real fault. Across a gap, only the compared entries are acknowledged.
+
+## What remains
+
+A commit that no returning voter had stored, from the last 600 ms before it stopped, is replaced with only a warning.
+No tool lists or merges the lost writes.

@@ -33,7 +33,8 @@ The verdict is not stored. Polls derive it again after each start.
   report and followed the heartbeats as if all were well, and sent its split-off shard to another store. One test failed in 9 of 30 runs.
   A dropped message is now answered with a poll.
 - **"The side without a leader has diverged"** also described a voter of the serving side that had just been replaced. A replica that agrees with
-  a majority is now never the diverged one.
+  a majority is now never the diverged one. That agreement must be newer than the first contradiction: voters look compatible until
+  they apply the gap, and their old reports hid a divergence for 15 s.
 - **An append within the common prefix** was acknowledged up to the commit index, beyond the point where the histories part. This was a wrong
   guess at the first failure, but a real fault. Across a gap, only the compared entries are acknowledged.
 

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -25,6 +26,8 @@ const (
 type divergence struct {
 	// peers are the stores of the other history.
 	peers map[topology.StoreID]bool
+	// since is when the first of peers was found. An earlier sighting does not show that a voter agrees.
+	since clock.Instant
 	// isReported is true while the replica counts as diverged.
 	isReported bool
 }
@@ -84,16 +87,17 @@ func (g *group) contradictsState(other *ShardState) bool {
 // compareHistory records and returns whether the applied state of another store belongs to this replica's history.
 func (g *group) compareHistory(store topology.StoreID, state *ShardState) bool {
 	if g.contradictsState(state) {
-		g.divergence.addPeer(store)
+		g.addDivergedPeer(store)
 		return false
 	}
 	delete(g.divergence.peers, store)
 	return true
 }
 
-func (d *divergence) addPeer(store topology.StoreID) {
-	if d.peers == nil {
-		d.peers = make(map[topology.StoreID]bool)
+func (g *group) addDivergedPeer(store topology.StoreID) {
+	d := &g.divergence
+	if len(d.peers) == 0 {
+		d.peers, d.since = make(map[topology.StoreID]bool), g.store.now
 	}
 	d.peers[store] = true
 }
@@ -105,7 +109,7 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 		!failpoint.IsEnabled("ignore-divergence")
 	if isBelowCommit && (g.contradictsEntry(position{message.LogTerm, message.Index}) ||
 		slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return g.contradictsEntry(position{entry.Term, entry.Index}) })) {
-		g.divergence.addPeer(from)
+		g.addDivergedPeer(from)
 	}
 	if g.divergence.peers[from] {
 		g.sendPoll(from) // The sender may not know yet.
@@ -125,7 +129,7 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 // isExcluded is true on the side of a divergence that has neither a leader nor a majority.
 func (g *group) isExcluded() bool {
 	return len(g.divergence.peers) > 0 && g.leader == 0 &&
-		len(g.recovery.evidence.listSightedLogs(g.getFloorQuery())) < len(g.state.Shard.Voters)/2
+		len(g.recovery.evidence.listSightedLogs(g.getFloorQuery(), g.divergence.since)) < len(g.state.Shard.Voters)/2
 }
 
 // listAncestors returns the local replicas of the shards from which this one was split.
@@ -164,6 +168,8 @@ func (g *group) tickDivergence() {
 	d := &g.divergence
 	if len(d.peers) > 0 && g.isCurrent() {
 		maps.DeleteFunc(d.peers, func(store topology.StoreID, _ bool) bool { return !g.state.isMember(store) })
+	} else if len(d.peers) > 0 && g.node != nil {
+		g.refreshPolls()
 	}
 	// The delay outlasts an election on the side that has a majority.
 	leaderlessFor := g.store.now.Sub(max(g.election.lastContact, g.store.getRecoveryStart()))

@@ -161,10 +161,10 @@ func (e *floorEvidence) hasTimedOut(query floorQuery) bool {
 	return query.now.Sub(e.quorumSince) >= timeout || failpoint.IsEnabled("recovery-ignores-silent-voters")
 }
 
-// listSightedLogs returns the logs that voters have recently described as their own.
-func (e *floorEvidence) listSightedLogs(query floorQuery) (logs []position) {
+// listSightedLogs returns the logs that voters have recently described as their own, later than after.
+func (e *floorEvidence) listSightedLogs(query floorQuery, after clock.Instant) (logs []position) {
 	for store, sighting := range e.sightings {
-		if query.state.isVoter(store) && !query.hasExpired(sighting.time) {
+		if query.state.isVoter(store) && sighting.time > after && !query.hasExpired(sighting.time) {
 			logs = append(logs, sighting.last)
 		}
 	}
@@ -172,7 +172,7 @@ func (e *floorEvidence) listSightedLogs(query floorQuery) (logs []position) {
 }
 
 func (e *floorEvidence) findHighestSighting(query floorQuery) position {
-	return findHighestPosition(append(e.listSightedLogs(query), position{})...)
+	return findHighestPosition(append(e.listSightedLogs(query, 0), position{})...)
 }
 
 // findHighestReachable forgets the log of a voter that has fallen silent, because no candidate may ever

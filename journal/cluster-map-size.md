@@ -31,6 +31,8 @@ takes 34 bytes per page, so one command holds that of about 7 million shards.
   a version 1 controller, which could not have written it either, fails to decode the row.
 - **A map that changes during a transfer.** The source keeps no old pages. It answers with its new manifest, and the
   receiver keeps the pages that it has.
+- **The router.** A run with `-map-shards 62000` spent 60% of its CPU time in `loadDirectory`, which copied the route
+  table for each new shard. It now copies the table once per map.
 
 ## Tests
 

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -20,13 +22,15 @@ import (
 
 var mapShardCountFlag = flag.Int("map-shards", 7400, "number of shards in the test of a large cluster map")
 
-// reportLongKeyedShards sends the heartbeats of a node that leads shardCount shards with 1,024-byte keys, until the
-// controller has recorded them. They replace the object shards in the directory, and have no replicas.
+// reportLongKeyedShards sends the heartbeats of nodes that lead shardCount shards with 1,024-byte keys.
+// These replace the object shards in the directory, and have no replicas.
 func (c *testCluster) reportLongKeyedShards(shardCount int) {
 	encodeKey := func(index int) []byte {
 		return keys.EncodeObject(1, fmt.Sprintf("%08d", index)+strings.Repeat("k", 1016))
 	}
 	view := c.getView("a1")
+	// The heartbeats are concurrent, because the controller reports only those of the last 2.5 s.
+	var calls errgroup.Group
 	for start := 0; start < shardCount; start += 2000 {
 		request := &control.HeartbeatRequest{AcceptsPages: true, Registration: &control.Registration{
 			Name: fmt.Sprint("reporter", start), Zone: "a", Address: "absent", ProtocolVersion: topology.ProtocolVersion,
@@ -37,12 +41,14 @@ func (c *testCluster) reportLongKeyedShards(shardCount int) {
 				Voters: view.Snapshot().Shards[0].Voters,
 			}})
 		}
-		c.waitUntil(func() error {
+		sender := c.nodes[nineNodes[start%len(nineNodes)]].transport
+		calls.Go(func() error {
 			_, err := rpc.NewMethod[control.HeartbeatRequest, control.HeartbeatResponse](0x0401, rpc.ClassBulk).
-				Call(c.t.Context(), c.nodes["a1"].transport, view.GetAddress(view.GetLeaderHint(topology.RootShardID)), request)
+				Call(c.t.Context(), sender, view.GetAddress(view.GetLeaderHint(topology.RootShardID)), request)
 			return err
 		})
 	}
+	require.NoError(c.t, calls.Wait())
 }
 
 func (c *testCluster) waitForDirectory(expected []*topology.Shard) {
@@ -78,14 +84,10 @@ func TestLargeMapIsCommittedDistributedAndReloaded(t *testing.T) {
 		cluster.waitForDirectory(expected)
 		time.Sleep(time.Second)
 
-		// The gateway's registration was saved as a delta.
 		savedMap, err := cluster.nodes["b2"].loadMap()
 		require.NoError(t, err)
 		require.NotNil(t, savedMap.FindNodeByName("g1"))
 		require.True(t, slices.EqualFunc(expected, savedMap.Shards, (*topology.Shard).EqualVT))
-		baseMap := &topology.Map{}
-		require.NoError(t, readMessageFile(cluster.nodes["b2"].disks[0], mapFileName, baseMap))
-		require.Nil(t, baseMap.FindNodeByName("g1"))
 
 		// After this restart, only the root shard has the large map.
 		for _, running := range cluster.nodes {
@@ -100,4 +102,24 @@ func TestLargeMapIsCommittedDistributedAndReloaded(t *testing.T) {
 		}
 		cluster.waitForDirectory(expected)
 	})
+}
+
+func TestDiskCopyOfTheMapIsRarelyRewritten(t *testing.T) {
+	target := &nodeDisk{Disk: disk.NewMemory()}
+	n := &Node{disks: []*nodeDisk{target}}
+	expected := &topology.Map{FormatVersion: topology.MapFormatVersion, Shards: []*topology.Shard{{Id: 1, EndKey: make([]byte, 100*disk.Alignment)}}}
+	var saved mapCopy
+	baseVersions := map[uint64]bool{}
+	for range 150 {
+		expected = expected.CloneSharingShards()
+		expected.Version++
+		saved = n.updateMapCopy(target, saved, expected)
+		actual, err := n.loadMap()
+		require.NoError(t, err)
+		require.True(t, expected.EqualVT(actual))
+		base := &topology.Map{}
+		require.NoError(t, readMessageFile(target, mapFileName, base))
+		baseVersions[base.Version] = true
+	}
+	require.Len(t, baseVersions, 2)
 }

@@ -85,9 +85,10 @@ func (r *Router) loadDirectory() *routeTable {
 	defer r.mutex.Unlock()
 	table, snapshot := r.table.Load(), r.view.Snapshot()
 	if table.snapshot != snapshot {
-		table = &routeTable{snapshot, table.routes}
+		table = &routeTable{snapshot, slices.Clone(table.routes)}
 		for _, shard := range snapshot.Shards {
-			table.routes = r.addShardLocked(table.routes, shard)
+			first, end, replacements := r.addShardLocked(table.routes, shard)
+			table.routes = slices.Replace(table.routes, first, end, replacements...)
 		}
 		r.table.Store(table)
 	}
@@ -102,8 +103,11 @@ func (r *Router) Observe(hint *Hint) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	table := r.table.Load()
-	routes := r.addShardLocked(table.routes, hint.Shard)
-	r.table.Store(&routeTable{table.snapshot, routes})
+	routes := table.routes
+	if first, end, replacements := r.addShardLocked(routes, hint.Shard); replacements != nil {
+		routes = slices.Concat(routes[:first], replacements, routes[end:])
+		r.table.Store(&routeTable{table.snapshot, routes})
+	}
 	first, end := findOverlap(routes, GetSpan(hint.Shard))
 	for _, route := range routes[first:end] {
 		if route.shard.Load().Id == hint.Shard.Id {
@@ -125,27 +129,26 @@ func findOverlap(routes []*Route, span keys.Span) (first, end int) {
 	return first, end
 }
 
-// addShardLocked returns routes with shard in place of the older descriptors that it overlaps. The
+// addShardLocked returns the replacements of routes[first:end], the older descriptors that shard overlaps. The
 // rest of a route that shard covers in part keeps the old descriptor: after a split, its voters
 // also hold the other half, and their hints describe it.
-func (r *Router) addShardLocked(routes []*Route, shard *topology.Shard) []*Route {
+func (r *Router) addShardLocked(routes []*Route, shard *topology.Shard) (first, end int, replacements []*Route) {
 	span := GetSpan(shard)
-	first, end := findOverlap(routes, span)
+	first, end = findOverlap(routes, span)
 	isCurrent := func(route *Route) bool {
 		known := route.shard.Load()
 		return known.Id != 0 && known.Generation >= shard.Generation
 	}
 	if span.IsEmpty() || slices.ContainsFunc(routes[first:end], isCurrent) {
-		return routes
+		return 0, 0, nil
 	}
 	shard = shard.CloneVT() // A hint aliases its whole receive buffer.
 	span = GetSpan(shard)
 	left, right := routes[first], routes[end-1]
 	if left.shard.Load().Id == shard.Id && bytes.Equal(left.Span.Start, span.Start) && bytes.Equal(left.Span.End, span.End) {
 		left.setShardLocked(shard)
-		return routes
+		return 0, 0, nil
 	}
-	var replacements []*Route
 	if !bytes.Equal(left.Span.Start, span.Start) {
 		replacements = append(replacements, left.narrowTo(keys.Span{Start: left.Span.Start, End: span.Start}))
 	}
@@ -156,7 +159,7 @@ func (r *Router) addShardLocked(routes []*Route, shard *topology.Shard) []*Route
 	for _, route := range routes[first:end] {
 		route.leader.Load().cancel()
 	}
-	return slices.Concat(routes[:first], replacements, routes[end:])
+	return first, end, replacements
 }
 
 // Call runs attempt against the presumed leader for key until it returns nil or ctx ends. The

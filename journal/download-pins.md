@@ -41,3 +41,5 @@ server now tries the write once more, and continues if the socket has taken 4 Ki
 
 Tests: `TestDownloadOutlastsItsBucketTheTableLeaderAndItsDisks`, `TestBodyOfSeveralWindowsNeedsNoLayoutRowsAfterItBegins`,
 `TestBodyResumesAfterAnOutage`, `TestWriteTimesOutOnlyWithoutProgress`.
+The first of these failed with `-race -cpu 1`. It expected the first extent to be freed after the first segment, but one
+batch had put two segments there, so the pin was rightly kept. It now reads through the last segment of that extent.

@@ -45,6 +45,13 @@ func TestDownloadOutlastsItsBucketTheTableLeaderAndItsDisks(t *testing.T) {
 		require.NoError(t, err)
 		segments := record.Parts[0].Segments
 		first, last := segments[0], segments[len(segments)-1]
+		// One batch can take several segments, so first becomes the final segment of the first extent.
+		for _, segment := range segments {
+			if segment.ExtentId == first.ExtentId {
+				first = segment
+			}
+		}
+		require.NotEqual(t, first.ExtentId, last.ExtentId)
 		waitUntilDeleted := func(segment *extent.Segment) {
 			cluster.waitUntil(func() error {
 				if _, err := table.GetExtent(ctx, extent.ID(segment.ExtentId)); !errors.Is(err, extent.ErrNotFound) {
@@ -58,7 +65,7 @@ func TestDownloadOutlastsItsBucketTheTableLeaderAndItsDisks(t *testing.T) {
 		require.NoError(t, err)
 		defer output.Body.Close()
 		var actual bytes.Buffer
-		_, err = io.CopyN(&actual, output.Body, int64(first.Length))
+		_, err = io.CopyN(&actual, output.Body, int64(first.Start)+int64(first.Length))
 		require.NoError(t, err)
 		require.NoError(t, cluster.putObject("b1", "bucket", "key", "newer"))
 		require.NoError(t, objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "key"}))

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -38,8 +39,10 @@ type LostShard struct {
 	MayLoseWrites     bool    `json:"may_lose_writes"`
 	LastIndex         uint64  `json:"last_index"`
 	LeaderlessSeconds float64 `json:"leaderless_seconds"`
-	IsRebuilt         bool    `json:"is_rebuilt"`
-	Error             string  `json:"error,omitempty"`
+	// IsInterrupted is true if an earlier rebuild has fenced some voters and has not finished.
+	IsInterrupted bool   `json:"is_interrupted"`
+	IsRebuilt     bool   `json:"is_rebuilt"`
+	Error         string `json:"error,omitempty"`
 }
 
 func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([]LostShard, error) {
@@ -61,7 +64,8 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 	for _, lost := range journal.RebuildLostShards(ctx, recoverer.Transport, recoverer.View, mayRebuild) {
 		shard := LostShard{
 			ID: lost.Shard.Id, VoterCount: len(lost.Shard.Voters), Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters),
-			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(), IsRebuilt: lost.IsRebuilt,
+			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
+			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt,
 		}
 		if lost.Err != nil {
 			shard.Error = lost.Err.Error()
@@ -69,6 +73,16 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		shards = append(shards, shard)
 	}
 	return shards, nil
+}
+
+// reportForkedShards asks all stores, because the other group of a forked shard may have its own controller.
+func (s *Status) reportForkedShards(ctx context.Context, recoverer Recoverer, clusterMap *topology.Map) {
+	if !slices.ContainsFunc(clusterMap.Shards, func(shard *topology.Shard) bool { return shard.Generation > journal.RebuildGenerationStep }) {
+		return
+	}
+	if forked := journal.SurveyCluster(ctx, recoverer.Transport, recoverer.View).ListForkedShards(); len(forked) > 0 {
+		s.addProblem("shards that two groups serve since 'tyto recover --accept-data-loss': %v (stop the nodes of one group)", forked)
+	}
 }
 
 // Recover lists the lost shards, and rebuilds those that options allows.

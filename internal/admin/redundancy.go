@@ -37,13 +37,14 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 		return nil, err
 	}
 	status := BuildStatus(reports)
+	recoverer, err := backend.GetRecoverer()
+	if err != nil {
+		return nil, err
+	}
 	if status.Healthy {
-		recoverer, err := backend.GetRecoverer()
-		if err != nil {
-			return nil, err
-		}
 		status.confirmVoters(ctx, recoverer, reports.Map)
 	}
+	status.reportForkedShards(ctx, recoverer, reports.Map)
 	summary, err := getSummary(ctx, backend, reports)
 	if err != nil {
 		status.Problems = append(status.Problems, strings.Split(err.Error(), "\n")...)

@@ -21,7 +21,8 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Rebuild the shards whose majority is lost for good",
 		Long: "Lists the shards that have too few reachable voters to elect a leader. With --confirm, rebuilds\n" +
 			"each from its most current survivor. A shard heals by itself when its voters return, so confirm\n" +
-			"only if they never will, and only after making sure that they are not running behind a partition.",
+			"only if they will not return soon. Before --accept-data-loss, make sure that they are not running\n" +
+			"behind a partition.",
 		Args: cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
 			shards, err := client.Recover(command.Context(), options)
@@ -49,12 +50,16 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 	}
 	for _, shard := range shards {
 		fmt.Fprintf(output, "Shard %d: %d of %d voters are reachable (%s).\n", shard.ID, len(shard.Survivors), shard.VoterCount, strings.Join(shard.Survivors, ", "))
+		if shard.IsInterrupted {
+			fmt.Fprintln(output, "  An earlier rebuild has not finished.")
+		}
 		switch {
 		case len(shard.Survivors) == 0:
 			fmt.Fprintln(output, "  It cannot be rebuilt until one of them returns.")
 		case shard.MayLoseWrites:
 			fmt.Fprintf(output, "  Writes after log entry %d may be missing. A survivor last heard from a leader, or restarted, %.0f s ago.\n",
 				shard.LastIndex, shard.LeaderlessSeconds)
+			fmt.Fprintln(output, "  A voter that returns with such writes after a rebuild keeps them, and is reported as diverged.")
 		default:
 			fmt.Fprintln(output, "  The survivors hold every acknowledged write.")
 		}

@@ -17,9 +17,8 @@ const (
 )
 
 // isRootRebuiltSince reports whether root, which may be nil, results from a rebuild that clusterMap predates.
-// The step may have been taken from a somewhat older generation than the map's.
 func isRootRebuiltSince(clusterMap *topology.Map, root *topology.Shard) bool {
-	return root.GetGeneration() >= clusterMap.Shards[0].Generation+journal.RebuildGenerationStep/2
+	return journal.IsRebuiltSince(clusterMap.Shards[0], root)
 }
 
 // fetchNewestMap installs the newest map of any reachable node in the view.

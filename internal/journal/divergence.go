@@ -126,10 +126,10 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 	return false
 }
 
-// isExcluded is true on the side of a divergence that has neither a leader nor a majority.
+// isExcluded is true on the side of a divergence that has neither a leader nor a majority, or that a rebuild has left out.
 func (g *group) isExcluded() bool {
-	return len(g.divergence.peers) > 0 && g.leader == 0 &&
-		len(g.recovery.evidence.listSightedLogs(g.getFloorQuery(), g.divergence.since)) < len(g.state.Shard.Voters)/2
+	return len(g.divergence.peers) > 0 && g.leader == 0 && (g.store.now < g.supersededUntil ||
+		len(g.recovery.evidence.listSightedLogs(g.getFloorQuery(), g.divergence.since)) < len(g.state.Shard.Voters)/2)
 }
 
 // listAncestors returns the local replicas of the shards from which this one was split.
@@ -161,7 +161,7 @@ func (g *group) isCurrent() bool { return g.leader != 0 && g.log.getLast().term 
 // After a merge it would have nothing to compare its replica with, and would delete it.
 func (g *group) hasUnreplicatedTermGap() bool {
 	gaps := g.state.TermGaps
-	return len(gaps) > 0 && g.replicatedIndex <= gaps[len(gaps)-1].LastIndex
+	return len(gaps) > 0 && g.replicatedIndex <= gaps[len(gaps)-1].LastIndex && !gaps[len(gaps)-1].isFromRebuild()
 }
 
 func (g *group) tickDivergence() {

@@ -59,6 +59,8 @@ type group struct {
 	needsSnapshot bool
 	// A frozen shard offers itself to its neighbor no earlier than offerAfter.
 	offerAfter clock.Instant
+	// Until supersededUntil the replica is passive, because a rebuild has excluded it.
+	supersededUntil clock.Instant
 
 	// The worker's tasks.
 	applyQueue      []*raftpb.Entry
@@ -130,6 +132,7 @@ func (g *group) closeNode() {
 }
 
 func (g *group) tick(pause time.Duration) {
+	g.checkDirectoryForRebuild()
 	g.election.extendDeadlines(pause)
 	if g.leadership != nil {
 		g.leadership.quorumDeadline = g.leadership.quorumDeadline.Add(pause)
@@ -203,6 +206,9 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 		if message.Kind == Kind_KIND_POLL {
 			g.store.send(from, &Message{ShardId: g.id, Kind: Kind_KIND_OPENING})
 		}
+		return
+	}
+	if !g.acceptAcrossRebuild(from, message) {
 		return
 	}
 	switch message.Kind {

@@ -1,16 +1,13 @@
 package journal
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -32,8 +29,11 @@ type LostShard struct {
 	Survivors []topology.StoreID
 	// LastIndex is the end of the most current log. Later entries are lost.
 	LastIndex uint64
-	// MayLoseWrites is false if the survivors include a member of every majority.
+	// MayLoseWrites is false if a majority of the voters survives, and a majority of the new voters of
+	// each interrupted rebuild is reachable.
 	MayLoseWrites bool
+	// IsInterrupted is true if an earlier rebuild has fenced a store, and no reachable store has its result.
+	IsInterrupted bool
 	// LeaderlessFor is the time since a survivor last heard from a leader or started.
 	LeaderlessFor time.Duration
 	// NewVoters are the survivors, and further reachable stores up to three in each zone.
@@ -45,12 +45,10 @@ type LostShard struct {
 	newest, next *ShardState
 	// maxLeaderlessFor is the maximum over the survivors, where LeaderlessFor is the minimum.
 	maxLeaderlessFor time.Duration
-}
-
-// surveyedReplica is one store's answer about one shard.
-type surveyedReplica struct {
-	*ReplicaSurvey
-	store topology.StoreID
+	// lastRebuildNumber is the highest number that a reachable store has seen.
+	lastRebuildNumber uint64
+	// storesToFence is sorted. outdatedStores are those of them whose build has no fences.
+	storesToFence, outdatedStores []topology.StoreID
 }
 
 // FindLostShards asks every node of view for its replicas. It needs no leader and changes nothing.
@@ -59,7 +57,7 @@ func FindLostShards(ctx context.Context, transport *rpc.Transport, view *topolog
 }
 
 func (l LostShard) isTooRecent() bool {
-	return len(l.Survivors) > 0 && l.LeaderlessFor < LostShardDelay
+	return len(l.Survivors) > 0 && l.LeaderlessFor < LostShardDelay && !l.IsInterrupted
 }
 
 // RebuildLostShards rebuilds the lost shards that mayRebuild accepts, and returns the last outcome for each
@@ -106,87 +104,74 @@ func waitForLostShards(ctx context.Context, transport *rpc.Transport, view *topo
 	}
 }
 
-// findLeaderlessShards returns the shards without a leader that have too few reachable voters to elect one.
+// findLeaderlessShards returns the shards without a leader that have too few reachable voters to elect one,
+// and those with an interrupted rebuild.
 func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
-	stores, replicas := surveyStores(ctx, transport, view)
-	clusterMap := view.Snapshot()
-	newest := make(map[topology.ShardID]*ShardState)
-	for _, shard := range clusterMap.Shards {
-		newest[shard.Id] = &ShardState{Shard: shard}
-	}
-	for id, surveys := range replicas {
-		for _, survey := range surveys {
-			if survey.State.Shard.Generation >= newest[id].GetShard().GetGeneration() {
-				newest[id] = survey.State
-			}
-		}
-	}
-	states := slices.SortedFunc(maps.Values(newest), func(first, second *ShardState) int {
-		return bytes.Compare(first.Shard.StartKey, second.Shard.StartKey)
-	})
-	states = slices.DeleteFunc(slices.Clone(states), func(state *ShardState) bool {
-		return slices.ContainsFunc(states, func(other *ShardState) bool { return isMergedInto(state.Shard, other.Shard) })
-	})
+	survey := SurveyCluster(ctx, transport, view)
 	var lost []LostShard
-	for index, state := range states {
-		shard, isLost := assessShard(state, replicas[state.Shard.Id])
+	for index, state := range survey.states {
+		shard, isLost := survey.assessShard(state)
 		// A frozen shard needs no majority to be absorbed, but still bounds its left neighbor.
-		if !isLost || state.IsFrozen {
+		if !isLost || state.IsFrozen && !state.isTentative() {
 			continue
 		}
-		if shard.newest = state; index+1 < len(states) {
-			shard.next = states[index+1]
+		if index+1 < len(survey.states) {
+			shard.next = survey.states[index+1]
 		}
 		if len(shard.Survivors) > 0 {
-			shard.NewVoters = chooseVoters(clusterMap, slices.Concat(shard.Survivors, stores))
+			shard.NewVoters = chooseVoters(view.Snapshot(), slices.Concat(shard.Survivors, survey.stores))
 		}
 		lost = append(lost, shard)
 	}
 	return lost
 }
 
-func surveyStores(ctx context.Context, transport *rpc.Transport, view *topology.View) ([]topology.StoreID, map[topology.ShardID][]surveyedReplica) {
-	var stores []topology.StoreID
-	replicas := make(map[topology.ShardID][]surveyedReplica)
-	for _, response := range SurveyNodes(ctx, transport, view, view.Snapshot().Nodes) {
-		// A node that does not answer is no survivor. A node can answer twice, if it now has the former address of another.
-		if response == nil || slices.Contains(stores, response.Store) {
-			continue
-		}
-		stores = append(stores, response.Store)
-		for _, survey := range response.Replicas {
-			id := survey.State.Shard.Id
-			replicas[id] = append(replicas[id], surveyedReplica{survey, response.Store})
-		}
+func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost bool) {
+	var finishedNumber uint64 // state lacks it if it is from the directory.
+	for _, survey := range c.replicas[state.Shard.Id] {
+		finishedNumber = max(finishedNumber, survey.State.getRebuildNumber())
 	}
-	return stores, replicas
-}
-
-func assessShard(state *ShardState, surveys []surveyedReplica) (shard LostShard, isLost bool) {
-	shard.Shard = state.Shard
-	surveys = slices.DeleteFunc(surveys, func(survey surveyedReplica) bool { return !state.isVoter(survey.store) })
+	shard = LostShard{Shard: state.Shard, newest: state, lastRebuildNumber: finishedNumber}
+	surveys := slices.DeleteFunc(slices.Clone(c.replicas[state.Shard.Id]), func(survey surveyedReplica) bool { return !state.isVoter(survey.store) })
 	slices.SortStableFunc(surveys, func(first, second surveyedReplica) int {
 		return comparePositions(position{second.LastTerm, second.LastIndex}, position{first.LastTerm, first.LastIndex})
 	})
 	for index, survey := range surveys {
 		leaderlessFor := time.Duration(survey.LeaderlessNanoseconds)
-		if leaderlessFor == 0 {
-			return shard, false
-		}
 		if index == 0 {
-			shard.LastIndex = survey.LastIndex
+			shard.LastIndex, shard.LeaderlessFor = survey.LastIndex, leaderlessFor
 		}
 		shard.Survivors = append(shard.Survivors, survey.store)
-		shard.LeaderlessFor = min(cmp.Or(shard.LeaderlessFor, leaderlessFor), leaderlessFor)
+		shard.LeaderlessFor = min(shard.LeaderlessFor, leaderlessFor)
 		shard.maxLeaderlessFor = max(shard.maxLeaderlessFor, leaderlessFor)
+		// Rounding leaves at least half a step between this term and that of the next rebuild.
+		shard.lastRebuildNumber = max(shard.lastRebuildNumber, (survey.Term+rebuildTermStep/2)/rebuildTermStep)
 	}
 	for _, voters := range [][]topology.StoreID{state.Shard.Voters, state.OutgoingVoters} {
-		count := len(slices.DeleteFunc(slices.Clone(voters), func(voter topology.StoreID) bool { return !slices.Contains(shard.Survivors, voter) }))
+		count := len(intersectStores(voters, shard.Survivors))
 		// A bare majority is lost too, once one of it has restarted (I3). So is an only voter, which has none to poll.
 		isLost = isLost || count < len(voters) && count <= len(voters)/2+1 || len(state.Shard.Voters) == 1
-		shard.MayLoseWrites = shard.MayLoseWrites || 2*count < len(voters)
+		shard.MayLoseWrites = shard.MayLoseWrites || len(voters) > 0 && 2*count <= len(voters)
 	}
-	return shard, isLost
+	shard.storesToFence = slices.Clone(shard.Survivors)
+	for _, fence := range c.fences[state.Shard.Id] {
+		if fence.Number <= finishedNumber {
+			continue
+		}
+		// The unreachable voters of that rebuild may have received its result, and may serve it.
+		reachable := intersectStores(fence.Voters, c.stores)
+		shard.MayLoseWrites = shard.MayLoseWrites || 2*len(reachable) <= len(fence.Voters) && !failpoint.IsEnabled("ignore-interrupted-rebuild")
+		shard.storesToFence = append(shard.storesToFence, reachable...)
+		shard.IsInterrupted, shard.lastRebuildNumber = true, max(shard.lastRebuildNumber, fence.Number)
+	}
+	slices.Sort(shard.storesToFence)
+	shard.storesToFence = slices.Compact(shard.storesToFence)
+	shard.outdatedStores = intersectStores(shard.storesToFence, c.outdatedStores)
+	return shard, shard.IsInterrupted || isLost && !c.hasLeader(state)
+}
+
+func intersectStores(first, second []topology.StoreID) []topology.StoreID {
+	return slices.DeleteFunc(slices.Clone(first), func(store topology.StoreID) bool { return !slices.Contains(second, store) })
 }
 
 // chooseVoters returns the first candidates that I1 admits.
@@ -202,17 +187,5 @@ func chooseVoters(clusterMap *topology.Snapshot, candidates []topology.StoreID) 
 	return voters
 }
 
-// Rebuild replaces the shard's membership with NewVoters and its contents with those of the first
-// survivor. It is safe only if the other voters are gone for good: a majority of them that still runs,
-// cut off from the survivors, would go on serving its own contents.
-func (l LostShard) Rebuild(ctx context.Context, transport *rpc.Transport, view *topology.View) error {
-	if len(l.Survivors) == 0 {
-		return errors.New("journal: no replica of the shard is reachable")
-	}
-	request := &RebuildRequest{ToStore: l.Survivors[0], ShardId: l.Shard.Id, Voters: l.NewVoters, Newest: l.newest, Next: l.next}
-	address := view.GetAddress(topology.GetStoreNode(request.ToStore))
-	if _, err := rebuildMethod.Call(ctx, transport, address, request); err != nil {
-		return fmt.Errorf("rebuild shard %d: %w", l.Shard.Id, err)
-	}
-	return nil
-}
+// HasVoter also counts the outgoing voters of a joint configuration.
+func (l LostShard) HasVoter(store topology.StoreID) bool { return l.newest.isVoter(store) }

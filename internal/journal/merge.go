@@ -134,7 +134,7 @@ func (g *group) tickMerge() {
 	if listed := store.config.View.Snapshot().FindShard(shard.StartKey); isMergedInto(shard, listed) && g.areAncestorsCurrent() {
 		g.removeIfMerged(listed)
 	}
-	if !g.state.IsFrozen || g.node == nil {
+	if !g.state.IsFrozen || g.node == nil || g.state.isTentative() {
 		return
 	}
 	// The leader offers at once. The others do so later, in case the shard has no leader any more.
@@ -224,7 +224,7 @@ func (s *Store) handleMerge(ctx context.Context, _ rpc.Peer, request *MergeReque
 	response := &MergeResponse{}
 	findNeighbor := func() {
 		for _, g := range s.groups {
-			if isMergedInto(right.Shard, g.state.Shard) {
+			if isMergedInto(right.Shard, g.state.Shard) && !g.state.isTentative() {
 				response.Successor = g.state.Shard
 			} else if g.state.isLeftOf(right) && g.leadership != nil && g.replica != nil {
 				left, response.IsLeader = g.replica, true

@@ -16,6 +16,7 @@ var (
 	mergeMethod    = rpc.NewMethod[MergeRequest, MergeResponse](0x0103, rpc.ClassBulk)
 	surveyMethod   = rpc.NewMethod[rpc.Empty, SurveyResponse](0x0104, rpc.ClassControl)
 	rebuildMethod  = rpc.NewMethod[RebuildRequest, rpc.Empty](0x0105, rpc.ClassControl)
+	fenceMethod    = rpc.NewMethod[FenceRequest, SurveyResponse](0x010A, rpc.ClassControl)
 )
 
 // outbox collects the messages of one update, in one envelope per destination.

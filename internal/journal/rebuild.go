@@ -10,18 +10,29 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // A rebuild advances the generation, the term and the index far beyond what a lost voter can hold, so
-// that one that returns is removed or overwritten.
+// that one that returns is removed or overwritten. The rebuilds of a shard are numbered, and number n
+// starts at term n*rebuildTermStep and index n*rebuildIndexStep.
 const (
 	// RebuildGenerationStep is the least by which a rebuild raises the generation of a shard.
 	RebuildGenerationStep = 1 << 10
 	rebuildTermStep       = 1 << 20
 	rebuildIndexStep      = 1 << 40
 )
+
+// getRebuildNumber returns the number of the last rebuild from which s descends, or 0.
+func (s *ShardState) getRebuildNumber() uint64 { return s.GetAppliedIndex() / rebuildIndexStep }
+
+// isTentative reports whether s is the result of a rebuild whose voters have committed nothing yet. If
+// its origin fails, a rebuild from another survivor may replace it, so nothing is deleted because of it.
+func (s *ShardState) isTentative() bool {
+	return s.getRebuildNumber() > 0 && s.AppliedIndex%rebuildIndexStep == 0
+}
 
 type rebuildTask struct {
 	request *RebuildRequest
@@ -41,16 +52,19 @@ func (s *Store) handleRebuild(ctx context.Context, _ rpc.Peer, request *RebuildR
 	defer context.AfterFunc(s.ctx, cancel)()
 	var task *rebuildTask
 	s.update(func() {
-		// A duplicate of the request finds that the shard has a leader, or rebuilds the same contents.
+		// A duplicate of the request finds that the replica is no longer fenced.
 		g := s.groups[request.ShardId]
-		if g != nil && g.isIdle() && g.leadership == nil && s.now.Sub(g.election.lastHeard) > g.getTiming().RecoveryWait {
+		if g == nil || !g.isIdle() {
+			return
+		}
+		if s.isFenced(g.state) && s.getLastFence(g.id).Number == request.Number || failpoint.IsEnabled("rebuild-without-fence") && !g.hasRecentLeader() {
 			task = &rebuildTask{request: request, done: make(chan struct{})}
 			g.rebuild = task
 			signal(g.wake)
 		}
 	})
 	if task == nil {
-		return nil, fmt.Errorf("%w: shard %d is absent, changing or has a leader", ErrBusy, request.ShardId)
+		return nil, fmt.Errorf("%w: shard %d is absent, changing or not fenced for rebuild %d", ErrBusy, request.ShardId, request.Number)
 	}
 	select {
 	case <-task.done:
@@ -79,13 +93,11 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	g, store := w.group, w.group.store
 	defer close(task.done)
 	var entries []*raftpb.Entry
-	var term uint64
 	isRunning := store.update(func() {
 		g.closeNode()
 		for index := g.state.AppliedIndex + 1; index <= g.log.getLast().index; index++ {
 			entries = append(entries, g.log.getSlot(index).entry)
 		}
-		term = g.log.term
 	})
 	if err := w.applyEntries(entries); err != nil || !isRunning {
 		return err
@@ -94,8 +106,10 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	previous, state := g.state, g.state.CloneVT()
 	state.correctRange(task.request.Newest, task.request.Next)
 	state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
-	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) + RebuildGenerationStep
-	state.AppliedTerm, state.AppliedIndex = term+rebuildTermStep, state.AppliedIndex+rebuildIndexStep
+	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) +
+		(task.request.Number-previous.getRebuildNumber())*RebuildGenerationStep
+	state.AppliedTerm, state.AppliedIndex = task.request.Number*rebuildTermStep, task.request.Number*rebuildIndexStep
+	state.recordRebuildGap(previous)
 	isExtended := endsBefore(previous.Shard, state.Shard)
 	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state.Shard)); !task.isRebuilt {
 		state = previous
@@ -123,6 +137,16 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	})
 	return w.openMachine()
 }
+
+// recordRebuildGap makes a former voter that has committed entries after origin count as diverged, so that it
+// keeps them. The gap ends before the terms of interrupted rebuilds, whose results s replaces.
+func (s *ShardState) recordRebuildGap(origin *ShardState) {
+	if !failpoint.IsEnabled("rebuild-discards-committed-entries") && !failpoint.IsEnabled("rebuild-without-fence") {
+		s.TermGaps = origin.extendTermGaps((origin.AppliedTerm/rebuildTermStep + 1) * rebuildTermStep)
+	}
+}
+
+func (g *TermGap) isFromRebuild() bool { return g.NextTerm%rebuildTermStep == 0 }
 
 // correctRange moves the end of the range to where the splits and merges that s has missed left it, so
 // that every key has exactly one shard. newest and next may be nil.

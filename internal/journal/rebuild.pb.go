@@ -26,9 +26,13 @@ type SurveyResponse struct {
 	Store    uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
 	Replicas []*ReplicaSurvey       `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// True for RecoveryWait after the store has started (I3).
-	IsPassive     bool `protobuf:"varint,3,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPassive bool `protobuf:"varint,3,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
+	// The fences of the rebuilds whose result the store has not received.
+	Fences []*RebuildFence `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
+	// False for a build of protocol version 1.
+	SupportsFences bool `protobuf:"varint,11,opt,name=supports_fences,json=supportsFences,proto3" json:"supports_fences,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -78,6 +82,20 @@ func (x *SurveyResponse) GetReplicas() []*ReplicaSurvey {
 func (x *SurveyResponse) GetIsPassive() bool {
 	if x != nil {
 		return x.IsPassive
+	}
+	return false
+}
+
+func (x *SurveyResponse) GetFences() []*RebuildFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetSupportsFences() bool {
+	if x != nil {
+		return x.SupportsFences
 	}
 	return false
 }
@@ -167,8 +185,10 @@ type RebuildRequest struct {
 	Voters  []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// The replica may have missed splits and merges. These are the newest known states of the next shard
 	// in key order, if there is one, and of the shard itself.
-	Next          *ShardState `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
-	Newest        *ShardState `protobuf:"bytes,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	Next   *ShardState `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	Newest *ShardState `protobuf:"bytes,5,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The number of the rebuild, which must be that of the store's highest fence.
+	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -238,29 +258,195 @@ func (x *RebuildRequest) GetNewest() *ShardState {
 	return nil
 }
 
+func (x *RebuildRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// RebuildFence is a store's durable promise to take part in no Raft group of the shard that precedes
+// the rebuild with this number.
+type RebuildFence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Number  uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Distinguishes a duplicate request from another rebuild that chose the same number.
+	Nonce uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The membership that the rebuild creates.
+	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuildFence) Reset() {
+	*x = RebuildFence{}
+	mi := &file_internal_journal_rebuild_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildFence) ProtoMessage() {}
+
+func (x *RebuildFence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_rebuild_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildFence.ProtoReflect.Descriptor instead.
+func (*RebuildFence) Descriptor() ([]byte, []int) {
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RebuildFence) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *RebuildFence) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RebuildFence) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RebuildFence) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+// FenceRequest is answered with a SurveyResponse for the fenced shard.
+type FenceRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ToStore uint64                 `protobuf:"varint,1,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
+	Fence   *RebuildFence          `protobuf:"bytes,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The newest generation of the shard that the sender knows.
+	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Set for the first fence of a shard, before which the rebuild can still be omitted.
+	RequiresNoLeader bool `protobuf:"varint,4,opt,name=requires_no_leader,json=requiresNoLeader,proto3" json:"requires_no_leader,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *FenceRequest) Reset() {
+	*x = FenceRequest{}
+	mi := &file_internal_journal_rebuild_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceRequest) ProtoMessage() {}
+
+func (x *FenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_rebuild_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
+func (*FenceRequest) Descriptor() ([]byte, []int) {
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FenceRequest) GetToStore() uint64 {
+	if x != nil {
+		return x.ToStore
+	}
+	return 0
+}
+
+func (x *FenceRequest) GetFence() *RebuildFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *FenceRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *FenceRequest) GetRequiresNoLeader() bool {
+	if x != nil {
+		return x.RequiresNoLeader
+	}
+	return false
+}
+
 var File_internal_journal_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"~\n" +
+	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"\xdb\x01\n" +
 	"\x0eSurveyResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\x12\x1d\n" +
 	"\n" +
-	"is_passive\x18\x03 \x01(\bR\tisPassive\"\xc6\x01\n" +
+	"is_passive\x18\x03 \x01(\bR\tisPassive\x122\n" +
+	"\x06fences\x18\n" +
+	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
+	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\"\xc6\x01\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x125\n" +
-	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\"\xbe\x01\n" +
+	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\"\xd6\x01\n" +
 	"\x0eRebuildRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12,\n" +
 	"\x04next\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\x04next\x120\n" +
-	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newestB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newest\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\"o\n" +
+	"\fRebuildFence\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\"\xa9\x01\n" +
+	"\fFenceRequest\x12\x19\n" +
+	"\bto_store\x18\x01 \x01(\x04R\atoStore\x120\n" +
+	"\x05fence\x18\x02 \x01(\v2\x1a.tyto.journal.RebuildFenceR\x05fence\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12,\n" +
+	"\x12requires_no_leader\x18\x04 \x01(\bR\x10requiresNoLeaderB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_rebuild_proto_rawDescOnce sync.Once
@@ -274,23 +460,27 @@ func file_internal_journal_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_journal_rebuild_proto_rawDescData
 }
 
-var file_internal_journal_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_journal_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_journal_rebuild_proto_goTypes = []any{
 	(*SurveyResponse)(nil), // 0: tyto.journal.SurveyResponse
 	(*ReplicaSurvey)(nil),  // 1: tyto.journal.ReplicaSurvey
 	(*RebuildRequest)(nil), // 2: tyto.journal.RebuildRequest
-	(*ShardState)(nil),     // 3: tyto.journal.ShardState
+	(*RebuildFence)(nil),   // 3: tyto.journal.RebuildFence
+	(*FenceRequest)(nil),   // 4: tyto.journal.FenceRequest
+	(*ShardState)(nil),     // 5: tyto.journal.ShardState
 }
 var file_internal_journal_rebuild_proto_depIdxs = []int32{
 	1, // 0: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
-	3, // 1: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	3, // 2: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
-	3, // 3: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: tyto.journal.SurveyResponse.fences:type_name -> tyto.journal.RebuildFence
+	5, // 2: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
+	5, // 3: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
+	5, // 4: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
+	3, // 5: tyto.journal.FenceRequest.fence:type_name -> tyto.journal.RebuildFence
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_rebuild_proto_init() }
@@ -305,7 +495,7 @@ func file_internal_journal_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_rebuild_proto_rawDesc), len(file_internal_journal_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

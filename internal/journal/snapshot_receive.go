@@ -99,6 +99,8 @@ func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSn
 			err = fmt.Errorf("journal: the snapshot of shard %d contradicts the committed entries of store %d", g.id, store.ID())
 		case g != nil && g.state.AppliedIndex >= state.AppliedIndex:
 			isInstalled = true
+		case store.isFenced(state):
+			err = fmt.Errorf("%w: the snapshot of shard %d precedes a rebuild", ErrBusy, state.Shard.Id)
 		case overlap != nil:
 			// That replica has yet to apply a split, or to learn of its removal.
 			overlap.removeIfMerged(state.Shard)

@@ -58,6 +58,8 @@ type Store struct {
 	now clock.Instant
 	// groups own disjoint ranges.
 	groups map[topology.ShardID]*group
+	// fences holds each shard's rebuild fences, in ascending order of their numbers.
+	fences map[topology.ShardID][]*RebuildFence
 	// removedFloors keeps the recovery floor of each replica removed since the start, for its splits.
 	removedFloors map[topology.ShardID]position
 	// tombstones has the generation of each tombstone in the database.
@@ -138,6 +140,9 @@ func (s *Store) start() error {
 	if s.snapshots, err = newSnapshotReceiver(s); err != nil {
 		return err
 	}
+	if err := s.startFences(); err != nil {
+		return err
+	}
 	var groups []*group
 	s.update(func() {
 		for shard, state := range states {
@@ -152,6 +157,7 @@ func (s *Store) start() error {
 	snapshotMethod.Handle(s.config.Transport, s.snapshots.handleRequest)
 	mergeMethod.Handle(s.config.Transport, s.handleMerge)
 	surveyMethod.Handle(s.config.Transport, s.handleSurvey)
+	fenceMethod.Handle(s.config.Transport, s.handleFence)
 	rebuildMethod.Handle(s.config.Transport, s.handleRebuild)
 	return s.openGroups(groups)
 }

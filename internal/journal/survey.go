@@ -27,23 +27,33 @@ func SurveyNodes(ctx context.Context, transport *rpc.Transport, view *topology.V
 }
 
 func (s *Store) handleSurvey(context.Context, rpc.Peer, *rpc.Empty) (*SurveyResponse, error) {
-	response := &SurveyResponse{Store: s.ID()}
+	response := &SurveyResponse{Store: s.ID(), SupportsFences: true}
 	isRunning := s.update(func() {
 		response.IsPassive = s.now < s.getRecoveryStart()
 		for _, g := range s.groups {
-			if g.state.AppliedIndex == 0 || !g.isMember() {
-				continue
-			}
-			last := g.log.getLast()
-			survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
-			if g.leadership == nil {
-				survey.LeaderlessNanoseconds = int64(max(1, s.now.Sub(g.election.lastHeard)))
-			}
-			response.Replicas = append(response.Replicas, survey)
+			g.addToSurvey(response)
+		}
+		for shard := range s.fences {
+			response.Fences = append(response.Fences, s.listPendingFences(shard)...)
 		}
 	})
 	if !isRunning {
 		return nil, s.Err()
 	}
 	return response, nil
+}
+
+func (g *group) addToSurvey(response *SurveyResponse) {
+	if g.state.AppliedIndex == 0 || !g.isMember() {
+		return
+	}
+	last := g.log.getLast()
+	survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
+	if g.state.AppliedIndex > last.index { // The log is not yet aligned with a snapshot or a rebuild.
+		survey.LastTerm, survey.LastIndex = g.state.AppliedTerm, g.state.AppliedIndex
+	}
+	if g.leadership == nil {
+		survey.LeaderlessNanoseconds = int64(max(1, g.store.now.Sub(g.election.lastHeard)))
+	}
+	response.Replicas = append(response.Replicas, survey)
 }

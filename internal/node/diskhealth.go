@@ -29,7 +29,7 @@ func (n *Node) buildRegistration() *control.Registration {
 		ClusterId: n.identity.clusterID, Name: n.identity.name, Zone: n.config.Zone,
 		Address: n.transport.Address(), Incarnation: n.incarnation, ProtocolVersion: topology.ProtocolVersion,
 	}
-	if directory := n.storeDirectory.Load(); directory != nil {
+	if directory := n.storeDirectory.Load(); directory != nil && !n.isStoreDown.Load() {
 		registration.StoreNonce = directory.nonce
 	}
 	for _, dataDisk := range n.dataDisks {

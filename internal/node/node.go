@@ -35,6 +35,9 @@ type Node struct {
 	transport *rpc.Transport
 	// storeDirectory is nil while the node has no journal store.
 	storeDirectory atomic.Pointer[storeDirectory]
+	// isStoreDown is true during a lasting failure of the store. The node then registers none, so that the
+	// shards that have a leader move its voters to other nodes.
+	isStoreDown atomic.Bool
 	// services is nil until the node has a map.
 	services   atomic.Pointer[services]
 	isStopping atomic.Bool

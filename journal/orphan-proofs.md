@@ -37,8 +37,14 @@ A restored row is empty and sealed, with all copies unexamined. That reuses the 
   checked once for each length and process.
 - It also remembered the length of a refused drop. That proof is about other copies and can stop being true, so only deletions without a row are remembered.
 
-## Not proven
+## Frames with an unknown owner
 
-If no copy verifies a frame's header or key, its shard is unknown, and only a scan of all records could prove it dead. Keeping all such files
-would leak every torn or corrupt orphan. They are kept if four copies contain the frame. So a loss needs a lost row, no other live frame in the
-extent, at most three copies, and the same header or key damaged in each. Beyond a reverted length, one copy with a damaged header can go, while the intact ones stay.
+If no copy verifies a frame's header or key, its shard is unknown, and only a scan of all records could prove it dead. The first version
+kept such files only if four copies contained the frame, and took it for a torn write beyond a final length. Readers need neither header
+nor key, so that deleted readable objects: `TestFrameWithAnUnknownOwnerIsKeptOnAnyNumberOfCopies` failed in five of its six cases, once with
+all five copies. An unreadable sector looks the same as damage, so one transient read error was enough to delete the last copy.
+
+Now a file is deleted only if each of its frames is proven dead or is truncated in every copy. The cost is a leak: garbage stays if its only
+remaining copy has a damaged header or key, which includes a torn write that has its full length. How often that happens was not measured.
+A scan of all records would close the leak, and was not built. Three tests that expected the deletion of unparsable bytes now use a
+truncated header or a damaged payload.

@@ -24,8 +24,8 @@ const (
 	orphanLookupBurst = 2000
 	// maxCheckedFrames bounds one liveness query.
 	maxCheckedFrames = 1024
-	// acknowledgedCopyCount is the number of disks that have a frame when it is acknowledged (I9).
-	acknowledgedCopyCount = 2 * topology.CopiesPerWriteZone
+	// unknownOwnerPassCount is the number of passes that skip a replica after errUnknownOwner. A read error can be transient.
+	unknownOwnerPassCount = 120
 )
 
 var (
@@ -41,10 +41,12 @@ type orphanChecker struct {
 	*Service
 	// checkedTails has the offset from which the tail of a listed replica was checked, so that it is read once.
 	checkedTails map[extent.Replica]uint64
+	// remainingSkips has the number of passes that are still to skip a replica after errUnknownOwner.
+	remainingSkips map[extent.Replica]int
 }
 
 func (s *Service) newOrphanChecker() *orphanChecker {
-	return &orphanChecker{Service: s, checkedTails: make(map[extent.Replica]uint64)}
+	return &orphanChecker{Service: s, checkedTails: make(map[extent.Replica]uint64), remainingSkips: make(map[extent.Replica]int)}
 }
 
 func (s *Service) checkOrphansContinuously(ctx context.Context) {
@@ -71,7 +73,7 @@ func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter
 			err = o.checkReplica(ctx, row, replica, report)
 		}
 		if errors.Is(err, errUnknownOwner) {
-			o.config.Logger.Warn("keeping a damaged replica that has no row", "extent", replica.Extent, "disk", replica.Disk, "error", err)
+			o.config.Logger.Warn("keeping a damaged replica that no row lists", "extent", replica.Extent, "disk", replica.Disk, "error", err)
 		}
 		if err != nil && !errors.Is(err, errStaleRow) && !errors.Is(err, extent.ErrNotFound) && !errors.Is(err, extent.ErrExists) {
 			report.FailedCount++
@@ -93,6 +95,11 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	case err != nil, slices.Contains(row.GetUnexaminedDisks(), replica.Disk):
 		return err
 	case length == 0, failpoint.IsEnabled("scrub-deletes-without-proof"):
+	case !isListed && o.remainingSkips[replica] > 0:
+		if o.remainingSkips[replica]--; o.remainingSkips[replica] == 0 {
+			delete(o.remainingSkips, replica)
+		}
+		return nil
 	case row == nil:
 		if err = o.proveUnreferenced(ctx, replica, unreferencedLength, length); errors.Is(err, errLiveFrame) {
 			report.SkippedCount++
@@ -105,12 +112,17 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 		return nil // A fence would refuse the commits that the writer has yet to make.
 	case length > row.Length && isListed:
 		if start, found := o.checkedTails[replica]; !found || start != row.Length {
-			if _, err = o.checkTail(ctx, row, replica, length); err == nil {
+			if err = o.checkTail(ctx, row, replica, length); err == nil {
 				o.checkedTails[replica] = row.Length
 			}
 		}
 	case length > row.Length:
-		isListed, err = o.checkTail(ctx, row, replica, length)
+		if err = o.proveUnreferenced(ctx, replica, row.Length, length); errors.Is(err, errLiveFrame) {
+			return o.listReplica(ctx, row, replica, true)
+		}
+	}
+	if errors.Is(err, errUnknownOwner) {
+		o.remainingSkips[replica] = unknownOwnerPassCount
 	}
 	if err != nil || isListed {
 		return err
@@ -121,20 +133,21 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	return err
 }
 
-// checkTail has repair lengthen the extent if a record references a frame of replica from row.Length to end. It
-// takes a frame without a verified owner for a torn write, as the seal did.
-func (s *Service) checkTail(ctx context.Context, row *extent.Row, replica extent.Replica, end uint64) (isLive bool, err error) {
-	if _, err = s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, row.Length, end); errors.Is(err, errLiveFrame) {
-		return true, s.listReplica(ctx, row, replica, true)
+// checkTail has repair lengthen the extent if a record references a frame of replica from row.Length to end.
+// A nil result does not prove those bytes unreferenced.
+func (s *Service) checkTail(ctx context.Context, row *extent.Row, replica extent.Replica, end uint64) error {
+	_, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, row.Length, end)
+	if errors.Is(err, errLiveFrame) {
+		return s.listReplica(ctx, row, replica, true)
 	}
-	return false, err
+	return err
 }
 
 // proveUnreferenced returns nil if no record references a frame of replica from start to end, or ever will.
-// A start above 0 is the final length of the extent, up to which compaction has given that proof.
+// A frame without a verified owner passes only if every copy ends before its header or key does.
 func (s *Service) proveUnreferenced(ctx context.Context, replica extent.Replica, start, end uint64) error {
 	damageEnd, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, start, end)
-	if err != nil || damageEnd == 0 || start > 0 {
+	if err != nil || damageEnd == 0 || failpoint.IsEnabled("delete-frame-with-unknown-owner") {
 		return err
 	}
 	// Another copy may have the damaged header or key. Readers need neither, so the frame can still serve an object.
@@ -146,7 +159,7 @@ func (s *Service) proveUnreferenced(ctx context.Context, replica extent.Replica,
 	switch {
 	case err != nil || damageEnd == 0:
 		return err
-	case len(listDisksReaching(lengths, damageEnd)) >= acknowledgedCopyCount:
+	case len(listDisksReaching(lengths, damageEnd)) > 0:
 		return fmt.Errorf("offset %d: %w", damageEnd, errUnknownOwner)
 	default:
 		return surveyError

@@ -29,6 +29,13 @@ func (f *fixture) listDisksWithFile(id extent.ID) []topology.DiskID {
 	return filterDisks(f.services[f.leader].listWorkingDisks(), func(disk topology.DiskID) bool { return f.ReadReplica(disk, id) != nil })
 }
 
+func (f *fixture) deleteRowAndFiles(id extent.ID, disks []topology.DiskID) {
+	f.replaceRow(id, nil)
+	for _, disk := range disks {
+		require.NoError(f.t, f.GetDisk(disk).FS().Remove(f.GetPath(disk, id)))
+	}
+}
+
 // getSiblingDisk returns the other disk of the same node.
 func getSiblingDisk(disk topology.DiskID) topology.DiskID { return ((disk - 1) ^ 1) + 1 }
 
@@ -77,10 +84,7 @@ func TestReferencedBytesSurviveALostOrRevertedRow(t *testing.T) {
 func TestOnlyCopyOfAnExtentWithoutARowIsReplicated(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
-		f.replaceRow(id, nil)
-		for _, disk := range disks[1:] {
-			require.NoError(t, f.GetDisk(disk).FS().Remove(f.GetPath(disk, id)))
-		}
+		f.deleteRowAndFiles(id, disks[1:])
 		f.advance(passInterval + time.Second)
 		f.waitUntilRepaired(5*time.Second, id, content)
 	})
@@ -116,8 +120,8 @@ func TestReplicaThatADeletionMissedIsFencedAndFreed(t *testing.T) {
 	damages := map[string]func(*fixture, topology.DiskID, extent.ID){
 		"intact":    func(*fixture, topology.DiskID, extent.ID) {},
 		"truncated": func(f *fixture, disk topology.DiskID, id extent.ID) { f.TruncateReplica(disk, id, 9000) },
-		"corrupt header": func(f *fixture, disk topology.DiskID, id extent.ID) {
-			require.NoError(f.t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 8192+5))
+		"corrupt payload": func(f *fixture, disk topology.DiskID, id extent.ID) {
+			require.NoError(f.t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 8192+100))
 		},
 	}
 	for name, damage := range damages {

@@ -312,7 +312,7 @@ func TestRequestedScrubCoversOpenExtentsAndOrphans(t *testing.T) {
 		id, disks, expected := f.describe(f.gateway.Write(5000))
 		device := f.GetDisk(disks[1])
 		require.NoError(t, device.FlipBits(f.GetPath(disks[1], id), 1000))
-		require.NoError(t, device.WriteFileAtomic(f.GetPath(disks[1], id+1), expected))
+		require.NoError(t, device.WriteFileAtomic(f.GetPath(disks[1], id+1), expected[:20])) // A truncated header.
 		results, err := f.services[f.gateway].Scrub(t.Context(), []*topology.Node{f.GetOwner(disks[1]).View.Self()})
 		require.NoError(t, err)
 		require.True(t, (&ScrubReport{ReplicaCount: 1, VerifiedBytes: 8192, RepairedCount: 1, OrphanCount: 1}).EqualVT(results[0].Report), "%v", results)

@@ -10,6 +10,7 @@ func TestReplicaDeletionRules(t *testing.T) {
 		{failpoint: "scrub-deletes-without-proof", directory: "internal/repair", run: "TestReferencedBytesSurviveALostOrRevertedRow"},
 		{failpoint: "delete-beyond-proven-length", directory: "internal/repair", run: "TestDeletionKeepsReferencedBytes"},
 		{failpoint: "drop-without-confirmed-copies", directory: "internal/repair", run: "TestDropKeepsTheFile"},
+		{failpoint: "delete-frame-with-unknown-owner", directory: "internal/repair", run: "UnknownOwner"},
 	})
 }
 

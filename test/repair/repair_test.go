@@ -147,7 +147,7 @@ func TestDamagedExtentFilesAreRepairedWithoutARead(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, damagedCount, len(fileDamage))
 	orphan := filepath.Join(cluster.GetNodes("c1")[0].Disks[0], extent.DirectoryName, "0000010000000001")
-	require.NoError(t, os.WriteFile(orphan, make([]byte, 4096), 0o600))
+	require.NoError(t, os.WriteFile(orphan, make([]byte, 20), 0o600)) // A truncated header.
 
 	clustertest.WaitUntil(t, func() error {
 		actual := readReplicas(cluster, devcluster.AllNodes)

@@ -45,3 +45,16 @@ leases and samples of that gateway. They cost one quorum read for each shard.
   valid only when the read arrived.
 - **Two mutants passed at first, and both were faults of the test.** One failpoint also skipped the sampling, so every read used a quorum. In
   the other test the stopped leader was also the gateway's witness, which ended every lease.
+
+## Faults found in review
+
+**Two zones that stop one after the other.** The lower bound of a witness's clock becomes wrong when that clock stops, and only the next
+probe shows it. A gateway that talks only to leaders in other zones sends none. If its own clock then stopped for about as long, the two
+losses cancelled: after a stop of 10 s, the confirmed time had advanced by 519 ms, less than a lease
+(`TestEarlierStopOfTheWitnessDoesNotHideAStopOfTheGateway`). Snapshots that are taken zone by zone have this pattern. A bound that no probe
+has checked for 3 s now counts as that of a new witness. Stops of two zones within 3 s of each other can still cancel. They are a fault
+of two zones, which I14 does not cover.
+
+**A step of the lease clock became a timer.** A read takes the time before it locks the validation queue. If the clock gained a minute in
+between, and another read's request was sent and answered, the queue set its only timer to a minute. Until then, a paced read of a hot key waited for
+the next read. The delay is now at most the pacing interval (`TestReadingFromBeforeAClockStepDoesNotLengthenTheFlushDelay`).

@@ -156,6 +156,10 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 			return Action[Record]{}
 		}
 		q.isFlushScheduled = true
+		// The caller may have read now before a step of the clock that lastSendTime includes.
+		if !failpoint.IsEnabled("flush-delay-includes-clock-step") {
+			delay = min(delay, interval)
+		}
 		return Action[Record]{FlushDelay: delay}
 	}
 	q.open, q.lastSendTime, batch.SendTime = nil, now, now

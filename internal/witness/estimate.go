@@ -19,6 +19,9 @@ func convertDuration(duration time.Duration) time.Duration {
 type estimate struct {
 	bootID                uint64
 	localTime, remoteTime clock.Instant
+	// checkTime is the local time at which the last answered probe was sent. A later stop of the witness
+	// invalidates the bound unnoticed, and would then hide an equal stop of the local clock.
+	checkTime clock.Instant
 }
 
 func (e *estimate) getRemoteTime(localTime clock.Instant) clock.Instant {
@@ -29,8 +32,9 @@ func (e *estimate) getRemoteTime(localTime clock.Instant) clock.Instant {
 // witness is ahead of the estimate, which includes any time that the local clock has lost.
 func (e *estimate) update(reading *Reading, sendTime, now clock.Instant) (loss time.Duration) {
 	remoteTime := clock.Instant(reading.Time)
-	if loss = remoteTime.Sub(e.getRemoteTime(now)); reading.BootId != e.bootID || remoteTime < e.getRemoteTime(sendTime) {
-		// The witness is new, or its own clock has stopped, so it says nothing about the past.
+	isOutdated := sendTime.Sub(e.checkTime) > maxSampleAge && !failpoint.IsEnabled("trust-outdated-estimate")
+	if loss = remoteTime.Sub(e.getRemoteTime(now)); isOutdated || reading.BootId != e.bootID || remoteTime < e.getRemoteTime(sendTime) {
+		// The witness is new, or its own clock may have stopped, so it says nothing about the past.
 		if loss = unknownLoss; failpoint.IsEnabled("trust-new-witness") {
 			loss = 0
 		}
@@ -38,5 +42,6 @@ func (e *estimate) update(reading *Reading, sendTime, now clock.Instant) (loss t
 	if loss >= 0 {
 		*e = estimate{bootID: reading.BootId, localTime: now, remoteTime: remoteTime}
 	}
+	e.checkTime = sendTime
 	return max(0, loss)
 }

@@ -27,5 +27,7 @@ func TestStoppedClockRules(t *testing.T) {
 		{failpoint: "witness-in-own-zone", directory: "internal/witness"},
 		{failpoint: "join-sent-probe", directory: "internal/witness"},
 		{failpoint: "trust-new-witness", directory: "internal/witness"},
+		{failpoint: "trust-outdated-estimate", directory: "internal/witness"},
+		{failpoint: "flush-delay-includes-clock-step", directory: "internal/coherence"},
 	})
 }

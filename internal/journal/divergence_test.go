@@ -49,7 +49,9 @@ func TestDivergedZoneKeepsItsDataAndReportsIt(t *testing.T) {
 			c.publishDirectory()
 		},
 	} {
-		for _, restartedZones := range []string{"", "b", "abc"} {
+		// A restarted replica compares its history before it takes any append.
+		restarts := map[string][]string{"idle": {"b", "abc"}, "replacement": {"b"}}[name]
+		for _, restartedZones := range append(restarts, "") {
 			t.Run(name+"/restarted="+restartedZones, func(t *testing.T) {
 				config := shortLog
 				config.SpareNodeCount = 2

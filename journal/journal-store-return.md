@@ -16,5 +16,4 @@ Only the second was built, and its duration was not measured on a large store.
 
 The copy runs after the node has started, because a liveness probe would otherwise kill a long copy every time.
 It is synced under a temporary name and renamed with a higher sequence number, so a crash leaves the old store or
-a complete new one. The old directory goes once the node has reached the controller. If the journal disk is lost
-before that, the old directory is a rollback, which every start assumes (I3).
+a complete new one. The old directory is deleted before the copy opens (see store-replacement.md).

@@ -138,6 +138,11 @@ func (d *Disk) MakeUnreadable(path string, offsets ...int64) error {
 // FailReads makes every read of a file fail with an I/O error, while other operations succeed. It needs a memory disk.
 func (d *Disk) FailReads() { d.backend.(*memoryFS).failsReads.Store(true) }
 
+// SetDescriptorShortage makes opening a file fail with EMFILE, or ends that. It needs a memory disk.
+func (d *Disk) SetDescriptorShortage(isShort bool) {
+	d.backend.(*memoryFS).lacksDescriptors.Store(isShort)
+}
+
 // FlipBits silently flips the lowest bit of the bytes at offsets in an existing file.
 func (d *Disk) FlipBits(path string, offsets ...int64) error {
 	if memory, ok := d.backend.(*memoryFS); ok {

@@ -71,7 +71,7 @@ type memoryFS struct {
 	root  *inode
 	locks map[string]bool
 
-	failsReads atomic.Bool
+	failsReads, lacksDescriptors atomic.Bool
 }
 
 // entry is a name in a directory. Its node is nil if the name does not exist.
@@ -113,6 +113,9 @@ func (m *memoryFS) withEntry(operation, name string, mustExist bool, action func
 }
 
 func (m *memoryFS) open(name string, mode OpenMode) (opened vfs.File, err error) {
+	if m.lacksDescriptors.Load() {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EMFILE}
+	}
 	err = m.withEntry("open", name, mode == 0, func(found entry) error {
 		if mode != 0 && found.node != nil && found.node.isDirectory() {
 			return syscall.EISDIR

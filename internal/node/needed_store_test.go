@@ -98,11 +98,26 @@ func TestNodesWithOnlyFullDisksKeepTheirStoresAndLoseTheReplaceableVoters(t *tes
 	})
 }
 
+func TestStoreOutlastsAShortageOfDescriptors(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		victim := cluster.nodes["b2"]
+		expected := victim.storeDirectory.Load()
+		expected.disk.SetDescriptorShortage(true)
+		require.Error(t, victim.services.Load().scrubJournal(t.Context()))
+		time.Sleep(3 * time.Minute)
+		require.Zero(t, cluster.getView("b2").Self().StoreId)
+		expected.disk.SetDescriptorShortage(false)
+		cluster.waitUntilHealthy()
+		require.Same(t, expected, victim.storeDirectory.Load())
+	})
+}
+
 func TestShardRecoversAfterAStartWithoutItsJournalDisks(t *testing.T) {
 	runStoreFaultScenario(t, 18, 5, func(_ *testing.T, s *storeFaultScenario) {
 		mounted := s.stopNodes(s.victims)
 		for _, config := range mounted {
 			config.JournalDisk = disk.NewMemory()
+			config.JournalDisk.Fail() // A new store would be on a data disk, and so outlast the mount.
 			s.startNode(config)
 		}
 		time.Sleep(30 * time.Second)

@@ -13,7 +13,10 @@ const (
 	FaultSlowZoneLinks FaultAction = "slow-zone-links"
 	// FaultStepClock sets the node's calendar time to the true time plus Fault.OffsetSeconds.
 	FaultStepClock FaultAction = "step-clock"
-	// FaultHeal ends isolation, link delay and a clock offset, and makes slow and full disks normal again.
+	// FaultStopClock stops the monotonic clock that the node's leases use. Its timers keep running. Around
+	// SIGSTOP and SIGCONT, it imitates a hypervisor that pauses a guest together with its clock.
+	FaultStopClock FaultAction = "stop-clock"
+	// FaultHeal ends isolation, link delay and the clock faults, and makes slow and full disks normal again.
 	FaultHeal FaultAction = "heal"
 	// FaultFailDisk makes every operation on a disk fail, until the node restarts.
 	FaultFailDisk FaultAction = "fail-disk"

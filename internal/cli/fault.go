@@ -70,7 +70,8 @@ func newFaultCommand() *cobra.Command {
 	linkFlags.StringSliceVar(&peers, "to", nil, "delay only what is sent to these nodes or zones")
 	addNodeAction(admin.FaultStepClock, "Make the calendar time wrong").
 		Flags().DurationVar(&offset, "offset", time.Minute, "difference from the true time, in whole seconds")
-	addNodeAction(admin.FaultHeal, "End isolation and the slow-zone-links, step-clock, slow-disk and fill-disk faults")
+	addNodeAction(admin.FaultStopClock, "Stop the monotonic clock, as a hypervisor can during a pause")
+	addNodeAction(admin.FaultHeal, "End isolation and the slow-zone-links, step-clock, stop-clock, slow-disk and fill-disk faults")
 	addDiskAction(admin.FaultFailDisk, "Fail every operation on a disk until the node restarts")
 	addDiskAction(admin.FaultCorruptDisk, "Flip bits in the files of a disk")
 	addDiskAction(admin.FaultFillDisk, "Fail writes to a disk for lack of space")

@@ -12,6 +12,7 @@ type Simulated struct {
 	anchor     Instant
 	drift      float64
 	wallOffset time.Duration
+	isStopped  bool
 }
 
 // NewSimulated returns a clock without drift.
@@ -27,6 +28,9 @@ func (s *Simulated) Now() Instant {
 }
 
 func (s *Simulated) readLocked(now time.Time) Instant {
+	if s.isStopped {
+		return s.anchor
+	}
 	return s.anchor.Add(time.Duration(float64(now.Sub(s.anchorTime)) * (1 + s.drift)))
 }
 
@@ -45,11 +49,21 @@ func (s *Simulated) SetDrift(drift float64) {
 	s.anchor, s.anchorTime, s.drift = s.readLocked(now), now, drift
 }
 
-// Advance moves the monotonic clock forward without firing timers, as a suspend does.
+// SetStopped stops the monotonic clock, or lets it continue from the reading at which it stopped.
+func (s *Simulated) SetStopped(isStopped bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.anchor, s.anchorTime, s.isStopped = s.readLocked(now), now, isStopped
+}
+
+// Advance moves the monotonic clock forward without firing timers, as a suspend does. A stopped clock does not move.
 func (s *Simulated) Advance(duration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.anchor = s.anchor.Add(duration)
+	if !s.isStopped {
+		s.anchor = s.anchor.Add(duration)
+	}
 }
 
 // StepWall moves the calendar time by offset.

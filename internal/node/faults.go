@@ -30,10 +30,14 @@ func (n *Node) InjectFault(fault admin.Fault) error {
 	case admin.FaultSlowZoneLinks:
 		return n.delayZoneLinks(cmp.Or(time.Duration(fault.DelayMilliseconds)*time.Millisecond, defaultLinkDelay), fault.Peers)
 	case admin.FaultStepClock:
-		n.setClockOffset(time.Duration(fault.OffsetSeconds) * time.Second)
+		n.getInjectableClock().SetOffset(time.Duration(fault.OffsetSeconds) * time.Second)
+		return nil
+	case admin.FaultStopClock:
+		n.getInjectableClock().SetStopped(true)
 		return nil
 	case admin.FaultHeal:
-		n.setClockOffset(0)
+		n.getInjectableClock().SetOffset(0)
+		n.getInjectableClock().SetStopped(false)
 		n.transport.SetDelays(nil)
 		n.transport.SetIsolated(false)
 		for _, healed := range n.disks {
@@ -60,11 +64,12 @@ func (n *Node) InjectFault(fault admin.Fault) error {
 	return nil
 }
 
-// setClockOffset does nothing if Config.Clock was given, since its owner controls it.
-func (n *Node) setClockOffset(offset time.Duration) {
+// getInjectableClock returns an unused clock if Config.Clock was given, since its owner controls it.
+func (n *Node) getInjectableClock() *clock.OffsetSystem {
 	if system, isSystem := n.config.Clock.(*clock.OffsetSystem); isSystem {
-		system.SetOffset(offset)
+		return system
 	}
+	return new(clock.OffsetSystem)
 }
 
 func (n *Node) delayZoneLinks(delay time.Duration, peers []string) error {

@@ -30,6 +30,8 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+const joinToken = "simulation"
+
 var zones = []string{"a", "b", "c"}
 
 // settings are what a seed chooses about the cluster.
@@ -44,21 +46,23 @@ type settings struct {
 	CompactionInterval time.Duration
 	// RetainedLogBytes is sometimes so small that every lagging replica needs a snapshot.
 	RetainedLogBytes int64
+	EpochInterval    time.Duration
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func drawSettings(random *rand.Rand, seed uint64) settings {
+func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 	modes := []coherence.Mode{coherence.ModeLease, coherence.ModeLease, coherence.ModeValidate, coherence.ModeLease, coherence.ModeQuorum}
 	return settings{
 		Coherence:          modes[seed%uint64(len(modes))],
-		NodesPerZone:       pick(random, 3, 3, 4),
+		NodesPerZone:       max(pick(random, 3, 3, 4), plan.minNodesPerZone),
 		HasJournalDisk:     pick(random, true, false),
 		NetworkDelay:       pick(random, 200*time.Microsecond, time.Millisecond, 4*time.Millisecond),
 		DiskDelay:          pick(random, 0, 200*time.Microsecond, time.Millisecond, 3*time.Millisecond),
 		ExtentBytes:        pick[int64](random, 128<<10, 1<<20),
 		CompactionInterval: pick(random, time.Second, 4*time.Second),
 		RetainedLogBytes:   pick[int64](random, 256<<10, 64<<20),
+		EpochInterval:      plan.epochInterval,
 	}
 }
 
@@ -88,6 +92,9 @@ type machine struct {
 	disks []*disk.Disk
 	// process is nil while the machine is down.
 	process atomic.Pointer[process]
+	// pauseCount and clockStopCount are the numbers of active faults that pause the machine and that stop its clock.
+	pauseCount     int
+	clockStopCount atomic.Int32
 }
 
 type process struct {
@@ -163,8 +170,8 @@ func (c *cluster) start(target *machine) {
 	started := &process{host: c.network.Host(target.name), registry: prometheus.NewRegistry()}
 	config := node.Config{
 		Name: target.name, Zone: target.zone, Disks: slices.Clone(target.disks),
-		Network: started.host, ListenAddress: target.name, Join: c.seeds, Token: "simulation",
-		CacheBytes: 2 << 20, Coherence: c.settings.Coherence, VoterGracePeriod: 4 * time.Second, EpochInterval: 2 * time.Second,
+		Network: started.host, ListenAddress: target.name, Join: c.seeds, Token: joinToken,
+		CacheBytes: 2 << 20, Coherence: c.settings.Coherence, VoterGracePeriod: 4 * time.Second, EpochInterval: c.settings.EpochInterval,
 		Tune: c.settings.tune, Clock: target.clock, Logger: c.logger.With("machine", target.name), Registerer: started.registry,
 	}
 	if c.settings.HasJournalDisk && len(target.disks) > 0 {
@@ -244,6 +251,15 @@ func (m *machine) getStatus(ctx context.Context) (*admin.Status, error) {
 	return admin.GetStatus(ctx, running.node)
 }
 
+// getInspector returns the map and the clients of the machine's process.
+func (m *machine) getInspector() (admin.Inspector, error) {
+	running := m.process.Load()
+	if running == nil {
+		return admin.Inspector{}, errMachineDown
+	}
+	return running.node.GetInspector()
+}
+
 // findLeaders returns the machines that believe they lead a shard, once for each shard.
 func (c *cluster) findLeaders() (leaders []*machine) {
 	c.visitReplicas(func(owner *machine, replica *journal.Replica) {
@@ -264,6 +280,15 @@ func (c *cluster) visitReplicas(visit func(*machine, *journal.Replica)) {
 			}
 		}
 	}
+}
+
+// findReplicaOwners returns the running machines that have a replica of each shard.
+func (c *cluster) findReplicaOwners() map[topology.ShardID][]*machine {
+	owners := map[topology.ShardID][]*machine{}
+	c.visitReplicas(func(owner *machine, replica *journal.Replica) {
+		owners[replica.ShardID()] = append(owners[replica.ShardID()], owner)
+	})
+	return owners
 }
 
 // logState records every replica and goroutine, for the diagnosis of a failure.

@@ -11,7 +11,7 @@ import (
 )
 
 // damage destroys synced data. A run has at most one, and each stays within what the cluster promises
-// to survive: one zone plus one disk, or the rollback of one machine.
+// to survive: one zone plus one disk, or the rollback of one machine or zone.
 type damage struct {
 	name string
 	// schedule adds the damage's events, from the given time of the fault phase on.
@@ -21,6 +21,9 @@ type damage struct {
 	excludesRestarts bool
 	// isSilent is set if only a scrub is sure to find the damage.
 	isSilent bool
+	// excludesLongFaults is set if the damage ends all active faults.
+	excludesLongFaults bool
+	losesExtentRows    bool
 }
 
 var damages = []damage{
@@ -31,24 +34,36 @@ var damages = []damage{
 	{name: "corrupt disks", schedule: scheduleDiskDamage((*simulation).corruptDisk), isSilent: true},
 	{name: "lost zone and data disk", schedule: scheduleZoneLoss(false)},
 	{name: "lost zone and journal disk", schedule: scheduleZoneLoss(true), excludesRestarts: true},
+	{name: "lagging zone and rolled-back zone", schedule: scheduleLaggingZone((*simulation).prepareRollback), isSilent: true, excludesLongFaults: true},
+	{name: "lagging zone and corrupt last frames", schedule: scheduleLaggingZone((*simulation).prepareFrameCorruption), excludesLongFaults: true},
+	{name: "rebuild while a zone returns", schedule: (*simulation).scheduleRebuild},
+	{name: "lost extent rows", schedule: (*simulation).scheduleRowLoss, isSilent: true, losesExtentRows: true},
 }
 
 // scheduleRollback copies the disks of a running machine, and later restarts it on the copies.
 func (s *simulation) scheduleRollback(start time.Duration) {
 	s.schedule(start, func() {
 		target := s.pickLeader()
-		s.cluster.logger.Warn("FAULT copy disks", "target", target.name)
-		var copies []*disk.Disk
-		for _, original := range target.disks {
-			copies = append(copies, original.CloneAfterPowerLoss(nil))
-		}
+		rollBack := s.prepareRollback(target)
 		s.schedule(start+pick(s.random, 50*time.Millisecond, time.Second, 5*time.Second), func() {
-			s.cluster.logger.Warn("FAULT roll back", "target", target.name)
 			restart := s.kill([]*machine{target})
-			target.disks = copies
+			rollBack()
 			restart()
 		})
 	})
+}
+
+// prepareRollback copies the disks of target. rollBack installs the copies, and requires that target is down.
+func (s *simulation) prepareRollback(target *machine) (rollBack func()) {
+	s.cluster.logger.Warn("FAULT copy disks", "target", target.name)
+	var copies []*disk.Disk
+	for _, original := range target.disks {
+		copies = append(copies, original.CloneAfterPowerLoss(nil))
+	}
+	return func() {
+		s.cluster.logger.Warn("FAULT roll back", "target", target.name)
+		target.disks = copies
+	}
 }
 
 // scheduleDiskDamage damages up to three disks, at different times.

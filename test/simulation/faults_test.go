@@ -35,6 +35,7 @@ var otherFaults = []fault{
 	{"delay messages", (*simulation).delayMessages},
 	{"change clocks", (*simulation).changeClocks},
 	{"suspend", (*simulation).suspend},
+	{"stop clocks", (*simulation).stopClocks},
 	{"stall disk", (*simulation).stallDisks},
 	{"slow disk", (*simulation).slowDisks},
 }
@@ -63,13 +64,14 @@ func (s *simulation) cutPower(targets []*machine) func() {
 // pause holds the targets' traffic, and delivers it late. Their goroutines cannot be stopped; suspend
 // covers the timers that a stopped process misses.
 func (s *simulation) pause(targets []*machine) func() {
-	setPaused := func(isPaused bool) {
+	addPauses := func(count int) {
 		for _, target := range targets {
-			s.cluster.network.SetPaused(target.name, isPaused)
+			target.pauseCount += count
+			s.cluster.network.SetPaused(target.name, target.pauseCount > 0)
 		}
 	}
-	setPaused(true)
-	return func() { setPaused(false) }
+	addPauses(1)
+	return func() { addPauses(-1) }
 }
 
 // suspend cuts the targets off, and lets time pass on every clock without firing any timer.
@@ -185,6 +187,17 @@ func shuffle[T any](random *rand.Rand, values []T) []T {
 	shuffled := slices.Clone(values)
 	random.Shuffle(len(shuffled), func(left, right int) { shuffled[left], shuffled[right] = shuffled[right], shuffled[left] })
 	return shuffled
+}
+
+// pickSubset returns at least one of values.
+func pickSubset[T any](random *rand.Rand, values []T) []T {
+	return shuffle(random, values)[:1+random.IntN(len(values))]
+}
+
+// pickFault returns the fault with one of names.
+func (s *simulation) pickFault(names ...string) fault {
+	name, faults := pick(s.random, names...), slices.Concat(restartingFaults, otherFaults)
+	return faults[slices.IndexFunc(faults, func(candidate fault) bool { return candidate.name == name })]
 }
 
 // pickLeader returns the leader of a random shard, or any machine if no shard has one.

@@ -23,6 +23,7 @@ var (
 	seedFlag      = flag.Uint64("seed", 0, "run only this seed, in the test process")
 	firstSeedFlag = flag.Uint64("first-seed", 1, "the first of the seeds to run")
 	seedCountFlag = flag.Uint64("seeds", uint64(len(damages)), "the number of seeds to run, each in its own process")
+	planFlag      = flag.String("plan", "", "skip, and do not count, the seeds whose plan does not contain this text")
 	artifactsFlag = flag.String("failures", filepath.Join(os.TempDir(), "tyto-simulation"), "the directory for the files of failed seeds")
 )
 
@@ -39,25 +40,43 @@ func TestSeeds(t *testing.T) {
 		runSeed(t, *seedFlag)
 		return
 	}
-	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag; seed++ {
+	hasAnyFailed := t.Failed
+	for _, seed := range selectSeeds(t) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
+			// Package testing does not apply -failfast to parallel tests that are already waiting.
+			if hasAnyFailed() && flag.Lookup("test.failfast").Value.String() == "true" {
+				t.Skip("an earlier seed has failed")
+			}
 			runSeedProcess(t, seed)
 		})
 	}
 }
 
+func selectSeeds(t *testing.T) (seeds []uint64) {
+	const maxSeedsPerMatch = 10_000
+	for seed := *firstSeedFlag; uint64(len(seeds)) < *seedCountFlag; seed++ {
+		require.Less(t, seed-*firstSeedFlag, uint64(len(seeds)+1)*maxSeedsPerMatch, "too few seeds match -plan=%q", *planFlag)
+		if strings.Contains(drawPlan(seed).describePlan(), *planFlag) {
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
 // runSeedProcess confines a panic or a deadlock of a node to its seed.
 func runSeedProcess(t *testing.T, seed uint64) {
-	ctx, cancel := context.WithTimeout(t.Context(), seedTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), drawPlan(seed).getTimeout())
 	defer cancel()
 	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-seed=", seed), "-failures="+*artifactsFlag)
 	// One thread is cheapest and most repeatable. Two threads add preemption at any instruction.
 	command.Env = append(os.Environ(), "GOMAXPROCS="+[]string{"2", "1", "1", "1"}[seed%4])
+	// Nodes redial unreachable peers, and each attempt would generate an ML-KEM key.
+	command.Env = append(command.Env, "GODEBUG=tlsmlkem=0,"+os.Getenv("GODEBUG"))
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	output, err := command.CombinedOutput()
 	if err == nil {
-		t.Logf("%s", output)
+		t.Logf("%sCPU time: %.1f s", output, (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds())
 		return
 	}
 	saveArtifact(t, seed, "output.txt", func(path string) error { return os.WriteFile(path, output, 0o644) })

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -32,11 +31,6 @@ const (
 	scrubDuration = 45 * time.Second
 )
 
-type event struct {
-	time time.Duration
-	run  func()
-}
-
 // simulation is the run of one seed. Its methods run on the test's main goroutine.
 type simulation struct {
 	t        *testing.T
@@ -44,9 +38,8 @@ type simulation struct {
 	random   *rand.Rand
 	cluster  *cluster
 	workload *workload
-	damage   damage
-	// events are those of the fault phase that have not run yet.
-	events []event
+	plan
+	faultPhase
 	// lostMachines stay down until replaceHardware.
 	lostMachines []*machine
 	duration     time.Duration
@@ -55,10 +48,9 @@ type simulation struct {
 }
 
 func newSimulation(t *testing.T, seed uint64) *simulation {
-	s := &simulation{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0))}
-	s.cluster = newCluster(t, drawSettings(s.random, seed), seed)
+	s := &simulation{t: t, seed: seed, plan: drawPlan(seed), random: rand.New(rand.NewPCG(seed, 0))}
+	s.cluster = newCluster(t, drawSettings(s.random, seed, s.plan), seed)
 	s.workload = &workload{cluster: s.cluster, recorder: history.NewRecorder()}
-	s.damage = damages[seed%uint64(len(damages))]
 	return s
 }
 
@@ -70,6 +62,9 @@ func (s *simulation) execute() {
 	s.runFaultPhase()
 
 	s.cluster.logger.Warn("PHASE the faults have stopped")
+	if s.finishDamage != nil {
+		s.finishDamage()
+	}
 	s.checkProgress()
 	s.readEverything()
 	if s.lostMachines != nil {
@@ -115,6 +110,14 @@ func (s *simulation) waitUntil(description string, timeout time.Duration, attemp
 
 func (s *simulation) formCluster() {
 	s.waitUntilHealthy()
+	if s.cluster.settings.NodesPerZone >= largeZoneNodeCount {
+		s.waitForStatus("most voters of some shard are not voters of the root shard", func(status *admin.Status) bool {
+			isRootVoter := func(name string) bool { return slices.Contains(status.Shards[0].Voters, name) }
+			return status.Healthy && slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool {
+				return len(slices.DeleteFunc(slices.Clone(shard.Voters), isRootVoter)) > len(shard.Voters)/2
+			})
+		})
+	}
 	for _, bucket := range buckets {
 		s.waitUntil("the buckets exist", progressTimeout, func() error {
 			err := call(s.cluster.machines[0], func(objects *object.Service) error { return objects.CreateBucket(s.t.Context(), bucket) })
@@ -144,47 +147,6 @@ func (s *simulation) waitUntilHealthy() {
 	s.waitForStatus("the cluster is healthy", func(status *admin.Status) bool {
 		return status.Healthy && len(status.Nodes) == len(s.cluster.machines)
 	})
-}
-
-func (s *simulation) schedule(time time.Duration, run func()) {
-	s.events = append(s.events, event{time, run})
-}
-
-// runFaultPhase runs the workload under overlapping faults. Each seed uses a random subset of the
-// kinds of fault, which reaches states that the full set would always interrupt.
-func (s *simulation) runFaultPhase() {
-	ctx, stopClients := context.WithCancel(s.t.Context())
-	defer s.workload.clients.Wait()
-	defer stopClients()
-	s.workload.startClients(ctx, s.random)
-
-	enabledFaults := shuffle(s.random, otherFaults)[:1+s.random.IntN(len(otherFaults))]
-	if !s.damage.excludesRestarts {
-		enabledFaults = append(enabledFaults, shuffle(s.random, restartingFaults)[:s.random.IntN(len(restartingFaults)+1)]...)
-	}
-	maxGap := pick(s.random, time.Second, 3*time.Second, 5*time.Second)
-	for start := time.Second; start < faultPhaseDuration; start += drawDuration(s.random, 0, maxGap) {
-		chosen := pick(s.random, enabledFaults...)
-		end := start + drawDuration(s.random, 0, pick(s.random, 300*time.Millisecond, 2*time.Second, 6*time.Second))
-		s.schedule(start, func() {
-			targets := s.pickTargets()
-			s.cluster.logger.Warn("FAULT "+chosen.name, "targets", getNames(targets), "duration", end-start)
-			s.schedule(end, chosen.inject(s, targets))
-		})
-	}
-	s.damage.schedule(s, drawDuration(s.random, 2*time.Second, faultPhaseDuration-5*time.Second))
-	if s.seed%3 != 0 {
-		defer s.scheduleResizing(ctx, s.seed)()
-	}
-
-	for startTime := time.Now(); len(s.events) > 0; {
-		slices.SortStableFunc(s.events, func(left, right event) int { return cmp.Compare(left.time, right.time) })
-		next := s.events[0]
-		s.events = s.events[1:]
-		time.Sleep(time.Until(startTime.Add(next.time)))
-		next.run()
-	}
-	time.Sleep(time.Second)
 }
 
 // checkProgress requires every gateway that is up to write to, read from and list every bucket.
@@ -244,6 +206,6 @@ func (s *simulation) summarize(operations []history.Operation) string {
 			counters = append(counters, fmt.Sprintf("%s=%.0f", strings.TrimSuffix(strings.TrimPrefix(name, "tyto_"), "_total"), sums[name]))
 		}
 	}
-	return fmt.Sprintf("%+v, damage: %s, failover: %v, virtual time: %v, outcomes: %v\ncounters: %s",
-		s.cluster.settings, s.damage.name, s.failoverLatency.Round(time.Millisecond), s.duration.Round(time.Second), outcomeCounts, strings.Join(counters, " "))
+	return fmt.Sprintf("%+v, %s, failover: %v, virtual time: %v, outcomes: %v\ncounters: %s",
+		s.cluster.settings, s.describePlan(), s.failoverLatency.Round(time.Millisecond), s.duration.Round(time.Second), outcomeCounts, strings.Join(counters, " "))
 }

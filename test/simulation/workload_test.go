@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -28,6 +29,8 @@ type workload struct {
 	// bodies maps the ETag of every PUT that was sent to its bytes.
 	bodies  sync.Map
 	clients sync.WaitGroup
+	// idleUntil is the time, in Unix nanoseconds, before which no client starts a step.
+	idleUntil atomic.Int64
 }
 
 func (w *workload) getClientNumber(gateway *machine) int {
@@ -46,14 +49,16 @@ func forkRandom(random *rand.Rand) *rand.Rand {
 func (w *workload) startClient(ctx context.Context, parent *rand.Rand, maxPause time.Duration, step func(*rand.Rand)) {
 	random := forkRandom(parent)
 	w.clients.Go(func() {
-		for clock.Sleep(ctx, drawDuration(random, maxPause/10, maxPause)) {
+		for clock.Sleep(ctx, max(0, time.Until(time.Unix(0, w.idleUntil.Load())))+drawDuration(random, maxPause/10, maxPause)) {
 			step(random)
 		}
 	})
 }
 
+// pickGateway avoids a machine with a stopped clock. Its goroutines still run, so requests that fail would
+// make it drop the leases and extents that a stopped machine keeps.
 func (w *workload) pickGateway(random *rand.Rand) *machine {
-	return pick(random, w.cluster.machines...)
+	return pick(random, w.cluster.listMachines(func(candidate *machine) bool { return candidate.clockStopCount.Load() == 0 })...)
 }
 
 // startClients runs every kind of client until ctx ends.

@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// scheduleRebuild leaves some shards five restarted voters, which cannot elect a leader. An operator repeats
+// `tyto recover --confirm`, and the missing machines return before, during or after the rebuild.
+func (s *simulation) scheduleRebuild(start time.Duration) {
+	s.schedule(start, func() {
+		absent := s.cluster.listZone(pick(s.random, zones...))
+		absent = append(absent, pick(s.random, slices.DeleteFunc(s.cluster.listOthers(absent), func(other *machine) bool { return len(other.disks) == 0 })...))
+		survivors := s.cluster.listOthers(absent)
+		// Machines that are only cut off take part at once when they return, without the wait of a restart.
+		absence := s.pickFault("power loss", "pause")
+		if absence.name == "power loss" {
+			s.lostMachines = absent
+		}
+		endAbsence := s.startFault(absence, absent)
+		s.startFault(s.pickFault("kill", "power loss"), survivors)()
+
+		ctx, stopOperator := context.WithCancel(s.clientContext)
+		s.workload.startClient(ctx, s.random, time.Second, func(random *rand.Rand) { s.runRecover(s.clientContext, pick(random, survivors...)) })
+		returnMachines := sync.OnceFunc(func() {
+			endAbsence()
+			s.startLostMachines()
+			s.scheduleAfter(2*time.Second, stopOperator)
+			s.extendFaultPhase(6 * time.Second)
+		})
+		firstShard := topology.RootShardID + topology.ShardID(s.random.IntN(len(metadata.InitialSplitKeys())+1))
+		s.scheduleAfter(journal.LostShardDelay+drawDuration(s.random, 0, 12*time.Second), returnMachines)
+		s.watchForRebuild(ctx, firstShard, func(origin *machine) {
+			s.scheduleAfter(drawDuration(s.random, 0, pick(s.random, 10*time.Millisecond, 2*time.Second)), returnMachines)
+			// The shards are small, so only a fault makes their rebuild last as long as that of a large one.
+			chosen := s.pickFault("pause", "delay messages", "block sending", "partition from some", "stall disk", "power loss")
+			s.scheduleAfter(drawDuration(s.random, time.Second, 8*time.Second), s.startFault(chosen, []*machine{origin}))
+		})
+	})
+	s.finishDamage = s.finishRebuild
+}
+
+// watchForRebuild calls onRebuild with the first machine that has a rebuilt replica of firstShard or of a
+// shard with a higher ID, unless ctx ends before.
+func (s *simulation) watchForRebuild(ctx context.Context, firstShard topology.ShardID, onRebuild func(origin *machine)) {
+	var origin *machine
+	s.cluster.visitReplicas(func(owner *machine, replica *journal.Replica) {
+		if replica.ShardID() >= firstShard && replica.Shard().GetGeneration() >= journal.RebuildGenerationStep {
+			origin = owner
+		}
+	})
+	if origin != nil {
+		onRebuild(origin)
+	} else if ctx.Err() == nil {
+		s.scheduleAfter(2*s.cluster.settings.NetworkDelay, func() { s.watchForRebuild(ctx, firstShard, onRebuild) })
+	}
+}
+
+// finishRebuild repeats the command, which a fault may have interrupted, while a shard has no leader.
+func (s *simulation) finishRebuild() {
+	s.waitUntil("every shard has a leader", healthTimeout, func() error {
+		gateway := pick(s.random, s.cluster.listStorageMachines()...)
+		status, err := gateway.getStatus(s.t.Context())
+		if err == nil && slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.Leader == "" }) {
+			err = errors.New(strings.Join(status.Problems, "; "))
+		}
+		if err != nil {
+			s.runRecover(s.t.Context(), gateway)
+		}
+		return err
+	})
+}
+
+// runRecover calls the handler of `tyto recover --confirm`. It never accepts data loss.
+func (s *simulation) runRecover(ctx context.Context, gateway *machine) {
+	running := gateway.process.Load()
+	if running == nil {
+		return
+	}
+	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", strings.NewReader(`{"confirm": true}`)), httptest.NewRecorder()
+	request.SetBasicAuth(admin.UserName, admin.DerivePassword(joinToken))
+	admin.NewHandler(admin.Config{Backend: running.node, Token: joinToken}).ServeHTTP(response, request)
+	s.cluster.logger.Warn("OPERATOR tyto recover --confirm", "machine", gateway.name, "status", response.Code, "response", response.Body.String())
+}

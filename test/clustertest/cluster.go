@@ -31,8 +31,9 @@ import (
 const (
 	// Timeout bounds every wait for a condition. It is long because nine servers may share two cores
 	// with other tests.
-	Timeout      = 2 * time.Minute
-	pollInterval = 50 * time.Millisecond
+	Timeout          = 2 * time.Minute
+	pollInterval     = 50 * time.Millisecond
+	defaultNodeCount = 9
 	// BinaryVariable names an executable to test in place of one built from the working tree.
 	BinaryVariable = "TYTO_TEST_BINARY"
 )
@@ -40,7 +41,8 @@ const (
 // Binary is the path of the tyto executable. Main sets it.
 var Binary string
 
-var nodeCountFlag = flag.Int("nodes", 9, "number of nodes with disks, in each test that does not set one")
+// NodeCountFlag is the value of -nodes, or 0 without that flag.
+var NodeCountFlag = flag.Int("nodes", 0, "number of nodes with disks, in each test that does not need a fixed number (default: 9 in most tests)")
 
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,40}`)
 
@@ -87,7 +89,7 @@ func Start(t testing.TB, config devcluster.Config) *Cluster {
 	directory, err := os.MkdirTemp("", "tyto-cluster-")
 	require.NoError(t, err)
 	config.Directory, config.Binary = cmp.Or(config.Directory, directory), cmp.Or(config.Binary, Binary)
-	config.BasePort, config.Nodes = cmp.Or(config.BasePort, devcluster.AnyBasePort), cmp.Or(config.Nodes, *nodeCountFlag)
+	config.BasePort, config.Nodes = cmp.Or(config.BasePort, devcluster.AnyBasePort), cmp.Or(config.Nodes, *NodeCountFlag, defaultNodeCount)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the logs are in %s", config.Directory)

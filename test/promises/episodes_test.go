@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"time"
 
@@ -24,7 +25,38 @@ const (
 	detectionLimit = 5 * time.Second
 	// errorFreeCount consecutive requests must succeed for service to count as restored.
 	errorFreeCount = 200
+	// minDurationForLongEpisode is the least -duration with which rounds draw the episode that takes minutes.
+	minDurationForLongEpisode = 10 * time.Minute
 )
+
+type episode struct {
+	name string
+	run  func()
+}
+
+// drawEpisodes returns the episodes of one round in random order.
+func (s *scenario) drawEpisodes() []episode {
+	episodes := []episode{
+		{"zone outage", s.runZoneOutage}, {"majority loss", s.runMajorityLoss}, {"slow disks", s.runSlowDisks},
+		{"slow journals", s.runSlowJournals}, {"corruption", s.runCorruption}, {"lost replies", s.runLostReplies},
+		{"overlap", s.runOverlappingFaults}, {"overlap", s.runOverlappingFaults}, {"cluster crash", s.runClusterCrash},
+		{"stopped clocks", s.runStoppedClocks},
+	}
+	alternatives := []episode{{"lagging zone", s.runLaggingZone}, {"rebuild", s.runRebuildDuringReturn}}
+	long := episode{"full journals", s.runFullJournals}
+	if *episodesFlag != "" {
+		pattern, err := regexp.Compile(*episodesFlag)
+		require.NoError(s.t, err)
+		episodes = slices.DeleteFunc(append(slices.Concat(episodes, alternatives), long), func(candidate episode) bool { return !pattern.MatchString(candidate.name) })
+		require.NotEmpty(s.t, episodes, "no episode matches -episodes=%q", pattern)
+	} else {
+		episodes = append(episodes, draw(s.random, alternatives))
+		if s.random.IntN(4) == 0 && *durationFlag >= minDurationForLongEpisode {
+			episodes = append(episodes, long)
+		}
+	}
+	return shuffle(s.random, episodes)
+}
 
 // runZoneOutage takes out a zone and one disk elsewhere, and expects service without errors.
 func (s *scenario) runZoneOutage() {
@@ -175,6 +207,7 @@ func (s *scenario) runOverlappingFaults() {
 		s.partitionOneWay,
 		s.partitionPartially,
 		s.stepClock,
+		s.stopClocks,
 		func() { s.injectDiskFault(admin.FaultSlowDisk, s.drawDisk(zones...)) },
 		func() { s.injectDiskFault(admin.FaultFillDisk, s.drawDisk(zones...)) },
 		func() { s.injectDiskFault(admin.FaultFailDisk, s.drawLossDisk()) },

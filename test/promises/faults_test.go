@@ -190,6 +190,18 @@ func (s *scenario) stepClock() {
 	s.inject(admin.Fault{Action: admin.FaultStepClock, OffsetSeconds: offset}, target)
 }
 
+// stopClocks pauses clockZone or one of its nodes, whose monotonic clocks do not count the pause.
+func (s *scenario) stopClocks() {
+	target := draw(s.random, []string{s.clockZone, draw(s.random, s.cluster.GetNodes(s.clockZone)).Name})
+	s.countFault("stopped clock", target)
+	// A paused guest drops packets, so its peers' retransmissions can arrive after its clients' requests.
+	if s.random.IntN(2) == 0 {
+		s.block(devcluster.AllNodes, target)
+	}
+	s.inject(admin.Fault{Action: admin.FaultStopClock}, target)
+	s.pause(target)
+}
+
 func (s *scenario) injectDiskFault(action admin.FaultAction, disk diskReference) {
 	state := s.states[disk.node]
 	// Corruption needs a working disk.
@@ -224,27 +236,35 @@ func (s *scenario) replaceDisk(disk diskReference) {
 	s.countFault("empty disk", disk)
 }
 
-func (s *scenario) rollBackDisk(disk diskReference) {
-	require.NoError(s.t, os.CopyFS(s.emptyDisk(disk), os.DirFS(s.backups[disk])))
+func (s *scenario) rollBackDisk(disk diskReference) { s.restoreBackup(disk, s.backups[disk]) }
+
+func (s *scenario) restoreBackup(disk diskReference, backup string) {
+	require.NoError(s.t, os.CopyFS(s.emptyDisk(disk), os.DirFS(backup)))
 	s.countFault("rolled-back disk", disk)
 }
 
-// takeBackups copies the disks that may lose data under load. The pause makes each copy a crash image.
+// takeBackups copies the disks that may lose data under load.
 func (s *scenario) takeBackups() {
 	for _, path := range s.backups {
 		require.NoError(s.t, os.RemoveAll(path))
 	}
 	s.backups = map[diskReference]string{}
 	for _, disk := range s.listLossDisks() {
-		s.backups[disk] = s.t.TempDir()
-		s.whilePaused(s.cluster.GetNodes(disk.node), func() {
-			// A system call that was running when the signal arrived may still delete a file.
-			clustertest.WaitUntil(s.t, func() error {
-				emptyDirectory(s.t, s.backups[disk])
-				return os.CopyFS(s.backups[disk], os.DirFS(s.getDiskPath(disk)))
-			})
-		})
+		s.backups[disk] = s.takeBackup(disk)
 	}
+}
+
+// takeBackup returns the directory of a copy of disk. The pause makes the copy a crash image.
+func (s *scenario) takeBackup(disk diskReference) string {
+	backup := s.t.TempDir()
+	s.whilePaused(s.cluster.GetNodes(disk.node), func() {
+		// A system call that was running when the signal arrived may still delete a file.
+		clustertest.WaitUntil(s.t, func() error {
+			emptyDirectory(s.t, backup)
+			return os.CopyFS(backup, os.DirFS(s.getDiskPath(disk)))
+		})
+	})
+	return backup
 }
 
 // heal ends every fault of target, except the loss of data.

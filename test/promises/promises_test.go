@@ -1,10 +1,11 @@
 // Package promises_test checks the guarantees of docs/guarantees.md from outside: it is an S3 client
 // of real server processes, injects seeded and overlapping faults under load, and searches the disks
-// for acknowledged bytes. It imports no storage code.
+// for acknowledged bytes. It shares no logic with the storage code.
 package promises_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -24,11 +25,12 @@ import (
 )
 
 var (
-	seedFlag        = flag.Uint64("seed", 1, "seed of the fault schedule; 0 draws one")
+	seedFlag        = flag.Uint64("seed", 1, "seed of the fault schedule; 0 draws one. Without -nodes, an even seed has 18 nodes with disks, and an odd one 9")
 	durationFlag    = flag.Duration("duration", 0, "start new rounds until this time has passed; the default is one round")
 	rateFlag        = flag.Float64("rate", clustertest.GetDefaultRate(), "requests per second of the main load")
 	serverFlags     = flag.String("server-flags", "", "further flags of every server, separated by spaces")
 	historyOnlyFlag = flag.Bool("history-only", false, "do not check answers as they arrive, which shows what the check of the history finds alone")
+	episodesFlag    = flag.String("episodes", "", "run only the episodes whose names match this regular expression, and those in every round")
 	powerLossFlag   = flag.Bool("power-loss", false, "put each disk on a loop device, so that a crash drops unsynced writes; needs root")
 )
 
@@ -67,6 +69,8 @@ type scenario struct {
 	// the system promises to survive without any repair.
 	lossZone string
 	lossDisk diskReference
+	// clockZone is the only zone in which clocks stop during the current episode (I14).
+	clockZone string
 	// backups holds an earlier copy of each disk that may be rolled back.
 	backups map[diskReference]string
 	states  map[string]*nodeState
@@ -121,9 +125,10 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 	// A small cache sends most reads of the main load to the disks. Shards split under that load,
 	// and merge when a later round has moved to other keys.
 	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
+	nodeCount := cmp.Or(*clustertest.NodeCountFlag, []int{2 * voterCount, voterCount}[seed%2])
 	s := &scenario{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, states: map[string]*nodeState{},
-		cluster: clustertest.Start(t, devcluster.Config{ServerArguments: arguments}),
+		cluster: clustertest.Start(t, devcluster.Config{ServerArguments: arguments, Nodes: nodeCount}),
 	}
 	_, err := s.cluster.AddNode(t.Context(), zones[0], 0)
 	require.NoError(t, err)
@@ -139,20 +144,17 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 	return s
 }
 
-// runRound runs each kind of episode on new keys, then waits for full redundancy.
+// runRound runs the episodes of drawEpisodes on new keys, then waits for full redundancy.
 func (s *scenario) runRound() {
 	s.lossZone = s.drawNode().Zone
 	s.lossDisk = s.drawDisk(slices.DeleteFunc(slices.Clone(zones), func(zone string) bool { return zone == s.lossZone })...)
 	s.t.Logf("new round: zone %s and %v may lose data", s.lossZone, s.lossDisk)
 	s.startLoads()
 	s.takeBackups()
-	episodes := []func(){
-		s.runZoneOutage, s.runMajorityLoss, s.runSlowDisks, s.runSlowJournals, s.runCorruption, s.runLostReplies,
-		s.runOverlappingFaults, s.runOverlappingFaults, s.runClusterCrash,
-	}
-	s.random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
-	for _, episode := range episodes {
-		episode()
+	for _, episode := range s.drawEpisodes() {
+		s.t.Logf("%s episode: %s", time.Now().Format("15:04:05.000"), episode.name)
+		s.clockZone = s.drawNode().Zone
+		episode.run()
 		s.healAll()
 		s.waitFor(promiseRecovery, s.expectProgress(s.nodes))
 		s.checkRecreatedBucket()
@@ -286,3 +288,9 @@ func (s *scenario) waitForVoters() {
 }
 
 func draw[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
+
+// shuffle reorders values in place, and returns them.
+func shuffle[T any](random *rand.Rand, values []T) []T {
+	random.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+	return values
+}

@@ -5,7 +5,7 @@ Batched validation might have been nearly as fast without any of that, and `quor
 
 **Method.** `mixed` small, 10,000 initial objects, 2,048 connections, nine nodes on 24 cores, commit `30e6acb`. The modes
 alternated in each round, with `tyto fault slow-zone-links all --delay 1ms` in every second round. Steps lasted 5 s.
-[docs/performance.md](../docs/performance.md#the-three-modes) has the command and the medians. All runs are below, with the
+[The last section](#the-command-and-the-medians) has the command and the medians. All runs are below, with the
 seconds that the virtual CPUs waited for the host in that round.
 
 | zone round trip | host wait | `max` requests/s: lease, validate, quorum | GET p50 in ms at 60,000/s | GET p99 |
@@ -35,3 +35,21 @@ cannot accept that.
 - A leased hit allocates nothing. In `BenchmarkLeasedHit` on a busy machine, 30% of the CPU went to reading `CLOCK_BOOTTIME`,
   which is a real system call from Go, and 27% to the cache lookup.
 - Larger data sets, and a grant on the first read instead of the second, were not measured.
+
+## The command and the medians
+
+```sh
+GENERATOR=scripts/bench-scenario.sh ZONE_DELAY=1ms scripts/bench.sh "bin/tyto --coherence "{lease,validate,quorum} -- \
+  --objects 10000 --connections 2048 --rate max,60000 --duration 5s --read-back=false
+```
+
+| round trip added between zones | mode | `max` requests/s | CPU per request | GET p50 at 60,000/s | GET p99 | PUT p99 |
+|---|---|---|---|---|---|---|
+| none | `lease` | 176,394 [149,355-196,076] | 105 µs | 0.5 ms [0.5-1.0] | 7 ms [6-12] | 30 ms [30-56] |
+| | `validate` | 125,116 [112,172-157,411] | 125 µs | 1.8 ms [1.2-2.4] | 20 ms [12-21] | 46 ms [32-46] |
+| | `quorum` | 121,636 [117,385-132,525] | 130 µs | 5.0 ms [3.6-5.3] | 26 ms [22-32] | 38 ms [33-50] |
+| 2 ms | `lease` | 160,345 [61,317-193,473] | 104 µs | 0.8 ms [0.4-0.9] | 14 ms [9-26] | 66 ms [43-129] |
+| | `validate` | 138,913 [117,712-153,509] | 117 µs | 4.9 ms [3.6-19] | 25 ms [17-135] | 60 ms [38-231] |
+| | `quorum` | 114,739 [94,462-125,769] | 136 µs | 9.9 ms [9.1-12] | 33 ms [24-39] | 46 ms [32-61] |
+
+No run had an error or a wrong answer. In `lease` mode, 64 to 66% of the reads sent no message.

@@ -71,7 +71,7 @@ their majority. Round trips between nodes took 100 to 600 ms, so leases lapsed a
 On nine machines with 54,000 connections, the previous release kept 84 to 129%, refused 487 to 23,371 requests, and let 43
 time out. This version kept 94 to 111%, refused 48,250 to 99,211, and let none time out. Its PUT rate was lower under
 overload: 84 to 92% of the peak's, against 88 to 115%. Both peaked at about 2.1 GiB a node. On 22 cores the previous
-release kept 107 and 110%, but refused nothing. [docs/performance-faults.md](../docs/performance-faults.md) has the current runs.
+release kept 107 and 110%, but refused nothing. [release-measurements.md](release-measurements.md#overload) has the later runs.
 
 The script at first counted an election in some runs of both versions. The likely cause is the controller, which balances leaders from five seconds after
 its own election. The script now waits for that, and 17 further runs had none. The three runs just before that change, on 6 cores, kept 90, 79 and 69%.

@@ -77,7 +77,7 @@ detected once, nine of them before the lost-replies episode was added.
 
 ## Runs on commit `075e7b1`
 
-`docs/guarantees.md` has the counts. No run showed a violation. The faults on 12 machines were drawn in three
+`docs/guarantees.md` had the counts. No run showed a violation. The faults on 12 machines were drawn in three
 consecutive schedules, with seeds 9101 to 9103. The longest availability gap of a probed key was 10.9 s, under
 faults that included the loss of a majority. Slow leaders logged 35 hand-overs.
 
@@ -167,7 +167,7 @@ The second start was in a network namespace.
 
 ## Runs on commit `adcd4d5`
 
-This commit fixes the three defects above, and `docs/guarantees.md` has the counts. No run failed, and none was repeated. The promise test shared its machine with `.ci/run`,
+This commit fixes the three defects above. No run failed, and none was repeated. The promise test shared its machine with `.ci/run`,
 on separate cores and in its own network namespace. The faults on 12 machines were three new schedules without a gap, with as many of each kind as before, whose nodes were
 drawn with seeds 9601 to 9603. They ended about 100 s before the loads. No node exited, or logged an error, a damaged or repaired replica, or a repair that keeps failing.
 The 42 runs of one round and the six partial partitions were not repeated. `7ceee85` changed `tyto recover` while the runs went on, so they do not cover it.
@@ -181,3 +181,46 @@ The 42 runs of one round and the six partial partitions were not repeated. `7cee
 | Compaction logged 530 warnings. One said that an extent had no verified copy of 48 bytes. | That one names unreachable disks, and a zone was powered off then. The others name an unreachable peer, disk or shard, a timeout, or a row that changed during the evacuation. |
 | The final scrub removed six orphans, and repaired nothing. | Not traced. The status was healthy before and after it. |
 | A returning replica lengthened a sealed extent 161 times. | Presumably as on `311e2ae`. The read-back missed nothing. |
+
+### The counts
+
+Commit `adcd4d5`. Each run was made once. The failed requests are errors during faults, which the promises allow. No run found a wrong answer or a lost write.
+A later change to `tyto recover`, for a shard with one voter (`7ceee85`), was not part of these runs.
+
+| Run | Duration | Faults | Outcome |
+|---|---|---|---|
+| Promise test, `-run TestPromises -duration 30m -power-loss -seed 0`, which drew 4242192614969908482, on 16 cores with its images in memory | 30 min, 15 rounds | 603 events, of which 98 power losses | No violation; 1,906,204 requests answered and 12,054 failed |
+| 12 machines of 4 cores in three zones, and 2 clients. `--workload steady --objects 50000 --mix 12:6:1 --rate 4000` runs beside `--workload hot-key --rate 1000 --write-rate 200 --connections 500`, both with `--duration 22m`. | 22 min | 105, overlapping: 30 power losses, 18 pauses (15 over 15 s), 24 two-way, one-way and partial partitions, 9 slow or lossy links, 12 slow disks and 12 clock steps | 6.78 million requests answered and 89,049 failed; 62,717 keys read back; no server exited or reported damage; then healthy, and `tyto scrub` found no damage |
+| `go test ./test/simulation -first-seed 70001 -seeds 3000 -timeout 0`, divided among 4 machines of 8 cores | 20 min | [Random for each seed](../docs/testing.md#simulation) | All 3,000 seeds pass |
+
+The 105 faults hit nodes, zones and the whole cluster, and several removed the majority. Of the 89,049 errors, 55,118 were 403s under clock steps
+of an hour, 24,541 were 503s, 6,439 were connection errors and 2,951 were timeouts. None was a 507.
+
+Consecutive partial partitions were measured on commit `2ed9831`, on 12 such machines. One client ran `steady` with `--rate 2000` six times
+for 70 s without a pause, each time with a partition of 30 s between another pair of zones than the last. None of about 840,000 requests failed,
+and all leaders were in the connected zone within 3.6 s.
+
+With `-power-loss`, the test's directory can reach 17 GB. A virtual machine can stall for seconds
+when it first touches memory that its host has not backed. So 64 GiB were touched and released just before the run.
+
+### The broken builds
+
+The promise test detected all 22, divided among four machines of 8 cores with `-parallel 3`.
+
+| build | reported as |
+|---|---|
+| Acknowledges after three copies | Copies at acknowledgment |
+| Acknowledges a log entry before it is written | Journal majority at acknowledgment |
+| Counts four copies as enough | Five copies in three zones |
+| Skips the fsync of extents (with `-power-loss`); reads from one zone only | Acknowledged writes do not survive |
+| Acknowledges a failed commit; ignores invalidations or deletes; keeps expired leases; answers HEAD from an old record; omits a key from listings | Stale answer |
+| Omits the last byte | Partial answer |
+| Lists a key twice | Malformed listing |
+| Skips checksums | Corrupt answer |
+| Ignores conditions; applies a retried commit again | Wrong result of a condition |
+| Ignores conditions, with `-history-only`, which turns the online checks off | One order per key |
+| Serves a deleted bucket | No answer from a deleted bucket |
+| Refuses writes while a node is down | Service with a zone down |
+| Waits 9 s for a majority | Errors without a majority |
+| Exits when a disk fails | Unattended recovery |
+| Never copies a replica | Damage is not repaired |

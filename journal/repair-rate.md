@@ -46,3 +46,28 @@ the limit at about half utilization. Separate connections do not give priority o
 
 Two things could close the gap: a pacer that foreground bytes also debit, so that background transfers
 yield to each burst; or a low-priority DSCP mark on background connections, where the network honours it.
+
+## The final runs
+
+Twelve virtual machines of 4 cores, two data disks each, with tunnelled links that are capped in each
+direction; speeds vary between such machines. Zone a is down and the other eight nodes serve
+`tyto bench --workload mixed --rate 5000`. Then one data disk fails in each other zone, which leaves 4.5 to
+6 GB to copy. Each row is one run, and none had a wrong answer. Latencies are p99 in ms, for GET / PUT / LIST.
+
+| Link | Repair | Before | First step of repair | Later steps | Repair rate | Share of idle bandwidth |
+|---|---|---|---|---|---|---|
+| 500 Mbit/s | throttled | 18 / 38 / 15 | 27 / 68 / 24 | 24 / 56 / 22 | 130 MB/s | 30% |
+| 200 Mbit/s | throttled | 23 / 63 / 19 | 39 / 186 / 36 | 31 / 85 / 29 | 41 MB/s | 31% |
+| 200 Mbit/s | unthrottled | 20 / 60 / 19 | 4,424 / 5,833 / 4,358 | 498 / 1,622 / 449 | 98 MB/s | 74% |
+
+A step is 10 s in the first row and 15 s in the others. The 200 Mbit/s rows predate the rule that
+discards a limit reached without client load, which caused the high first step there.
+
+The target is a p99 within 1.5 times its value before, with 70% of the idle bandwidth. Latency
+meets it after the first step (1.3 to 1.5 times), but not in the first (1.5 to 1.8 times). **Bandwidth
+misses it.**
+
+| Fault on the same machines, under load | Result |
+|---|---|
+| Zone a is cut off, and two disks of zone b fail within 0.7 s (500 Mbit/s, 6,000 requests/s) | No error and no wrong answer; longest gap 0.92 s; 60,358 keys read back. Healthy 28 s after the zone returned. |
+| Power loss on all twelve, twice (5,100 requests/s, mostly writes) | No acknowledged write lost of 161,131 keys read back. Serving about 2.5 s after the processes started. |

@@ -1,6 +1,6 @@
 # Scale-out to 120 machines
 
-[Capacity](../docs/capacity.md) has the machines, the commands and the final figures. Every figure here is
+[Performance](../docs/performance.md#separate-machines) describes the machines, and [release-measurements.md](release-measurements.md#separate-machines) has the final runs. Every figure here is
 from one run. The versions were not timed alternately, and the machines differ by a factor of 2.
 
 ## The problem
@@ -181,3 +181,13 @@ yet. No request of run 12 reached its deadline, and it passed in 1,059 s with 47
 
 So the stall of runs 9 and 11 is the hypervisor's, as [in a long overload](overload.md#serviceunavailable-in-a-long-overload), and the
 guess about tasks at 30 s intervals does not explain it. Runs 6 and 7 had no idle CPU on 8 vCPUs, and were not profiled.
+
+## The other process tests on 120 nodes
+
+The disks were in memory.
+
+| Tests | On 20 of 32 vCPUs, with 125 GiB |
+|---|---|
+| The promise test | Passes in 289 s, with 226 faults, while the client tests share the cores. Allow 31 GiB for the nodes. |
+| Thirteen tests of failovers, a lost majority, stale leases, a kill of every node, the loss of a zone with disks, and corrupt, empty and rolled-back disks | Pass in 320 s in all |
+| A full cluster; splits and merges | Pass in 8 s and 19 s |

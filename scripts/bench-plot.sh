@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Plots p99 latency against load from the open-loop lines of a table of bench.sh. It needs gnuplot.
-#   scripts/bench-table.sh sweep | scripts/bench-plot.sh >docs/latency.svg
+#   scripts/bench-table.sh sweep | scripts/bench-plot.sh >latency.svg
 set -euo pipefail
 points=$(mktemp)
 trap 'rm "$points"' EXIT

@@ -38,11 +38,12 @@ func TestLookupCostsWhatItsModeStates(t *testing.T) {
 func TestLookupUnderALeaseAllocatesNothingAndRenewsRarely(t *testing.T) {
 	runWithManifest(t, coherence.ModeLease, func(f *lookupFixture) {
 		f.trustsClocks = true // A clock probe allocates.
-		f.reader = f.AddGateway()
-		f.acquireLease(f.reader)
+		trustingReader := f.AddGateway()
+		f.acquireLease(trustingReader)
 		ctx := f.t.Context()
-		require.Zero(f.t, testing.AllocsPerRun(1000, func() { _, _ = f.reader.GetObject(ctx, bucketName, manifestKey) }))
+		require.Zero(f.t, testing.AllocsPerRun(1000, func() { _, _ = trustingReader.GetObject(ctx, bucketName, manifestKey) }))
 
+		f.acquireLease(f.reader)
 		validatedReadCount, requestCount := f.getCount("validated_reads"), f.getCount("requests")
 		stop := f.runLoops(time.Millisecond, func() { assert.NoError(f.t, f.read(f.reader)) })
 		time.Sleep(3 * time.Second)

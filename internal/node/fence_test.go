@@ -75,7 +75,7 @@ func TestFenceFilesOutlastTheEpochOfTheirExtentAndAreThenRemoved(t *testing.T) {
 		cluster.waitUntilHealthy()
 		fences := cluster.listFenceFilesOfSealedExtents()
 		require.NotEmpty(t, fences)
-		time.Sleep(time.Minute)
+		time.Sleep(control.DefaultEpochInterval / 2)
 		require.Equal(t, fences, cluster.listFenceFilesOfSealedExtents())
 		for _, name := range nineNodes {
 			cluster.getClock(name).Advance(control.DefaultEpochInterval)

@@ -27,6 +27,11 @@ Only the last was built.
 - **A command that dies** leaves fenced voters, so they repeat the rebuild themselves.
 - **A rebuild from a minority** cannot fence the majority. The rebuilt state records a term gap, so that former voters with
   later committed entries count as diverged and keep them. A survey reports two groups that have not met.
+- **A zone that is rolled back loses its fences.** Fenced voters do not answer polls, so the old membership recovered after the absence
+  timeout, although an absent origin might have finished. A fenced voter's polls now give the start of the rebuild as its position, which
+  becomes the others' floor. If no fenced voter was reachable either, the origin's return made the excluded voters passive while the rolled-back
+  ones refused its state, and the shard had no leader again. A result that has committed nothing no longer stops a replica that contradicts it.
+  `rebuild_rollback_test.go` has both cases.
 
 ## Wrong guesses and failures
 

@@ -28,6 +28,8 @@ type divergence struct {
 	peers map[topology.StoreID]bool
 	// since is when the first of peers was found. An earlier sighting does not show that a voter agrees.
 	since clock.Instant
+	// isLineageExcluded is true if the history of another shard has excluded the replica since it last had a leader.
+	isLineageExcluded bool
 	// isReported is true while the replica counts as diverged.
 	isReported bool
 }
@@ -128,6 +130,9 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 
 // isExcluded is true on the side of a divergence that has neither a leader nor a majority, or that a rebuild has left out.
 func (g *group) isExcluded() bool {
+	if g.divergence.isLineageExcluded {
+		return true
+	}
 	return len(g.divergence.peers) > 0 && g.leader == 0 && (g.store.now < g.supersededUntil ||
 		len(g.recovery.evidence.listSightedLogs(g.getFloorQuery(), g.divergence.since)) < len(g.state.Shard.Voters)/2)
 }
@@ -166,6 +171,7 @@ func (g *group) hasUnreplicatedTermGap() bool {
 
 func (g *group) tickDivergence() {
 	d := &g.divergence
+	d.isLineageExcluded = d.isLineageExcluded && g.leader == 0
 	if len(d.peers) > 0 && g.isCurrent() {
 		maps.DeleteFunc(d.peers, func(store topology.StoreID, _ bool) bool { return !g.state.isMember(store) })
 	} else if len(d.peers) > 0 && g.node != nil {

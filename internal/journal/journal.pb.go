@@ -112,9 +112,11 @@ type ShardState struct {
 	// The origins of the parent, of its parent and so on, up to a fixed number.
 	AncestorOrigins []*SplitOrigin `protobuf:"bytes,9,rep,name=ancestor_origins,json=ancestorOrigins,proto3" json:"ancestor_origins,omitempty"`
 	// The latest large steps between the terms of consecutive entries, oldest first.
-	TermGaps      []*TermGap `protobuf:"bytes,15,rep,name=term_gaps,json=termGaps,proto3" json:"term_gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermGaps []*TermGap `protobuf:"bytes,15,rep,name=term_gaps,json=termGaps,proto3" json:"term_gaps,omitempty"`
+	// The latest term gaps of the other shards that owned this one's keys, oldest first.
+	InheritedTermGaps []*TermGap `protobuf:"bytes,16,rep,name=inherited_term_gaps,json=inheritedTermGaps,proto3" json:"inherited_term_gaps,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -217,12 +219,21 @@ func (x *ShardState) GetTermGaps() []*TermGap {
 	return nil
 }
 
+func (x *ShardState) GetInheritedTermGaps() []*TermGap {
+	if x != nil {
+		return x.InheritedTermGaps
+	}
+	return nil
+}
+
 // TermGap says that the entry after the one at last_term and last_index has next_term.
 type TermGap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastTerm      uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	NextTerm      uint64                 `protobuf:"varint,3,opt,name=next_term,json=nextTerm,proto3" json:"next_term,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LastTerm  uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	NextTerm  uint64                 `protobuf:"varint,3,opt,name=next_term,json=nextTerm,proto3" json:"next_term,omitempty"`
+	// Set only in an inherited gap.
+	ShardId       uint64 `protobuf:"varint,4,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +285,13 @@ func (x *TermGap) GetLastIndex() uint64 {
 func (x *TermGap) GetNextTerm() uint64 {
 	if x != nil {
 		return x.NextTerm
+	}
+	return 0
+}
+
+func (x *TermGap) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
 	}
 	return 0
 }
@@ -1328,7 +1346,9 @@ type MergeResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	IsLeader bool                   `protobuf:"varint,1,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// A descriptor that proves that the merge has happened.
-	Successor     *topology.Shard `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor *topology.Shard `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The history of a local replica lacks committed entries of the right shard, or the split that created it.
+	IsDiverged    bool `protobuf:"varint,3,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1377,11 +1397,18 @@ func (x *MergeResponse) GetSuccessor() *topology.Shard {
 	return nil
 }
 
+func (x *MergeResponse) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
+}
+
 var File_internal_journal_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\xbd\x03\n" +
+	"\x1einternal/journal/journal.proto\x12\ftyto.journal\x1a internal/topology/topology.proto\"\x84\x04\n" +
 	"\n" +
 	"ShardState\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12'\n" +
@@ -1393,12 +1420,14 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tis_frozen\x18\a \x01(\bR\bisFrozen\x121\n" +
 	"\x06origin\x18\b \x01(\v2\x19.tyto.journal.SplitOriginR\x06origin\x12D\n" +
 	"\x10ancestor_origins\x18\t \x03(\v2\x19.tyto.journal.SplitOriginR\x0fancestorOrigins\x122\n" +
-	"\tterm_gaps\x18\x0f \x03(\v2\x15.tyto.journal.TermGapR\btermGaps\"b\n" +
+	"\tterm_gaps\x18\x0f \x03(\v2\x15.tyto.journal.TermGapR\btermGaps\x12E\n" +
+	"\x13inherited_term_gaps\x18\x10 \x03(\v2\x15.tyto.journal.TermGapR\x11inheritedTermGaps\"}\n" +
 	"\aTermGap\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\tnext_term\x18\x03 \x01(\x04R\bnextTerm\"T\n" +
+	"\tnext_term\x18\x03 \x01(\x04R\bnextTerm\x12\x19\n" +
+	"\bshard_id\x18\x04 \x01(\x04R\ashardId\"T\n" +
 	"\vSplitOrigin\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1488,10 +1517,12 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"_\n" +
 	"\fMergeRequest\x124\n" +
 	"\acommand\x18\x01 \x01(\v2\x1a.tyto.journal.MergeCommandR\acommand\x12\x19\n" +
-	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"`\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\x81\x01\n" +
 	"\rMergeResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x122\n" +
-	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor*\x8d\x01\n" +
+	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\x12\x1f\n" +
+	"\vis_diverged\x18\x03 \x01(\bR\n" +
+	"isDiverged*\x8d\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -1542,24 +1573,25 @@ var file_internal_journal_journal_proto_depIdxs = []int32{
 	3,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
 	3,  // 2: tyto.journal.ShardState.ancestor_origins:type_name -> tyto.journal.SplitOrigin
 	2,  // 3: tyto.journal.ShardState.term_gaps:type_name -> tyto.journal.TermGap
-	7,  // 4: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
-	4,  // 5: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
-	9,  // 6: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
-	0,  // 7: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
-	4,  // 8: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
-	1,  // 9: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
-	10, // 10: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
-	17, // 11: tyto.journal.Message.boot_ids:type_name -> tyto.journal.Message.BootIdsEntry
-	1,  // 12: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	1,  // 13: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
-	14, // 14: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
-	13, // 15: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	18, // 16: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 4: tyto.journal.ShardState.inherited_term_gaps:type_name -> tyto.journal.TermGap
+	7,  // 5: tyto.journal.LogFrame.records:type_name -> tyto.journal.LogRecord
+	4,  // 6: tyto.journal.LogRecord.entries:type_name -> tyto.journal.Entry
+	9,  // 7: tyto.journal.Envelope.messages:type_name -> tyto.journal.Message
+	0,  // 8: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
+	4,  // 9: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
+	1,  // 10: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
+	10, // 11: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
+	17, // 12: tyto.journal.Message.boot_ids:type_name -> tyto.journal.Message.BootIdsEntry
+	1,  // 13: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
+	1,  // 14: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	14, // 15: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	13, // 16: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	18, // 17: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }

@@ -58,6 +58,13 @@ func (m *ShardState) CloneVT() *ShardState {
 		}
 		r.TermGaps = tmpContainer
 	}
+	if rhs := m.InheritedTermGaps; rhs != nil {
+		tmpContainer := make([]*TermGap, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.InheritedTermGaps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -77,6 +84,7 @@ func (m *TermGap) CloneVT() *TermGap {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.NextTerm = m.NextTerm
+	r.ShardId = m.ShardId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -429,6 +437,7 @@ func (m *MergeResponse) CloneVT() *MergeResponse {
 	}
 	r := new(MergeResponse)
 	r.IsLeader = m.IsLeader
+	r.IsDiverged = m.IsDiverged
 	if rhs := m.Successor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Shard }); ok {
 			r.Successor = vtpb.CloneVT()
@@ -521,6 +530,23 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 			}
 		}
 	}
+	if len(this.InheritedTermGaps) != len(that.InheritedTermGaps) {
+		return false
+	}
+	for i, vx := range this.InheritedTermGaps {
+		vy := that.InheritedTermGaps[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TermGap{}
+			}
+			if q == nil {
+				q = &TermGap{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -544,6 +570,9 @@ func (this *TermGap) EqualVT(that *TermGap) bool {
 		return false
 	}
 	if this.NextTerm != that.NextTerm {
+		return false
+	}
+	if this.ShardId != that.ShardId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1060,6 +1089,9 @@ func (this *MergeResponse) EqualVT(that *MergeResponse) bool {
 	} else if !proto.Equal(this.Successor, that.Successor) {
 		return false
 	}
+	if this.IsDiverged != that.IsDiverged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1099,6 +1131,20 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InheritedTermGaps) > 0 {
+		for iNdEx := len(m.InheritedTermGaps) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InheritedTermGaps[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.TermGaps) > 0 {
 		for iNdEx := len(m.TermGaps) - 1; iNdEx >= 0; iNdEx-- {
@@ -1238,6 +1284,11 @@ func (m *TermGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.NextTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextTerm))
@@ -2219,6 +2270,16 @@ func (m *MergeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiverged {
+		i--
+		if m.IsDiverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Successor != nil {
 		if vtmsg, ok := interface{}(m.Successor).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2308,6 +2369,12 @@ func (m *ShardState) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.InheritedTermGaps) > 0 {
+		for _, e := range m.InheritedTermGaps {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2326,6 +2393,9 @@ func (m *TermGap) SizeVT() (n int) {
 	}
 	if m.NextTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextTerm))
+	}
+	if m.ShardId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2712,6 +2782,9 @@ func (m *MergeResponse) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsDiverged {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3065,6 +3138,40 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedTermGaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedTermGaps = append(m.InheritedTermGaps, &TermGap{})
+			if err := m.InheritedTermGaps[len(m.InheritedTermGaps)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3169,6 +3276,25 @@ func (m *TermGap) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardId", wireType)
+			}
+			m.ShardId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5538,6 +5664,26 @@ func (m *MergeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5909,6 +6055,40 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedTermGaps", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedTermGaps = append(m.InheritedTermGaps, &TermGap{})
+			if err := m.InheritedTermGaps[len(m.InheritedTermGaps)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6013,6 +6193,25 @@ func (m *TermGap) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardId", wireType)
+			}
+			m.ShardId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8364,6 +8563,26 @@ func (m *MergeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -129,12 +129,14 @@ func (g *group) removeIfMerged(other *topology.Shard) {
 	}
 }
 
+func (s *ShardState) mayBeAbsorbed() bool { return s.GetIsFrozen() && !s.isTentative() }
+
 func (g *group) tickMerge() {
 	store, shard := g.store, g.state.Shard
-	if listed := store.config.View.Snapshot().FindShard(shard.StartKey); isMergedInto(shard, listed) && g.areAncestorsCurrent() {
-		g.removeIfMerged(listed)
-	}
-	if !g.state.IsFrozen || g.node == nil || g.state.isTentative() {
+	// The directory may describe another history, so the listed shard's voters must confirm the merge.
+	listed := store.config.View.Snapshot().FindShard(shard.StartKey)
+	isListedAsMerged := isMergedInto(shard, listed) && g.areAncestorsCurrent()
+	if !isListedAsMerged && !g.state.mayBeAbsorbed() {
 		return
 	}
 	// The leader offers at once. The others do so later, in case the shard has no leader any more.
@@ -149,19 +151,21 @@ func (g *group) tickMerge() {
 		return
 	}
 	g.offerAfter = math.MaxInt64
-	state, candidates := g.state, g.listNeighborVoters()
+	state, candidates, isLeader := g.getCommittedState(), g.listNeighborVoters(listed), g.leadership != nil
+	state.IsFrozen = true // Protocol version 1 answers no other probe.
 	store.startWorker(func() error {
-		successor := store.offerMerge(state, candidates)
+		response := store.offerMerge(state, candidates, isLeader)
 		store.update(func() {
 			g.offerAfter = store.now.Add(retryDelay)
-			g.removeIfMerged(successor)
+			g.divergence.isLineageExcluded = g.divergence.isLineageExcluded || response.GetIsDiverged()
+			g.removeIfMerged(response.GetSuccessor())
 		})
 		return nil
 	})
 }
 
-// listNeighborVoters returns the stores that may hold the shard's left neighbor.
-func (g *group) listNeighborVoters() []topology.StoreID {
+// listNeighborVoters returns the stores that may hold the shard's left neighbor, and the voters of owner.
+func (g *group) listNeighborVoters(owner *topology.Shard) []topology.StoreID {
 	start := g.state.Shard.StartKey
 	var listed *topology.Shard
 	for _, shard := range g.store.config.View.Snapshot().Shards {
@@ -169,7 +173,7 @@ func (g *group) listNeighborVoters() []topology.StoreID {
 			listed = shard
 		}
 	}
-	voters := slices.Concat(listed.GetVoters(), g.state.Shard.Voters)
+	voters := slices.Concat(listed.GetVoters(), owner.GetVoters(), g.state.Shard.Voters)
 	for _, other := range g.store.groups {
 		if bytes.Equal(other.state.Shard.EndKey, start) {
 			voters = append(voters, other.state.Shard.Voters...)
@@ -179,8 +183,9 @@ func (g *group) listNeighborVoters() []topology.StoreID {
 	return slices.Compact(voters)
 }
 
-// offerMerge returns the descriptor of the shard that has absorbed the frozen one, or nil.
-func (s *Store) offerMerge(frozen *ShardState, candidates []topology.StoreID) *topology.Shard {
+// offerMerge returns the response that names a successor or reports a divergence, if there is one. Only a
+// leader knows that a majority shares its history, so any other replica waits for all probes before it offers.
+func (s *Store) offerMerge(frozen *ShardState, candidates []topology.StoreID, isLeader bool) *MergeResponse {
 	type answer struct {
 		address  string
 		response *MergeResponse
@@ -192,22 +197,29 @@ func (s *Store) offerMerge(frozen *ShardState, candidates []topology.StoreID) *t
 			answers <- answer{address, response}
 		})
 	}
+	var neighborAddress string
 	for range candidates {
 		answer := <-answers
-		if answer.response.GetIsLeader() {
-			command, err := s.readRows(frozen.Shard, math.MaxInt)
-			if err != nil || !command.Right.GetIsFrozen() {
-				return nil
-			}
-			ctx, cancel := context.WithTimeout(s.ctx, offerTimeout)
-			answer.response, _ = mergeMethod.Call(ctx, s.config.Transport, answer.address, &MergeRequest{Command: command})
-			cancel()
+		if answer.response.GetIsDiverged() && !isLeader || answer.response.GetSuccessor() != nil {
+			return answer.response
 		}
-		if successor := answer.response.GetSuccessor(); successor != nil {
-			return successor
+		if answer.response.GetIsLeader() {
+			if neighborAddress = answer.address; isLeader {
+				break
+			}
 		}
 	}
-	return nil
+	if neighborAddress == "" {
+		return nil
+	}
+	command, err := s.readRows(frozen.Shard, math.MaxInt)
+	if err != nil || !command.Right.mayBeAbsorbed() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, offerTimeout)
+	defer cancel()
+	response, _ := mergeMethod.Call(ctx, s.config.Transport, neighborAddress, &MergeRequest{Command: command}) // Offers are repeated.
+	return response
 }
 
 // isLeftOf compares the boundary's ID too, so that an old offer cannot follow a later split at the same key.
@@ -224,7 +236,9 @@ func (s *Store) handleMerge(ctx context.Context, _ rpc.Peer, request *MergeReque
 	response := &MergeResponse{}
 	findNeighbor := func() {
 		for _, g := range s.groups {
-			if isMergedInto(right.Shard, g.state.Shard) && !g.state.isTentative() {
+			if g.state.excludesLineage(right) {
+				response.IsDiverged = response.IsDiverged || !g.mayHaveDiverged()
+			} else if isMergedInto(right.Shard, g.state.Shard) && !g.state.isTentative() && !right.excludesLineage(g.state) {
 				response.Successor = g.state.Shard
 			} else if g.state.isLeftOf(right) && g.leadership != nil && g.replica != nil {
 				left, response.IsLeader = g.replica, true
@@ -261,7 +275,8 @@ func (w *worker) applyMerge(entry *raftpb.Entry) error {
 	merged.Shard = merged.Shard.CloneVT()
 	merged.Shard.EndKey, merged.EndBoundary = bytes.Clone(right.EndKey), command.Right.EndBoundary
 	merged.Shard.Generation = max(merged.Shard.Generation, right.Generation) + 1
-	if !w.claimRange(merged.Shard) {
+	merged.inheritTermGaps(command.Right)
+	if !w.claimRange(merged) {
 		return nil
 	}
 	batch := newStateBatch(store.db.DB, merged.Shard)
@@ -294,18 +309,18 @@ func (w *worker) applyMerge(entry *raftpb.Entry) error {
 
 // claimRange waits until the replicas that merged has replaced are removed, then closes the handle and
 // reserves the range. It returns false if the store has stopped, or if it holds a shard that a later
-// split took from merged: this replica can then continue only from a snapshot.
-func (w *worker) claimRange(merged *topology.Shard) (isClaimed bool) {
+// split took from merged or that has diverged: this replica can then continue only from a snapshot.
+func (w *worker) claimRange(merged *ShardState) (isClaimed bool) {
 	g, store := w.group, w.group.store
 	for {
 		var changed chan struct{}
 		store.update(func() {
-			switch other := store.findOverlap(merged, g); {
+			switch other := store.findOverlap(merged.Shard, g); {
 			case other == nil:
 				g.closeReplica()
 				g.state = g.state.CloneVT()
-				g.state.Shard, isClaimed = merged, true
-			case isMergedInto(other.state.Shard, merged):
+				g.state.Shard, isClaimed = merged.Shard, true
+			case other.compareLineage(merged) && isMergedInto(other.state.Shard, merged.Shard):
 				other.startRemoval(math.MaxUint64)
 				changed = other.getChangeSignal()
 			default:

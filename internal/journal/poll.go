@@ -45,7 +45,7 @@ func (g *group) makePoll() *Message {
 }
 
 func (g *group) describeReplica(kind Kind, nonce int64) *Message {
-	last, relayed := g.log.getLast(), g.recovery.evidence.findHighestSighting(g.getFloorQuery())
+	last, relayed := g.getPromisedPosition(), g.recovery.evidence.findHighestSighting(g.getFloorQuery())
 	return &Message{
 		ShardId: g.id, Kind: kind, Round: nonce, Term: g.log.term, LogTerm: last.term, Index: last.index, State: g.state,
 		IsRestored: g.isRestored(), RelayedTerm: relayed.term, RelayedIndex: relayed.index,

@@ -25,6 +25,10 @@ const (
 	rebuildIndexStep      = 1 << 40
 )
 
+func getRebuildStart(number uint64) position {
+	return position{number * rebuildTermStep, number * rebuildIndexStep}
+}
+
 // getRebuildNumber returns the number of the last rebuild from which s descends, or 0.
 func (s *ShardState) getRebuildNumber() uint64 { return s.GetAppliedIndex() / rebuildIndexStep }
 
@@ -108,10 +112,11 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
 	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) +
 		(task.request.Number-previous.getRebuildNumber())*RebuildGenerationStep
-	state.AppliedTerm, state.AppliedIndex = task.request.Number*rebuildTermStep, task.request.Number*rebuildIndexStep
+	start := getRebuildStart(task.request.Number)
+	state.AppliedTerm, state.AppliedIndex = start.term, start.index
 	state.recordRebuildGap(previous)
 	isExtended := endsBefore(previous.Shard, state.Shard)
-	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state.Shard)); !task.isRebuilt {
+	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state)); !task.isRebuilt {
 		state = previous
 	} else {
 		err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {

@@ -59,6 +59,15 @@ func (s *Store) isFenced(state *ShardState) bool {
 	return state.getRebuildNumber() < s.getLastFence(state.Shard.Id).GetNumber()
 }
 
+// getPromisedPosition returns the end of the log, or the position at which a pending rebuild starts. A voter
+// that has lost its fence in a rollback takes that as its floor (I3), and so elects no leader of the old membership.
+func (g *group) getPromisedPosition() position {
+	if g.store.isFenced(g.state) && !failpoint.IsEnabled("rollback-forgets-fence") {
+		return getRebuildStart(g.store.getLastFence(g.id).Number)
+	}
+	return g.log.getLast()
+}
+
 // listPendingFences returns the fences of the rebuilds of shard whose result the store does not hold.
 func (s *Store) listPendingFences(shard topology.ShardID) []*RebuildFence {
 	g := s.groups[shard]
@@ -151,6 +160,10 @@ func (g *group) acceptReportedState(reported *ShardState) bool {
 		return false
 	}
 	if reported.getRebuildNumber() <= g.state.getRebuildNumber() || reported.isMember(g.store.ID()) {
+		return true
+	}
+	// The old membership has committed entries since that rebuild chose its origin, and the new one has not.
+	if reported.isTentative() && g.contradictsState(reported) && !failpoint.IsEnabled("stop-for-outdated-rebuild") {
 		return true
 	}
 	g.noteSuperseded(reported.Shard)

@@ -103,7 +103,9 @@ func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSn
 			err = fmt.Errorf("%w: the snapshot of shard %d precedes a rebuild", ErrBusy, state.Shard.Id)
 		case overlap != nil:
 			// That replica has yet to apply a split, or to learn of its removal.
-			overlap.removeIfMerged(state.Shard)
+			if overlap.compareLineage(state) {
+				overlap.removeIfMerged(state.Shard)
+			}
 			err = fmt.Errorf("%w: shard %d overlaps the local replica of shard %d", ErrBusy, state.Shard.Id, overlap.id)
 		case complete != nil:
 			if g == nil {

@@ -61,6 +61,7 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 	left.Shard.EndKey, right.Shard.StartKey, right.Shard.Id = command.Key, command.Key, command.ShardId
 	left.EndBoundary, right.StartBoundary, right.EndBoundary = command.ShardId, command.ShardId, left.EndBoundary
 	right.Origin = &SplitOrigin{ParentId: g.id, Term: entry.GetTerm(), Index: entry.GetIndex()}
+	right.inheritTermGaps(left)
 	origins := left.listOrigins()
 	right.AncestorOrigins = origins[:min(len(origins), maxAncestorOrigins)]
 	// A store that lags behind a merge and this split may have had a replica of the new shard already.

@@ -178,6 +178,7 @@ func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
 		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
 		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen,
 		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins, TermGaps: state.extendTermGaps(entry.GetTerm()),
+		InheritedTermGaps: state.InheritedTermGaps,
 	}
 }
 

@@ -11,5 +11,7 @@ func TestRebuildRules(t *testing.T) {
 		{failpoint: "remove-for-tentative-rebuild", directory: "internal/journal", run: "TestWriteOutlivesAnOrigin"},
 		{failpoint: "serve-after-rebuild", directory: "internal/journal", run: "TestMajorityThatARebuildExcluded"},
 		{failpoint: "rebuild-discards-committed-entries", directory: "internal/journal", run: "TestMajorityThatARebuildExcluded"},
+		{failpoint: "rollback-forgets-fence", directory: "internal/journal", run: "TestOldMembershipStaysFenced"},
+		{failpoint: "stop-for-outdated-rebuild", directory: "internal/journal", run: "RemovedTheFences"},
 	})
 }

@@ -32,6 +32,7 @@ func TestDivergenceRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "ignore-divergence", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/snapshots"},
 		{failpoint: "recovery-reuses-terms", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/snapshots"},
+		{failpoint: "ignore-lineage", directory: "internal/journal", run: "TestDivergedShardIsKept"},
 		{failpoint: "ignore-commit-hints", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/idle"},
 	})
 }

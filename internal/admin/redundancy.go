@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -83,7 +84,7 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 		s.addProblem("%d extents have a block that is damaged in every copy", summary.UnrecoverableCount)
 	}
 	if summary.UnderReplicatedBytes > 0 {
-		s.addProblem("%s have fewer than %d well-placed copies", humanize.IBytes(summary.UnderReplicatedBytes), topology.ExtentCopies)
+		s.addProblem("%s have fewer than %d well-placed copies", humanize.IBytes(summary.UnderReplicatedBytes), extent.Replicated.CopyCount)
 	}
 	if summary.UnsealedCount > 0 {
 		s.addProblem("%d open extents have lost their writer or a copy", summary.UnsealedCount)
@@ -97,7 +98,7 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 func (s *Status) checkSpace(snapshot *topology.Snapshot) {
 	writableCount, hasFullDisk := 0, false
 	for _, zone := range snapshot.Zones {
-		if snapshot.ChooseWriteDisks(zone, func(_ *topology.Node, disk *topology.Disk) int {
+		if extent.Replicated.ChooseWriteDisks(snapshot, zone, func(_ *topology.Node, disk *topology.Disk) int {
 			if disk.State == topology.DiskState_DISK_STATE_FULL {
 				hasFullDisk = true
 				return -1

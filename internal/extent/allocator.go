@@ -274,7 +274,7 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 		WriterNode: self.GetId(), WriterIncarnation: a.writer.config.Incarnation, CreatedTime: a.writer.config.Clock.Wall().Unix(),
 	}
 	for _, zone := range zones {
-		disks := snapshot.ChooseWriteDisks(zone, func(node *topology.Node, disk *topology.Disk) int {
+		disks := Replicated.ChooseWriteDisks(snapshot, zone, func(node *topology.Node, disk *topology.Disk) int {
 			value := a.getCondition(disk, now)
 			if value == conditionDown || value == conditionFull && !rules.mayUseReserve {
 				return -1
@@ -289,7 +289,7 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 	row.Disks = slices.Clone(row.WriteDisks)
 	// The fifth copy goes to the writer's own node if that has space, which costs no network transfer.
 	// It is assigned even while its zone is down, so that the zone catches up when it returns.
-	fifth := snapshot.ChooseRepairDisk(row.WriteDisks, func(node *topology.Node, disk *topology.Disk) int {
+	fifth := Replicated.ChooseRepairDisk(snapshot, row.WriteDisks, func(node *topology.Node, disk *topology.Disk) int {
 		cost := 2 * int(a.getCondition(disk, now))
 		if node.Id != self.GetId() || snapshot.IsLowOnSpace(disk) {
 			cost++

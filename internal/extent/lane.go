@@ -40,8 +40,6 @@ var (
 )
 
 const (
-	writeReplicaCount = 2 * topology.CopiesPerWriteZone
-
 	idleCheckInterval = 500 * time.Millisecond
 	maxLinger         = 6 * time.Millisecond
 	appendTimeout     = 15 * time.Second
@@ -273,7 +271,7 @@ func (l *lane) chooseExtent(pending []*attempt) (*openExtent, error) {
 
 func (l *lane) startAttempt(extent *openExtent) *attempt {
 	if l.results == nil {
-		l.results = make(chan appendResult, maxAttempts*writeReplicaCount)
+		l.results = make(chan appendResult, maxAttempts*Replicated.WriteCopyCount)
 	}
 	results, now := l.results, time.Now()
 	started := &attempt{extent: extent, startedAt: now, hedgeAt: now.Add(max(silentHedgeDelay, l.profile.minHedgeDelay))}
@@ -317,10 +315,10 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	latency := time.Since(attempt.startedAt)
 	attempt.acknowledged = append(attempt.acknowledged, result.disk)
 	attempt.latencies = append(attempt.latencies, latency)
-	if failpoint.IsEnabled("acknowledge-three-copies") && len(attempt.acknowledged) == writeReplicaCount-1 && !attempt.extent.hasOutlivedLease() {
+	if failpoint.IsEnabled("acknowledge-three-copies") && len(attempt.acknowledged) == Replicated.WriteCopyCount-1 && !attempt.extent.hasOutlivedLease() {
 		return true, nil
 	}
-	if len(attempt.acknowledged) < writeReplicaCount {
+	if len(attempt.acknowledged) < Replicated.WriteCopyCount {
 		// The replicas that have answered show what the current load allows.
 		attempt.hedgeAt = attempt.startedAt.Add(max(l.getMinHedgeDelay(), 4*latency))
 		return false, nil
@@ -352,22 +350,22 @@ func (l *lane) getMinHedgeDelay() time.Duration {
 
 // getExcessLatency returns the latency of the last response, less lagFactor times that of the one before.
 func (a *attempt) getExcessLatency() time.Duration {
-	return a.latencies[writeReplicaCount-1] - lagFactor*a.latencies[writeReplicaCount-2]
+	return a.latencies[Replicated.WriteCopyCount-1] - lagFactor*a.latencies[Replicated.WriteCopyCount-2]
 }
 
 // getWaitTimeChange charges the wait for the last response to its disk and credits it to the others, so
 // that stalls which affect all disks equally mark none.
 func (a *attempt) getWaitTimeChange(index int) time.Duration {
 	change := min(max(a.getExcessLatency()-mildLagMargin, 0), maxWaitSample)
-	if index < writeReplicaCount-1 {
+	if index < Replicated.WriteCopyCount-1 {
 		change = -change
 	}
-	return change - a.latencies[writeReplicaCount-2]/toleratedWaitDivisor
+	return change - a.latencies[Replicated.WriteCopyCount-2]/toleratedWaitDivisor
 }
 
 // getLag rates the response at index. Only the last one delays the batch.
 func (a *attempt) getLag(index int) lag {
-	if index < writeReplicaCount-1 {
+	if index < Replicated.WriteCopyCount-1 {
 		return lagNone
 	}
 	switch excess := a.getExcessLatency(); {
@@ -401,7 +399,7 @@ func (l *lane) markLate(late *attempt) {
 		missingByZone[node.GetZone()]++
 	}
 	for _, node := range snapshot.Nodes {
-		if len(missingByZone) == 1 && missingByZone[node.Zone] == topology.CopiesPerWriteZone {
+		if len(missingByZone) == 1 && missingByZone[node.Zone] == Replicated.CopiesPerZone {
 			l.writer.health.recordSilence(node, timeoutPenalty)
 		}
 	}

@@ -56,8 +56,8 @@ func newOpenExtent(writer *Writer, row *Row, zones [2]string) *openExtent {
 
 // getFifthDisk returns the disk of a new row that is not a write disk, or 0.
 func getFifthDisk(row *Row) topology.DiskID {
-	if len(row.Disks) > writeReplicaCount {
-		return row.Disks[writeReplicaCount]
+	if len(row.Disks) > Replicated.WriteCopyCount {
+		return row.Disks[Replicated.WriteCopyCount]
 	}
 	return 0
 }

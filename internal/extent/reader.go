@@ -176,7 +176,7 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 	}
 	preferred := disks
 	if blocks.isNew && !found {
-		preferred = disks[:min(len(disks), writeReplicaCount)]
+		preferred = disks[:min(len(disks), Replicated.WriteCopyCount)]
 	}
 	verified := fetchResult{blocks: make([][]byte, blocks.count)}
 	// Only the fifth copy may lag, so two replicas without the bytes suggest that the extent moved.
@@ -371,10 +371,10 @@ func (r *Reader) reportMissing(segment *Segment, missing []topology.DiskID) {
 	id := ID(segment.ExtentId)
 	for _, disk := range missing {
 		index := slices.Index(segment.Disks, disk)
-		if index >= 0 && index < writeReplicaCount {
+		if index >= 0 && index < Replicated.WriteCopyCount {
 			r.reportDamage(id, disk)
 		}
-		if index < writeReplicaCount || id.Epoch() < r.config.View.Snapshot().Epoch {
+		if index < Replicated.WriteCopyCount || id.Epoch() < r.config.View.Snapshot().Epoch {
 			r.locations.markStale(id)
 		}
 	}

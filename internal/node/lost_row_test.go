@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // countReplicasByExtent counts the files that hold bytes.
@@ -41,7 +40,7 @@ func TestReplicasOfAReferencedExtentOutliveTheirRow(t *testing.T) {
 			for _, count := range cluster.countReplicasByExtent() {
 				maxCount = max(maxCount, count)
 			}
-			require.Equal(t, topology.ExtentCopies, maxCount, "after %d s", second+1)
+			require.Equal(t, extent.Replicated.CopyCount, maxCount, "after %d s", second+1)
 		}
 		cluster.waitUntilHealthy()
 		counts := cluster.countReplicasByExtent()

@@ -60,7 +60,7 @@ func TestUnacknowledgedEndIsCutOffIfItIsLostBeforeItHasBeenCopied(t *testing.T) 
 				f.WaitUntil(2*time.Minute, func() bool {
 					summary := f.getSummary()
 					return summary.UnderReplicatedBytes == 0 && summary.UnrecoverableCount == 0 &&
-						f.countReplicasWithPrefix(id, content[:8192]) == topology.ExtentCopies
+						f.countReplicasWithPrefix(id, content[:8192]) == extent.Replicated.CopyCount
 				})
 				require.EqualValues(t, 8192, f.GetRow(id).Length)
 			})
@@ -299,7 +299,7 @@ func TestReturningFifthCopyRestoresTheEnd(t *testing.T) {
 		f.advance(40 * time.Second)
 		f.SetDiskState(topology.DiskState_DISK_STATE_ACTIVE, disks[4])
 		f.advance(10 * time.Minute)
-		require.Equal(t, topology.ExtentCopies, f.countReplicasWithPrefix(id, content))
+		require.Equal(t, extent.Replicated.CopyCount, f.countReplicasWithPrefix(id, content))
 	})
 }
 
@@ -333,7 +333,7 @@ func TestFailedLivenessCheckDoesNotBlockTheOtherCopies(t *testing.T) {
 		f.advance(20 * time.Second)
 		f.restartLeaderWithUnfenceableTable()
 		f.advance(5 * time.Minute)
-		assert.Equal(t, topology.ExtentCopies, f.countReplicasWithPrefix(id, content[:8192]), "copies of the referenced batch; row: %v", f.GetRow(id))
+		assert.Equal(t, extent.Replicated.CopyCount, f.countReplicasWithPrefix(id, content[:8192]), "copies of the referenced batch; row: %v", f.GetRow(id))
 		assert.EqualValues(t, 1, f.getSummary().UnrecoverableCount, "unrecoverable extents")
 	})
 }

@@ -125,7 +125,7 @@ func TestTornWriteOnAReturningReplicaLeavesTheLengthUnchanged(t *testing.T) {
 		f.TruncateReplica(disks[3], id, 12288)
 		f.restart(f.GetOwner(disks[3]), f.gateway)
 		f.WaitUntil(time.Minute, func() bool {
-			return len(f.GetRow(id).UnexaminedDisks) == 0 && f.countReplicasWithPrefix(id, content[:8192]) == topology.ExtentCopies
+			return len(f.GetRow(id).UnexaminedDisks) == 0 && f.countReplicasWithPrefix(id, content[:8192]) == extent.Replicated.CopyCount
 		})
 		require.EqualValues(t, 8192, f.GetRow(id).Length)
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -64,7 +65,7 @@ func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.
 
 func newSummary(mapVersion uint64) *Summary {
 	return &Summary{
-		MapVersion: mapVersion, BytesByCopyCount: make([]uint64, topology.ExtentCopies+1), DrainingReplicaCounts: make(map[uint32]uint64),
+		MapVersion: mapVersion, BytesByCopyCount: make([]uint64, extent.Replicated.CopyCount+1), DrainingReplicaCounts: make(map[uint32]uint64),
 	}
 }
 
@@ -74,7 +75,7 @@ func (s *Summary) add(other *Summary) {
 		s.DrainingReplicaCounts[node] += count
 	}
 	for count, byteCount := range other.BytesByCopyCount {
-		s.BytesByCopyCount[min(count, topology.ExtentCopies)] += byteCount
+		s.BytesByCopyCount[min(count, extent.Replicated.CopyCount)] += byteCount
 	}
 	s.UnderReplicatedBytes += other.UnderReplicatedBytes
 	s.PendingBytes += other.PendingBytes

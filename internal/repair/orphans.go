@@ -233,7 +233,7 @@ func (s *Service) hasConfirmedCopies(ctx context.Context, row *extent.Row) bool 
 		return row.HasFinalLength()
 	}
 	lengths, _ := s.findCopies(ctx, extent.ID(row.Id), subtractDisks(row.Disks, row.IncompleteDisks))
-	return s.config.View.Snapshot().CountPlacedCopies(listDisksReaching(lengths, row.Length)) >= topology.ExtentCopies
+	return row.GetLayout().CountPlacedCopies(s.config.View.Snapshot(), listDisksReaching(lengths, row.Length)) >= row.GetLayout().CopyCount
 }
 
 func (s *Service) listWorkingDisks() (disks []topology.DiskID) {

@@ -73,7 +73,7 @@ func TestReferencedBytesSurviveALostOrRevertedRow(t *testing.T) {
 					f.replaceRow(id, revert(f.GetRow(id)))
 					f.advance(2*passInterval + 5*time.Second)
 					f.waitUntilRepaired(time.Minute, id, content)
-					f.WaitUntil(time.Minute, func() bool { return len(f.listDisksWithFile(id)) == topology.ExtentCopies })
+					f.WaitUntil(time.Minute, func() bool { return len(f.listDisksWithFile(id)) == extent.Replicated.CopyCount })
 					f.leader.RequireReadable(object)
 				})
 			}

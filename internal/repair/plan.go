@@ -13,8 +13,6 @@ const (
 	// zoneGraceFactor lengthens the grace period while a whole zone is down: its copies cannot be
 	// rebuilt in a third zone, and the attempt would move a large part of the cluster's data.
 	zoneGraceFactor = 8
-	// minReachableCopies is the number of copies below which no grace period applies.
-	minReachableCopies = 3
 )
 
 // diskStatus says what a copy on a disk is worth.
@@ -132,9 +130,9 @@ func (p *planner) listKeptDisks(row *extent.Row) []topology.DiskID {
 
 func (p *planner) isFullyReplicated(disks []topology.DiskID) bool {
 	if failpoint.IsEnabled("accept-four-copies") {
-		return p.snapshot.CountPlacedCopies(disks) >= topology.ExtentCopies-1
+		return extent.Replicated.CountPlacedCopies(p.snapshot, disks) >= extent.Replicated.CopyCount-1
 	}
-	return p.snapshot.CountPlacedCopies(disks) >= topology.ExtentCopies
+	return extent.Replicated.CountPlacedCopies(p.snapshot, disks) >= extent.Replicated.CopyCount
 }
 
 // planStep returns the next step for row. cost ranks the disks for a new copy.
@@ -191,13 +189,13 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 		}
 	}
 	existing := p.listKeptDisks(row)
-	if len(p.listIntactDisks(row)) < minReachableCopies {
+	if len(p.listIntactDisks(row)) < extent.Replicated.MinReachableCount {
 		existing = filterDisks(existing, p.isReachable)
 	}
 	if p.isFullyReplicated(existing) {
 		return step{}
 	}
-	added := p.snapshot.ChooseRepairDisk(existing, func(node *topology.Node, disk *topology.Disk) int {
+	added := extent.Replicated.ChooseRepairDisk(p.snapshot, existing, func(node *topology.Node, disk *topology.Disk) int {
 		if p.disks[disk.Id] != diskActive || slices.Contains(row.Disks, disk.Id) {
 			return -1
 		}
@@ -211,7 +209,7 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 
 // planDrop unlists a disk only when five other copies are durable and recorded (I12).
 func (p *planner) planDrop(row *extent.Row) step {
-	if len(row.Disks) <= topology.ExtentCopies {
+	if len(row.Disks) <= extent.Replicated.CopyCount {
 		return step{}
 	}
 	kept := p.listKeptDisks(row)

@@ -84,13 +84,13 @@ func newBalancer(plan *planner, maxClosedTime time.Time) *balancer {
 // addRow counts a move in progress as finished: its source is the sixth disk.
 func (b *balancer) addRow(row *extent.Row) {
 	settledCount := 0
-	for _, disk := range row.Disks[:min(len(row.Disks), topology.ExtentCopies)] {
+	for _, disk := range row.Disks[:min(len(row.Disks), extent.Replicated.CopyCount)] {
 		if load := b.loads[disk]; load != nil {
 			load.storedBytes += float64(row.Length)
 			settledCount++
 		}
 	}
-	if settledCount < topology.ExtentCopies || len(row.Disks) > topology.ExtentCopies || len(row.IncompleteDisks) > 0 ||
+	if settledCount < extent.Replicated.CopyCount || len(row.Disks) > extent.Replicated.CopyCount || len(row.IncompleteDisks) > 0 ||
 		row.State == extent.State_STATE_OPEN || row.Length == 0 || row.ClosedTime > b.maxClosedTime {
 		return
 	}
@@ -148,7 +148,7 @@ func (b *balancer) getDeficit() uint64 {
 		for _, load := range loads {
 			zoneBytes += float64(load.disk.TotalBytes)
 		}
-		utilization := min(storedBytes/totalBytes, storedBytes*topology.CopiesPerWriteZone/topology.ExtentCopies/zoneBytes)
+		utilization := min(storedBytes/totalBytes, storedBytes*float64(extent.Replicated.CopiesPerZone)/float64(extent.Replicated.CopyCount)/zoneBytes)
 		for _, load := range loads {
 			deficit += max(0, utilization/maxUtilizationRatio*float64(load.disk.TotalBytes)-load.storedBytes)
 		}
@@ -193,7 +193,7 @@ func (b *balancer) chooseDisks(row *extent.Row) (source, destination *diskLoad) 
 func (b *balancer) chooseDisksInZone(replicas []*diskLoad, zone string, length float64) (source, destination *diskLoad) {
 	// A zone with one copy may take a second from either other zone.
 	sources := slices.DeleteFunc(slices.Clone(replicas), func(replica *diskLoad) bool { return replica.node.Zone != zone })
-	if len(sources) < topology.CopiesPerWriteZone {
+	if len(sources) < extent.Replicated.CopiesPerZone {
 		sources = replicas
 	}
 	fullestIndex := slices.IndexFunc(sources, func(replica *diskLoad) bool { return !replica.isDestination })

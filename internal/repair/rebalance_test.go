@@ -50,8 +50,8 @@ func (m *placementModel) addRows(random *rand.Rand, rowCount int, drawLength fun
 	snapshot := topology.NewSnapshot(&m.clusterMap)
 	for range rowCount {
 		row := &extent.Row{State: extent.State_STATE_CLOSED, Length: drawLength()}
-		for len(row.Disks) < topology.ExtentCopies {
-			if disks := append(row.Disks, 1+random.Uint32N(snapshot.LastDiskId)); snapshot.CountPlacedCopies(disks) == len(disks) { //nolint:gocritic // It is assigned only if valid.
+		for len(row.Disks) < extent.Replicated.CopyCount {
+			if disks := append(row.Disks, 1+random.Uint32N(snapshot.LastDiskId)); extent.Replicated.CountPlacedCopies(snapshot, disks) == len(disks) { //nolint:gocritic // It is assigned only if valid.
 				row.Disks = disks
 			}
 		}
@@ -78,7 +78,7 @@ func (m *placementModel) rebalance(t require.TestingT, random *rand.Rand) (moved
 		loads := m.scan().loads
 		for _, next := range slices.DeleteFunc(moves, func(move) bool { return random.IntN(2) == 0 }) {
 			next.row.Disks = append(removeDisk(next.row.Disks, next.source), next.destination)
-			require.Len(t, next.row.Disks, topology.ExtentCopies)
+			require.Len(t, next.row.Disks, extent.Replicated.CopyCount)
 			require.True(t, balance.plan.isFullyReplicated(next.row.Disks), "disks %v", next.row.Disks)
 			source, destination := loads[next.source], loads[next.destination]
 			source.storedBytes -= float64(next.row.Length)
@@ -122,7 +122,7 @@ func TestGrowthLevelsTheDisksWithLittleExcessTraffic(t *testing.T) {
 		m.addNodes(growth.before, 2)
 		m.addRows(random, growth.rowCount, getFullLength)
 		m.addNodes(growth.added, 2)
-		exactBytes := float64(getFullLength()) * float64(topology.ExtentCopies*growth.rowCount*growth.added) / float64(growth.before+growth.added)
+		exactBytes := float64(getFullLength()) * float64(extent.Replicated.CopyCount*growth.rowCount*growth.added) / float64(growth.before+growth.added)
 		_, estimatedBytes := m.scan().planMoves(testShardID)
 		require.InEpsilon(t, exactBytes, estimatedBytes, 0.15, "%+v", growth)
 		require.InEpsilon(t, exactBytes, m.rebalance(t, random), 0.15, "%+v", growth)
@@ -177,7 +177,7 @@ func BenchmarkRebalancing(b *testing.B) {
 			m, random := &placementModel{}, rand.New(rand.NewPCG(1, 0))
 			m.addNodes(size.nodeCount, size.diskCount)
 			replicaCount := size.nodeCount * size.diskCount * size.replicasPerDisk
-			m.addRows(random, replicaCount/topology.ExtentCopies, getFullLength)
+			m.addRows(random, replicaCount/extent.Replicated.CopyCount, getFullLength)
 			m.addNodes(size.addedCount, size.diskCount)
 			for b.Loop() {
 				m.scan().planMoves(testShardID)

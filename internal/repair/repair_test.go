@@ -182,7 +182,7 @@ func (f *fixture) waitUntilRepaired(timeout time.Duration, id extent.ID, expecte
 	f.WaitUntil(timeout, func() bool {
 		row := f.GetRow(id)
 		return row.HasFinalLength() && len(row.Disks) == 5 && len(row.IncompleteDisks) == 0 && f.countCopies(id, expected) == 5 &&
-			f.leader.View.Snapshot().CountPlacedCopies(row.Disks) == 5
+			extent.Replicated.CountPlacedCopies(f.leader.View.Snapshot(), row.Disks) == 5
 	})
 	require.Equal(f.t, uint64(len(expected)), f.GetRow(id).Length)
 }

@@ -101,7 +101,7 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *extent.Row, summary *Summary) {
 	s.rowCount++
 	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
-	summary.BytesByCopyCount[min(len(intact), topology.ExtentCopies)] += row.Length
+	summary.BytesByCopyCount[min(len(intact), row.GetLayout().CopyCount)] += row.Length
 	if !s.plan.isFullyReplicated(intact) {
 		summary.UnderReplicatedBytes += row.Length
 	}
@@ -149,7 +149,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	}
 	copyCount := len(intact)
 	if next.kind == stepSeal {
-		copyCount = min(copyCount, minReachableCopies-1) // The table does not know which copies are whole.
+		copyCount = min(copyCount, row.GetLayout().MinReachableCount-1) // The table does not know which copies are whole.
 	}
 	if s.candidates = append(s.candidates, candidate{id, shard, copyCount}); len(s.candidates) >= 2*maxQueueLength {
 		s.trimCandidates()

@@ -26,7 +26,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/flow/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/ascii
@@ -35,14 +35,39 @@ linters:
             - github.com/tyto-store/tyto/internal/failpoint
         storage:
           list-mode: lax
-          files: ["**/internal/journal/**", "**/internal/extent/**", "**/internal/coherence/**", "**/internal/witness/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/journal/**", "**/internal/extent/*.go", "**/internal/coherence/**", "**/internal/witness/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology
+        extent-support:
+          list-mode: lax
+          files: ["**/internal/blockcache/**", "**/internal/extent/health/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/flow
+            - github.com/tyto-store/tyto/internal/rpc
+            - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/extent$
+        extent-roles:
+          list-mode: lax
+          files: ["**/internal/extent/store/**", "**/internal/extent/writer/**", "**/internal/extent/reader/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/flow
+            - github.com/tyto-store/tyto/internal/disk
+            - github.com/tyto-store/tyto/internal/rpc
+            - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/extent$
+            - github.com/tyto-store/tyto/internal/extent/health
+            - github.com/tyto-store/tyto/internal/blockcache
         metadata:
           list-mode: lax
           files: ["**/internal/metadata/**", "!$test", "!**/*test/**"]
@@ -50,11 +75,13 @@ linters:
           allow:
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology
             - github.com/tyto-store/tyto/internal/journal
             - github.com/tyto-store/tyto/internal/extent
+            - github.com/tyto-store/tyto/internal/blockcache
             - github.com/tyto-store/tyto/internal/coherence
             - github.com/tyto-store/tyto/internal/witness
             - github.com/tyto-store/tyto/internal/metadata
@@ -66,11 +93,13 @@ linters:
             - github.com/tyto-store/tyto/internal/ascii
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology
             - github.com/tyto-store/tyto/internal/journal
             - github.com/tyto-store/tyto/internal/extent
+            - github.com/tyto-store/tyto/internal/blockcache
             - github.com/tyto-store/tyto/internal/coherence
             - github.com/tyto-store/tyto/internal/metadata
         s3:

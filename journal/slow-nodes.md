@@ -148,7 +148,7 @@ Both were then reproduced in virtual time. Their effect on p99 was not measured.
 **One outlier marked a recovered disk again.** Its summed wait stayed at the limit through the penalty, and fell by only 1/32 of
 each later append's time. Resetting the sum when the disk is marked would make a disk that is still slow delay three appends after
 each penalty instead of one, and could let its probation end between them. So the sum is reset when the probation of 32 timely
-responses ends. Test: `TestOneOutlierMarksARecoveredDiskOnlyDuringItsProbation`.
+responses ends. Test: `TestOneOutlierMarksARecoveredDiskOnlyBeforeItsRequiredSuccesses`.
 
 **Bursts that slow any leader caused one handover each,** because the pause between them counted as health: six in six bursts,
 25 s apart. Counting only ticks with writes would not help under a light background load. The healthy time that ends the

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
@@ -111,7 +112,7 @@ func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
 
 func (f *fixture) startWriters() {
 	for _, node := range f.extents.Nodes {
-		node.StartWriter(extent.WriterConfig{MaxExtentAge: 2 * time.Second})
+		node.StartWriter(writer.Config{MaxExtentAge: 2 * time.Second})
 	}
 }
 
@@ -178,7 +179,7 @@ type pendingWrite struct {
 	key     string
 	data    []byte
 	part    *metadata.Part
-	written *extent.Written
+	written *writer.Written
 }
 
 func (w *pendingWrite) getExtent() extent.ID { return extent.ID(w.part.Segments[0].ExtentId) }

@@ -22,6 +22,8 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/writer"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -69,9 +71,9 @@ type Config struct {
 	View      *topology.View
 	Clock     clock.Clock
 	Metadata  Metadata
-	Writer    *extent.Writer
+	Writer    *writer.Writer
 	// Throttle paces the reading of extents. It may be nil.
-	Throttle *extent.Throttle
+	Throttle *flow.Throttle
 	// GetStore returns the node's journal store, or nil.
 	GetStore func() *journal.Store
 

@@ -10,24 +10,29 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+// The methods of a store.
 var (
-	appendMethod  = rpc.NewMethod[AppendRequest, ReplicaResponse](0x0201, rpc.ClassData)
-	readMethod    = rpc.NewMethod[ReadRequest, ReplicaResponse](0x0202, rpc.ClassData)
-	lengthsMethod = rpc.NewMethod[LengthsRequest, LengthsResponse](0x0203, rpc.ClassMetadata)
-	fenceMethod   = rpc.NewMethod[ReplicaRequest, ReplicaResponse](0x0204, rpc.ClassMetadata)
-	deleteMethod  = rpc.NewMethod[ReplicaRequest, ReplicaResponse](0x0205, rpc.ClassMetadata)
-	restoreMethod = rpc.NewMethod[RestoreRequest, ReplicaResponse](0x0206, rpc.ClassMetadata)
+	AppendMethod  = rpc.NewMethod[AppendRequest, ReplicaResponse](0x0201, rpc.ClassData)
+	ReadMethod    = rpc.NewMethod[ReadRequest, ReplicaResponse](0x0202, rpc.ClassData)
+	LengthsMethod = rpc.NewMethod[LengthsRequest, LengthsResponse](0x0203, rpc.ClassMetadata)
+	FenceMethod   = rpc.NewMethod[ReplicaRequest, ReplicaResponse](0x0204, rpc.ClassMetadata)
+	DeleteMethod  = rpc.NewMethod[ReplicaRequest, ReplicaResponse](0x0205, rpc.ClassMetadata)
+	RestoreMethod = rpc.NewMethod[RestoreRequest, ReplicaResponse](0x0206, rpc.ClassMetadata)
 )
 
 const (
 	replicaCallTimeout    = 3 * time.Second
-	backgroundReadTimeout = 15 * time.Second
+	BackgroundReadTimeout = 15 * time.Second
 	restoreTimeout        = 5 * time.Minute
 )
+
+// IsTransient implements rpc.TransientRequest.
+func (r *AppendRequest) IsTransient() bool { return true }
 
 // StatusError is an outcome other than STATUS_OK of an operation on one replica.
 type StatusError struct {
@@ -43,8 +48,8 @@ func HasStatus(err error, status Status) bool {
 	return errors.As(err, &statusError) && statusError.Status == status
 }
 
-// checkStatus folds the status of a response into the error of its call.
-func checkStatus(disk topology.DiskID, status Status, err error) error {
+// CheckStatus folds the status of a response into the error of its call.
+func CheckStatus(disk topology.DiskID, status Status, err error) error {
 	if err == nil && status != Status_STATUS_OK {
 		return &StatusError{Disk: disk, Status: status}
 	}
@@ -55,7 +60,7 @@ func checkStatus(disk topology.DiskID, status Status, err error) error {
 type Client struct {
 	transport *rpc.Transport
 	view      *topology.View
-	throttle  *Throttle
+	throttle  *flow.Throttle
 }
 
 // NewClient returns a client that finds disks in view.
@@ -64,11 +69,12 @@ func NewClient(transport *rpc.Transport, view *topology.View) *Client {
 }
 
 // WithThrottle returns a client whose scans are paced by throttle, which may be nil.
-func (c *Client) WithThrottle(throttle *Throttle) *Client {
+func (c *Client) WithThrottle(throttle *flow.Throttle) *Client {
 	return &Client{transport: c.transport, view: c.view, throttle: throttle}
 }
 
-func (c *Client) findAddress(disk topology.DiskID) string {
+// FindAddress returns the address of the node that has disk, or "".
+func (c *Client) FindAddress(disk topology.DiskID) string {
 	_, node := c.view.Snapshot().FindDisk(disk)
 	return node.GetAddress()
 }
@@ -79,7 +85,8 @@ func (c *Client) IsReachable(id topology.DiskID) bool {
 	return disk != nil && disk.State != topology.DiskState_DISK_STATE_FAILED && c.transport.IsReachable(node.Address)
 }
 
-func callDisk[Request any, Response any, ResponsePointer interface {
+// CallDisk calls method at the node that has disk. A status other than STATUS_OK gives a StatusError.
+func CallDisk[Request any, Response any, ResponsePointer interface {
 	*Response
 	GetStatus() Status
 }](
@@ -90,13 +97,13 @@ func callDisk[Request any, Response any, ResponsePointer interface {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := method.Call(ctx, c.transport, c.findAddress(disk), request)
-	return response, checkStatus(disk, ResponsePointer(response).GetStatus(), err)
+	response, err := method.Call(ctx, c.transport, c.FindAddress(disk), request)
+	return response, CheckStatus(disk, ResponsePointer(response).GetStatus(), err)
 }
 
 // GetLengths returns the length of the file of each of ids on disk, which is 0 if it is absent.
 func (c *Client) GetLengths(ctx context.Context, disk topology.DiskID, ids []uint64) ([]uint64, error) {
-	response, err := callDisk(ctx, c, lengthsMethod, disk, &LengthsRequest{Disk: disk, ExtentIds: ids}, replicaCallTimeout)
+	response, err := CallDisk(ctx, c, LengthsMethod, disk, &LengthsRequest{Disk: disk, ExtentIds: ids}, replicaCallTimeout)
 	if err == nil && len(response.Lengths) != len(ids) {
 		return nil, fmt.Errorf("disk %d returned %d lengths for %d extents", disk, len(response.Lengths), len(ids))
 	}
@@ -106,7 +113,7 @@ func (c *Client) GetLengths(ctx context.Context, disk topology.DiskID, ids []uin
 // Fence makes disk refuse the writer's appends to an extent, also after a restart, and returns the
 // replica's length. The disk has acknowledged no byte beyond that length, and never will.
 func (c *Client) Fence(ctx context.Context, disk topology.DiskID, id ID) (uint64, error) {
-	response, err := callDisk(ctx, c, fenceMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id)}, replicaCallTimeout)
+	response, err := CallDisk(ctx, c, FenceMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id)}, replicaCallTimeout)
 	return response.GetLength(), err
 }
 
@@ -114,7 +121,7 @@ func (c *Client) Fence(ctx context.Context, disk topology.DiskID, id ID) (uint64
 // deletableLength. The caller must have proven that the bytes below deletableLength are unreferenced, or
 // have five other copies (I12). An absent replica is not an error.
 func (c *Client) DeleteReplica(ctx context.Context, disk topology.DiskID, id ID, deletableLength uint64) error {
-	_, err := callDisk(ctx, c, deleteMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id), DeletableLength: deletableLength}, replicaCallTimeout)
+	_, err := CallDisk(ctx, c, DeleteMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id), DeletableLength: deletableLength}, replicaCallTimeout)
 	return err
 }
 
@@ -148,12 +155,12 @@ func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgres
 	request = request.CloneVT()
 	var skipped, skipCause error
 	for request.Offset < request.Length {
-		response, err := callDisk(ctx, c, restoreMethod, request.Disk, request, restoreTimeout)
+		response, err := CallDisk(ctx, c, RestoreMethod, request.Disk, request, restoreTimeout)
 		if end := max(response.GetLength(), request.Offset); end > request.Offset || response.GetHasDamage() {
 			onProgress(RestoreStep{end - request.Offset, response.RestoredBytes, response.HasDamage, response.LastBatch})
 			request.Offset = end
 		}
-		if cause := checkStatus(request.Disk, response.GetSkipStatus(), nil); cause != nil {
+		if cause := CheckStatus(request.Disk, response.GetSkipStatus(), nil); cause != nil {
 			skipped, skipCause = ErrUnitSkipped, cause
 		}
 		if err != nil {
@@ -169,14 +176,14 @@ func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) er
 	if !row.HasFinalLength() {
 		return fmt.Errorf("extent %v has no final length", ID(row.Id))
 	}
-	return visitFrames(ctx, &scanner{id: ID(row.Id), limit: row.Length, sources: c.openSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
+	return visitFrames(ctx, &Scanner{ID: ID(row.Id), Limit: row.Length, Sources: c.OpenSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
 }
 
 // ListDamagedFrames returns the data frames from start, where a batch begins, to end, continuing
 // beyond units that no disk verifies. Their keys and payloads may be damaged.
 func (c *Client) ListDamagedFrames(ctx context.Context, id ID, disks []topology.DiskID, start, end uint64) (frames []*Frame, err error) {
-	sources := c.openSources(id, disks)
-	err = visitFrames(ctx, &scanner{id: id, offset: start, limit: end, skipBelow: end, sources: sources}, func(frame *Frame) error {
+	sources := c.OpenSources(id, disks)
+	err = visitFrames(ctx, &Scanner{ID: id, Offset: start, Limit: end, SkipBelow: end, Sources: sources}, func(frame *Frame) error {
 		frames = append(frames, frame)
 		return nil
 	})
@@ -191,12 +198,12 @@ func (c *Client) ListDamagedFrames(ctx context.Context, id ID, disks []topology.
 	return frames, err
 }
 
-func visitFrames(ctx context.Context, frames *scanner, visit func(*Frame) error) error {
-	defer frames.close()
+func visitFrames(ctx context.Context, frames *Scanner, visit func(*Frame) error) error {
+	defer frames.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for frames.offset < frames.limit {
-		frame, err := frames.scanFrame(ctx, true)
+	for frames.Offset < frames.Limit {
+		frame, err := frames.ScanFrame(ctx, true)
 		if err == nil && frame != nil {
 			err = visit(frame)
 		}
@@ -212,11 +219,12 @@ func (c *Client) SortByDistance(node topology.NodeID, disks []topology.DiskID) [
 	snapshot := c.view.Snapshot()
 	origin := snapshot.FindNode(node)
 	return slices.SortedStableFunc(slices.Values(disks), func(a, b topology.DiskID) int {
-		return cmp.Compare(getDistance(snapshot, origin, a), getDistance(snapshot, origin, b))
+		return cmp.Compare(GetDistance(snapshot, origin, a), GetDistance(snapshot, origin, b))
 	})
 }
 
-func getDistance(snapshot *topology.Snapshot, origin *topology.Node, disk topology.DiskID) int {
+// GetDistance returns 0 for a disk of origin, 1 for one in its zone, and 2 for any other.
+func GetDistance(snapshot *topology.Snapshot, origin *topology.Node, disk topology.DiskID) int {
 	switch _, node := snapshot.FindDisk(disk); {
 	case node == origin:
 		return 0
@@ -227,18 +235,19 @@ func getDistance(snapshot *topology.Snapshot, origin *topology.Node, disk topolo
 	}
 }
 
-func (c *Client) openSources(id ID, disks []topology.DiskID) []*scanSource {
-	method := readMethod.WithClass(rpc.ClassBackground)
-	var sources []*scanSource
+// OpenSources returns a source for the replica of id on each of disks. They read at background priority.
+func (c *Client) OpenSources(id ID, disks []topology.DiskID) []*ScanSource {
+	method := ReadMethod.WithClass(rpc.ClassBackground)
+	var sources []*ScanSource
 	for _, disk := range disks {
-		sources = append(sources, &scanSource{
-			getWindowSize: c.throttle.getTransferSize, maxAhead: maxWindowsAhead,
-			read: func(ctx context.Context, offset uint64, length int) ([]byte, error) {
-				if err := c.throttle.wait(ctx, directionIn, length); err != nil {
+		sources = append(sources, &ScanSource{
+			GetWindowSize: c.throttle.GetTransferSize, maxAhead: maxWindowsAhead,
+			Read: func(ctx context.Context, offset uint64, length int) ([]byte, error) {
+				if err := c.throttle.Wait(ctx, flow.DirectionIn, length); err != nil {
 					return nil, err
 				}
 				request := &ReadRequest{Disk: disk, ExtentId: uint64(id), Offset: offset, Length: uint32(length), Background: true}
-				response, err := callDisk(ctx, c, method, disk, request, backgroundReadTimeout)
+				response, err := CallDisk(ctx, c, method, disk, request, BackgroundReadTimeout)
 				return response.GetData(), err
 			},
 		})

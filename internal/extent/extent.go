@@ -1,9 +1,8 @@
 // Package extent stores object bytes in append-only, replicated files.
 //
-// An extent is a sequence of frames, written by one Writer and identical on every disk that holds
-// it. A Store serves the replicas on one node's disks, a Writer appends to them, a Reader fetches
-// and verifies blocks, and a Client gives background work access to whole replicas. Bytes are
-// immutable, so the Cache needs no coherence. docs/extents.md describes the formats.
+// An extent is a sequence of frames, written by one writer and identical on every disk that holds
+// it. This package has the IDs, frames, rows and Layout, the protocol of the disks, and its Client.
+// The packages store, writer and reader build on it. docs/extents.md describes the formats.
 //
 // Invariants:
 //   - I9: a write returns only after its bytes are synced on two nodes in each of two zones.
@@ -18,6 +17,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const (
@@ -27,6 +29,12 @@ const (
 	MaxSegmentSize = 4 << 20
 	// MaxBatchSize bounds one append to a write replica, and so the end of it that can be torn.
 	MaxBatchSize = MaxSegmentSize + 2*BlockSize
+	// MaxSmallSize is the largest body that shares the low-latency lane and enters the cache.
+	MaxSmallSize = 256 << 10
+	// AsyncReplicaDelay is the longest time for which a writer collects bytes for the asynchronous replica.
+	AsyncReplicaDelay = 200 * time.Millisecond
+	// TableTimeout bounds one operation on the Table.
+	TableTimeout = 2 * time.Second
 	// RowFormatVersion is the version of Row that this build reads and writes.
 	RowFormatVersion = 1
 
@@ -86,6 +94,12 @@ type Owner struct {
 	BucketID uint64
 	Key      string
 	WriteID  WriteID
+}
+
+// Replica names the copy of an extent on one disk.
+type Replica struct {
+	Extent ID
+	Disk   topology.DiskID
 }
 
 // HasFinalLength reports whether the writer can add no byte to the extent any more. Length can still

@@ -18,9 +18,9 @@ const (
 	frameMagic   = 0x7954 // "Ty"
 	frameVersion = 1
 	headerSize   = 48
-	checksumSize = 4
-	alignment    = 4096
-	maxKeySize   = 4096
+	ChecksumSize = 4
+	Alignment    = 4096
+	MaxKeySize   = 4096
 
 	kindData    = 1
 	kindPadding = 2
@@ -42,20 +42,22 @@ func (h *frameHeader) getFrameSize() int {
 	if h.kind == kindPadding {
 		return headerSize + h.length
 	}
-	return getFrameSize(h.length, h.keySize)
+	return GetFrameSize(h.length, h.keySize)
 }
 
-func getFrameSize(payloadLength, keySize int) int {
-	return headerSize + payloadLength + countBlocks(payloadLength)*checksumSize + keySize + checksumSize
+// GetFrameSize returns the encoded size of a data frame.
+func GetFrameSize(payloadLength, keySize int) int {
+	return headerSize + payloadLength + CountBlocks(payloadLength)*ChecksumSize + keySize + ChecksumSize
 }
 
-func countBlocks(payloadLength int) int { return (payloadLength + BlockSize - 1) / BlockSize }
+// CountBlocks returns the number of blocks in payloadLength bytes.
+func CountBlocks(payloadLength int) int { return (payloadLength + BlockSize - 1) / BlockSize }
 
-// getBlockOffset returns the offset of a block from the start of its frame.
-func getBlockOffset(index int) int { return headerSize + index*(BlockSize+checksumSize) }
+// GetBlockOffset returns the offset of a block from the start of its frame.
+func GetBlockOffset(index int) int { return headerSize + index*(BlockSize+ChecksumSize) }
 
-// mixSeed derives the initial value of a checksum, which binds a unit to its identity.
-func mixSeed(first, second, third uint64) uint32 {
+// MixSeed derives the initial value of a checksum, which binds a unit to its identity.
+func MixSeed(first, second, third uint64) uint32 {
 	state := uint64(0)
 	for _, word := range [...]uint64{first, second, third} {
 		state = bits.RotateLeft64((state^word)*0x9e3779b97f4a7c15, 31) * 0xbf58476d1ce4e5b9
@@ -64,33 +66,34 @@ func mixSeed(first, second, third uint64) uint32 {
 	return uint32(state ^ state>>32)
 }
 
-// getBlockSeed binds a block to its byte sequence and its index there (I11). It does not depend on
+// GetBlockSeed binds a block to its byte sequence and its index there (I11). It does not depend on
 // the location, so the checksum survives compaction.
-func getBlockSeed(writeID WriteID, blockIndex int64) uint32 {
-	return mixSeed(binary.LittleEndian.Uint64(writeID[:8]), binary.LittleEndian.Uint64(writeID[8:]), uint64(blockIndex))
+func GetBlockSeed(writeID WriteID, blockIndex int64) uint32 {
+	return MixSeed(binary.LittleEndian.Uint64(writeID[:8]), binary.LittleEndian.Uint64(writeID[8:]), uint64(blockIndex))
 }
 
-func getKeySeed(writeID WriteID) uint32 { return getBlockSeed(writeID, -1) }
+func getKeySeed(writeID WriteID) uint32 { return GetBlockSeed(writeID, -1) }
 
 // getHeaderSeed binds a header to its location, so that scrub detects a misdirected write.
-func getHeaderSeed(id ID, offset uint64) uint32 { return mixSeed(uint64(id), offset, frameMagic) }
+func getHeaderSeed(id ID, offset uint64) uint32 { return MixSeed(uint64(id), offset, frameMagic) }
 
-func appendUnit[T []byte | string](buffer []byte, seed uint32, content T) []byte {
+// AppendUnit appends content and its checksum to buffer.
+func AppendUnit[T []byte | string](buffer []byte, seed uint32, content T) []byte {
 	start := len(buffer)
 	buffer = append(buffer, content...)
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Update(seed, castagnoli, buffer[start:]))
 }
 
-// verifyUnit reports whether unit ends with the checksum of its other bytes.
-func verifyUnit(unit []byte, seed uint32) bool {
-	end := len(unit) - checksumSize
+// VerifyUnit reports whether unit ends with the checksum of its other bytes.
+func VerifyUnit(unit []byte, seed uint32) bool {
+	end := len(unit) - ChecksumSize
 	if failpoint.IsEnabled("skip-checksums") {
 		return end >= 0
 	}
 	return end >= 0 && crc32.Update(seed, castagnoli, unit[:end]) == binary.LittleEndian.Uint32(unit[end:])
 }
 
-// appendHeader leaves the checksum to stampBatch.
+// appendHeader leaves the checksum to StampBatch.
 func appendHeader(buffer []byte, header *frameHeader) []byte {
 	buffer = binary.LittleEndian.AppendUint16(buffer, frameMagic)
 	buffer = append(buffer, frameVersion, header.kind)
@@ -116,7 +119,7 @@ func decodeHeader(data []byte) frameHeader {
 
 // parseHeader verifies and decodes the header at offset of extent id.
 func parseHeader(data []byte, id ID, offset uint64) (frameHeader, error) {
-	if len(data) != headerSize || !verifyUnit(data, getHeaderSeed(id, offset)) || binary.LittleEndian.Uint16(data) != frameMagic {
+	if len(data) != headerSize || !VerifyUnit(data, getHeaderSeed(id, offset)) || binary.LittleEndian.Uint16(data) != frameMagic {
 		return frameHeader{}, ErrCorrupt
 	}
 	if version, flags := data[2], binary.LittleEndian.Uint16(data[4:]); version != frameVersion || flags != 0 {
@@ -124,27 +127,28 @@ func parseHeader(data []byte, id ID, offset uint64) (frameHeader, error) {
 	}
 	header := decodeHeader(data)
 	isData := header.kind == kindData && header.length > 0 && header.length <= MaxSegmentSize &&
-		header.keySize <= maxKeySize && header.start%BlockSize == 0
-	isPadding := header.kind == kindPadding && header.length >= 0 && header.length < alignment
+		header.keySize <= MaxKeySize && header.start%BlockSize == 0
+	isPadding := header.kind == kindPadding && header.length >= 0 && header.length < Alignment
 	if !isData && !isPadding {
 		return frameHeader{}, ErrCorrupt
 	}
 	return header, nil
 }
 
-// appendFrame encodes one data frame. Every block but the last has BlockSize bytes.
-func appendFrame(buffer []byte, owner *Owner, start uint64, blocks [][]byte) []byte {
+// AppendFrame encodes one data frame. Every block but the last has BlockSize bytes.
+func AppendFrame(buffer []byte, owner *Owner, start uint64, blocks [][]byte) []byte {
 	buffer = appendHeader(buffer, &frameHeader{
-		kind: kindData, keySize: len(owner.Key), length: sumLengths(blocks),
+		kind: kindData, keySize: len(owner.Key), length: SumLengths(blocks),
 		bucketID: owner.BucketID, writeID: owner.WriteID, start: start,
 	})
 	for index, block := range blocks {
-		buffer = appendUnit(buffer, getBlockSeed(owner.WriteID, int64(start/BlockSize)+int64(index)), block)
+		buffer = AppendUnit(buffer, GetBlockSeed(owner.WriteID, int64(start/BlockSize)+int64(index)), block)
 	}
-	return appendUnit(buffer, getKeySeed(owner.WriteID), owner.Key)
+	return AppendUnit(buffer, getKeySeed(owner.WriteID), owner.Key)
 }
 
-func sumLengths(blocks [][]byte) int {
+// SumLengths returns the bytes in blocks.
+func SumLengths(blocks [][]byte) int {
 	length := 0
 	for _, block := range blocks {
 		length += len(block)
@@ -152,20 +156,20 @@ func sumLengths(blocks [][]byte) int {
 	return length
 }
 
-// padBatch extends batch to a multiple of alignment.
-func padBatch(batch []byte) []byte {
-	if len(batch)%alignment == 0 {
+// PadBatch extends batch to a multiple of alignment.
+func PadBatch(batch []byte) []byte {
+	if len(batch)%Alignment == 0 {
 		return batch
 	}
-	zeroCount := alignUp(len(batch)+headerSize) - len(batch) - headerSize
+	zeroCount := AlignUp(len(batch)+headerSize) - len(batch) - headerSize
 	batch = appendHeader(batch, &frameHeader{kind: kindPadding, length: zeroCount})
 	return append(batch, make([]byte, zeroCount)...)
 }
 
-// stampBatch sets the header checksums of batch for offset of extent id.
-func stampBatch(batch []byte, id ID, offset uint64) {
+// StampBatch sets the header checksums of batch for offset of extent id.
+func StampBatch(batch []byte, id ID, offset uint64) {
 	for position := 0; position < len(batch); {
-		content := batch[position : position+headerSize-checksumSize]
+		content := batch[position : position+headerSize-ChecksumSize]
 		checksum := crc32.Update(getHeaderSeed(id, offset+uint64(position)), castagnoli, content)
 		binary.LittleEndian.PutUint32(batch[position+len(content):], checksum)
 		header := decodeHeader(batch[position:])
@@ -173,7 +177,8 @@ func stampBatch(batch []byte, id ID, offset uint64) {
 	}
 }
 
-func alignUp(size int) int { return (size + alignment - 1) &^ (alignment - 1) }
+// AlignUp rounds size up to a multiple of Alignment.
+func AlignUp(size int) int { return (size + Alignment - 1) &^ (Alignment - 1) }
 
 // AlignDown returns the last offset up to length at which a batch can end.
-func AlignDown(length uint64) uint64 { return length &^ (alignment - 1) }
+func AlignDown(length uint64) uint64 { return length &^ (Alignment - 1) }

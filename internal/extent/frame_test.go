@@ -12,19 +12,19 @@ import (
 const testExtentID ID = 42
 
 func encodeBatch(owner Owner, start uint64, payload []byte) []byte {
-	batch := padBatch(appendFrame(nil, &owner, start, slices.Collect(slices.Chunk(payload, BlockSize))))
-	stampBatch(batch, testExtentID, 0)
+	batch := PadBatch(AppendFrame(nil, &owner, start, slices.Collect(slices.Chunk(payload, BlockSize))))
+	StampBatch(batch, testExtentID, 0)
 	return batch
 }
 
 func scanBytes(id ID, data []byte) ([]*Frame, error) {
-	source := &scanSource{getWindowSize: func() int { return alignment }, read: func(_ context.Context, offset uint64, length int) ([]byte, error) {
+	source := &ScanSource{GetWindowSize: func() int { return Alignment }, Read: func(_ context.Context, offset uint64, length int) ([]byte, error) {
 		return data[offset:][:length], nil
 	}}
-	frames := &scanner{id: id, sources: []*scanSource{source}, limit: uint64(len(data))}
+	frames := &Scanner{ID: id, Sources: []*ScanSource{source}, Limit: uint64(len(data))}
 	var scanned []*Frame
-	for frames.offset < frames.limit {
-		frame, err := frames.scanFrame(context.Background(), true)
+	for frames.Offset < frames.Limit {
+		frame, err := frames.ScanFrame(context.Background(), true)
 		if err != nil {
 			return scanned, err
 		}
@@ -43,11 +43,11 @@ func FuzzFrameRoundTrip(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key string, pattern []byte, length uint32, startBlock uint16, position uint32, mask byte) {
 		pattern, length = append(pattern, 0), max(1, length%(3*BlockSize))
 		expected := &Frame{
-			Owner: Owner{BucketID: uint64(position), Key: key[:min(len(key), maxKeySize)], WriteID: WriteID{mask}},
+			Owner: Owner{BucketID: uint64(position), Key: key[:min(len(key), MaxKeySize)], WriteID: WriteID{mask}},
 			Start: uint64(startBlock) * BlockSize, Length: length, payload: bytes.Repeat(pattern, int(length)/len(pattern)+1)[:length],
 		}
 		batch := encodeBatch(expected.Owner, expected.Start, expected.payload)
-		require.Zero(t, len(batch)%alignment)
+		require.Zero(t, len(batch)%Alignment)
 		actual, err := scanBytes(testExtentID, batch)
 		require.NoError(t, err)
 		require.Equal(t, []*Frame{expected}, actual)
@@ -63,12 +63,12 @@ func FuzzScanner(f *testing.F) {
 	f.Add(encodeBatch(Owner{Key: "key"}, 0, []byte("payload")))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) >= headerSize {
-			data = append(appendUnit(nil, getHeaderSeed(testExtentID, 0), data[:headerSize-checksumSize]), data[headerSize:]...)
+			data = append(AppendUnit(nil, getHeaderSeed(testExtentID, 0), data[:headerSize-ChecksumSize]), data[headerSize:]...)
 		}
 		frames, _ := scanBytes(testExtentID, data)
 		for _, frame := range frames {
 			require.Len(t, frame.Payload(), int(frame.Length))
-			require.LessOrEqual(t, int(frame.Offset)+getFrameSize(int(frame.Length), len(frame.Owner.Key)), len(data))
+			require.LessOrEqual(t, int(frame.Offset)+GetFrameSize(int(frame.Length), len(frame.Owner.Key)), len(data))
 		}
 	})
 }
@@ -84,7 +84,7 @@ func TestScannerRejectsFramesOfAnotherLocation(t *testing.T) {
 func TestScannerNamesAnUnknownVersion(t *testing.T) {
 	batch := encodeBatch(Owner{Key: "key"}, 0, []byte("payload"))
 	batch[2] = frameVersion + 1
-	stampBatch(batch, testExtentID, 0)
+	StampBatch(batch, testExtentID, 0)
 	_, err := scanBytes(testExtentID, batch)
 	require.ErrorContains(t, err, "frame version 2")
 	require.NotErrorIs(t, err, ErrCorrupt)

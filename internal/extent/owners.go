@@ -12,11 +12,11 @@ import (
 // verify on one of disks. It skips the payloads. damageEnd is the end of the first header or key that no disk
 // verifies, or 0 if every frame was visited.
 func (c *Client) ScanOwners(ctx context.Context, id ID, disks []topology.DiskID, start, end uint64, visit func(*Frame) error) (damageEnd uint64, err error) {
-	frames := &scanner{id: id, offset: start, limit: end, sources: c.openSources(id, disks)}
-	defer frames.close()
+	frames := &Scanner{ID: id, Offset: start, Limit: end, Sources: c.OpenSources(id, disks)}
+	defer frames.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for frames.offset < end {
+	for frames.Offset < end {
 		frame, unitEnd, err := frames.scanOwner(ctx)
 		if frame != nil {
 			err = visit(frame)
@@ -29,7 +29,7 @@ func (c *Client) ScanOwners(ctx context.Context, id ID, disks []topology.DiskID,
 			return 0, err
 		}
 	}
-	for _, source := range frames.sources {
+	for _, source := range frames.Sources {
 		err = errors.Join(err, source.err)
 	}
 	return damageEnd, err
@@ -37,23 +37,23 @@ func (c *Client) ScanOwners(ctx context.Context, id ID, disks []topology.DiskID,
 
 // scanOwner consumes one frame, and returns nil for padding. With ErrCorrupt, unitEnd is the end of the damaged
 // header or key, and the scanner has advanced to the next frame.
-func (s *scanner) scanOwner(ctx context.Context) (frame *Frame, unitEnd uint64, err error) {
-	frameOffset := s.offset
+func (s *Scanner) scanOwner(ctx context.Context) (frame *Frame, unitEnd uint64, err error) {
+	frameOffset := s.Offset
 	header, err := s.scanHeader(ctx)
 	if err != nil {
-		for errors.Is(err, ErrCorrupt) && s.offset < s.limit && !s.isAtHeader(ctx) {
-			if s.offset++; !slices.ContainsFunc(s.sources, func(source *scanSource) bool { return source.mayContain(s.offset) }) {
-				s.offset = s.limit
+		for errors.Is(err, ErrCorrupt) && s.Offset < s.Limit && !s.isAtHeader(ctx) {
+			if s.Offset++; !slices.ContainsFunc(s.Sources, func(source *ScanSource) bool { return source.mayContain(s.Offset) }) {
+				s.Offset = s.Limit
 			}
 		}
 		return nil, frameOffset + headerSize, err
 	}
 	frameEnd := frameOffset + uint64(header.getFrameSize())
-	defer func() { s.offset = frameEnd }()
+	defer func() { s.Offset = frameEnd }()
 	if header.kind == kindPadding {
 		return nil, frameEnd, nil
 	}
-	s.offset = frameEnd - uint64(header.keySize+checksumSize)
+	s.Offset = frameEnd - uint64(header.keySize+ChecksumSize)
 	key, err := s.scanChecksummedUnit(ctx, header.keySize, getKeySeed(header.writeID))
 	if err != nil {
 		return nil, frameEnd, err
@@ -63,6 +63,6 @@ func (s *scanner) scanOwner(ctx context.Context) (frame *Frame, unitEnd uint64, 
 }
 
 // mayContain returns false once the source has failed, or is known to end at or before offset.
-func (s *scanSource) mayContain(offset uint64) bool {
+func (s *ScanSource) mayContain(offset uint64) bool {
 	return !s.isExhausted || offset < s.windowOffset+uint64(len(s.window))
 }

@@ -28,11 +28,11 @@ func (f *Frame) Payload() []byte { return f.payload }
 // at a time would leave a stream limited by the round trip.
 const maxWindowsAhead = 4
 
-// scanSource reads one replica sequentially, a window at a time.
-type scanSource struct {
-	// read returns fewer bytes than length only at the end of the replica.
-	read          func(ctx context.Context, offset uint64, length int) ([]byte, error)
-	getWindowSize func() int
+// ScanSource reads one replica sequentially, a window at a time.
+type ScanSource struct {
+	// Read returns fewer bytes than length only at the end of the replica.
+	Read          func(ctx context.Context, offset uint64, length int) ([]byte, error)
+	GetWindowSize func() int
 	// maxAhead is the number of windows to read beyond the one that is needed.
 	maxAhead int
 
@@ -42,10 +42,10 @@ type scanSource struct {
 	runLength    int           // Windows consumed since the last seek.
 	isExhausted  bool          // The replica ends with window.
 	err          error         // The source is not used again after an error.
-	// hasDamage means that the source was asked for a unit and did not supply it, other than through delay.
-	hasDamage bool
-	// hasUnreadableSector is set by the read function of a local source, which does not read ahead.
-	hasUnreadableSector bool
+	// HasDamage means that the source was asked for a unit and did not supply it, other than through delay.
+	HasDamage bool
+	// HasUnreadableSector is set by the read function of a local source, which does not read ahead.
+	HasUnreadableSector bool
 }
 
 type windowRead struct {
@@ -57,7 +57,7 @@ type windowRead struct {
 }
 
 // get returns the given range, or nil if the replica does not have it. Offsets must not decrease.
-func (s *scanSource) get(ctx context.Context, offset uint64, length int, limit uint64) []byte {
+func (s *ScanSource) get(ctx context.Context, offset uint64, length int, limit uint64) []byte {
 	for s.windowOffset+uint64(len(s.window)) < offset+uint64(length) {
 		if s.isExhausted || s.err != nil {
 			return nil
@@ -85,7 +85,7 @@ func (s *scanSource) get(ctx context.Context, offset uint64, length int, limit u
 	return s.window[offset-s.windowOffset:][:length]
 }
 
-func (s *scanSource) startReads(ctx context.Context, offset, limit uint64, count int) {
+func (s *ScanSource) startReads(ctx context.Context, offset, limit uint64, count int) {
 	for len(s.ahead) < count {
 		if len(s.ahead) > 0 {
 			last := s.ahead[len(s.ahead)-1]
@@ -94,42 +94,42 @@ func (s *scanSource) startReads(ctx context.Context, offset, limit uint64, count
 		if offset >= limit {
 			return
 		}
-		started := &windowRead{offset: offset, size: int(min(uint64(s.getWindowSize()), limit-offset)), done: make(chan struct{})}
+		started := &windowRead{offset: offset, size: int(min(uint64(s.GetWindowSize()), limit-offset)), done: make(chan struct{})}
 		s.ahead = append(s.ahead, started)
 		go func() {
 			defer close(started.done)
-			started.data, started.err = s.read(ctx, started.offset, started.size)
+			started.data, started.err = s.Read(ctx, started.offset, started.size)
 		}()
 	}
 }
 
-// scanner walks the frames of an extent. It takes each unit from the first source that verifies
+// Scanner walks the frames of an extent. It takes each unit from the first source that verifies
 // it, so it succeeds even if every replica is damaged somewhere (I10).
-type scanner struct {
-	id      ID
-	sources []*scanSource
-	offset  uint64 // Of the next unit.
-	limit   uint64
-	// onUnit, if set, receives every unit in order, with the index of its source.
-	onUnit func(unit []byte, sourceIndex int) error
-	// A unit below skipBelow that no source verifies goes to onUnit unverified, and sets skipError. A
+type Scanner struct {
+	ID      ID
+	Sources []*ScanSource
+	Offset  uint64 // Of the next unit.
+	Limit   uint64
+	// OnUnit, if set, receives every unit in order, with the index of its source.
+	OnUnit func(unit []byte, sourceIndex int) error
+	// A unit below SkipBelow that no source verifies goes to OnUnit unverified, and sets SkipError. A
 	// scanner that skips does not return trustworthy frames.
-	skipBelow uint64
-	skipError error
+	SkipBelow uint64
+	SkipError error
 }
 
-// close waits for the reads ahead. The caller first cancels their context.
-func (s *scanner) close() {
-	for _, source := range s.sources {
+// Close waits for the reads ahead. The caller first cancels their context.
+func (s *Scanner) Close() {
+	for _, source := range s.Sources {
 		for _, pending := range source.ahead {
 			<-pending.done
 		}
 	}
 }
 
-// scanFrame consumes one frame. It returns nil for padding, and omits the payload unless keepPayload is set.
-func (s *scanner) scanFrame(ctx context.Context, keepPayload bool) (*Frame, error) {
-	frameOffset := s.offset
+// ScanFrame consumes one frame. It returns nil for padding, and omits the payload unless keepPayload is set.
+func (s *Scanner) ScanFrame(ctx context.Context, keepPayload bool) (*Frame, error) {
+	frameOffset := s.Offset
 	header, err := s.scanHeader(ctx)
 	if s.beginSkip(frameOffset, err) {
 		return nil, s.skipToHeader(ctx)
@@ -145,9 +145,9 @@ func (s *scanner) scanFrame(ctx context.Context, keepPayload bool) (*Frame, erro
 	if keepPayload {
 		frame.payload = make([]byte, 0, header.length)
 	}
-	for index := range countBlocks(header.length) {
+	for index := range CountBlocks(header.length) {
 		size := min(BlockSize, header.length-index*BlockSize)
-		block, err := s.scanChecksummedUnit(ctx, size, getBlockSeed(header.writeID, int64(header.start/BlockSize)+int64(index)))
+		block, err := s.scanChecksummedUnit(ctx, size, GetBlockSeed(header.writeID, int64(header.start/BlockSize)+int64(index)))
 		if err != nil {
 			return nil, err
 		}
@@ -163,37 +163,37 @@ func (s *scanner) scanFrame(ctx context.Context, keepPayload bool) (*Frame, erro
 	return frame, nil
 }
 
-func (s *scanner) scanHeader(ctx context.Context) (header frameHeader, err error) {
-	offset := s.offset
+func (s *Scanner) scanHeader(ctx context.Context) (header frameHeader, err error) {
+	offset := s.Offset
 	var headerError error
 	_, err = s.scanVerifiedUnit(ctx, headerSize, func(unit []byte) bool {
-		header, headerError = parseHeader(unit, s.id, offset)
+		header, headerError = parseHeader(unit, s.ID, offset)
 		return !errors.Is(headerError, ErrCorrupt)
 	})
 	if err == nil && headerError != nil {
-		err = fmt.Errorf("extent %v, offset %d: %w", s.id, offset, headerError)
+		err = fmt.Errorf("extent %v, offset %d: %w", s.ID, offset, headerError)
 	}
 	return header, err
 }
 
 // isAtHeader reports whether any source verifies a header at the current offset.
-func (s *scanner) isAtHeader(ctx context.Context) bool {
-	return s.offset+headerSize <= s.limit && slices.ContainsFunc(s.sources, func(source *scanSource) bool {
-		_, err := parseHeader(source.get(ctx, s.offset, headerSize, s.limit), s.id, s.offset)
+func (s *Scanner) isAtHeader(ctx context.Context) bool {
+	return s.Offset+headerSize <= s.Limit && slices.ContainsFunc(s.Sources, func(source *ScanSource) bool {
+		_, err := parseHeader(source.get(ctx, s.Offset, headerSize, s.Limit), s.ID, s.Offset)
 		return !errors.Is(err, ErrCorrupt)
 	})
 }
 
-func (s *scanner) scanChecksummedUnit(ctx context.Context, size int, seed uint32) ([]byte, error) {
-	unit, err := s.scanUnit(ctx, size+checksumSize, func(unit []byte) bool { return verifyUnit(unit, seed) })
+func (s *Scanner) scanChecksummedUnit(ctx context.Context, size int, seed uint32) ([]byte, error) {
+	unit, err := s.scanUnit(ctx, size+ChecksumSize, func(unit []byte) bool { return VerifyUnit(unit, seed) })
 	if err != nil {
 		return nil, err
 	}
 	return unit[:size], nil
 }
 
-func (s *scanner) scanUnit(ctx context.Context, size int, verify func(unit []byte) bool) ([]byte, error) {
-	offset := s.offset
+func (s *Scanner) scanUnit(ctx context.Context, size int, verify func(unit []byte) bool) ([]byte, error) {
+	offset := s.Offset
 	unit, err := s.scanVerifiedUnit(ctx, size, verify)
 	if s.beginSkip(offset, err) {
 		return s.skipBytes(ctx, size)
@@ -202,61 +202,61 @@ func (s *scanner) scanUnit(ctx context.Context, size int, verify func(unit []byt
 }
 
 // beginSkip reports whether the unit at offset, whose scan ended with err, is to be skipped.
-func (s *scanner) beginSkip(offset uint64, err error) bool {
-	// An offset that has advanced means that err comes from onUnit.
-	if err == nil || offset >= s.skipBelow || offset != s.offset {
+func (s *Scanner) beginSkip(offset uint64, err error) bool {
+	// An offset that has advanced means that err comes from OnUnit.
+	if err == nil || offset >= s.SkipBelow || offset != s.Offset {
 		return false
 	}
-	s.skipError = err
+	s.SkipError = err
 	return true
 }
 
 // skipBytes takes unverified bytes from the first source that has them. It fails if the first source,
-// which onUnit may overwrite, cannot be read: that could hold the only intact copy.
-func (s *scanner) skipBytes(ctx context.Context, size int) ([]byte, error) {
-	if s.sources[0].hasUnreadableSector && !failpoint.IsEnabled("overwrite-unreadable-sector") {
-		return nil, fmt.Errorf("extent %v may have its only copy of offset %d in an unreadable sector: %w", s.id, s.offset, ErrUnavailable)
+// which OnUnit may overwrite, cannot be read: that could hold the only intact copy.
+func (s *Scanner) skipBytes(ctx context.Context, size int) ([]byte, error) {
+	if s.Sources[0].HasUnreadableSector && !failpoint.IsEnabled("overwrite-unreadable-sector") {
+		return nil, fmt.Errorf("extent %v may have its only copy of offset %d in an unreadable sector: %w", s.ID, s.Offset, ErrUnavailable)
 	}
-	return s.scanVerifiedUnit(ctx, size, func([]byte) bool { return s.sources[0].err == nil })
+	return s.scanVerifiedUnit(ctx, size, func([]byte) bool { return s.Sources[0].err == nil })
 }
 
 // skipToHeader skips the bytes before the next header that any source verifies. Readers need no
 // header, so those bytes can still serve an object.
-func (s *scanner) skipToHeader(ctx context.Context) error {
+func (s *Scanner) skipToHeader(ctx context.Context) error {
 	for {
 		if _, err := s.skipBytes(ctx, 1); err != nil {
 			return err
 		}
-		if s.offset == s.limit || s.isAtHeader(ctx) {
+		if s.Offset == s.Limit || s.isAtHeader(ctx) {
 			return nil
 		}
 	}
 }
 
 // scanVerifiedUnit returns ErrCorrupt only if every source answered and none has the unit.
-func (s *scanner) scanVerifiedUnit(ctx context.Context, size int, verify func(unit []byte) bool) ([]byte, error) {
+func (s *Scanner) scanVerifiedUnit(ctx context.Context, size int, verify func(unit []byte) bool) ([]byte, error) {
 	if size == 0 {
 		return nil, nil
 	}
 	failure := ErrCorrupt
-	for index, source := range s.sources {
-		if s.offset+uint64(size) > s.limit {
+	for index, source := range s.Sources {
+		if s.Offset+uint64(size) > s.Limit {
 			break
 		}
-		unit := source.get(ctx, s.offset, size, s.limit)
+		unit := source.get(ctx, s.Offset, size, s.Limit)
 		if unit != nil && verify(unit) {
-			s.offset += uint64(size)
-			if s.onUnit != nil {
-				return unit, s.onUnit(unit, index)
+			s.Offset += uint64(size)
+			if s.OnUnit != nil {
+				return unit, s.OnUnit(unit, index)
 			}
 			return unit, nil
 		}
-		source.hasDamage = source.hasDamage || !isDelayError(source.err)
+		source.HasDamage = source.HasDamage || !isDelayError(source.err)
 		if source.err != nil {
 			failure = errors.Join(ErrUnavailable, source.err)
 		}
 	}
-	return nil, fmt.Errorf("extent %v has no verified copy of %d bytes at offset %d: %w", s.id, size, s.offset, failure)
+	return nil, fmt.Errorf("extent %v has no verified copy of %d bytes at offset %d: %w", s.ID, size, s.Offset, failure)
 }
 
 // isDelayError reports whether a read failed with err before it reached the disk, as after a pause of the process.

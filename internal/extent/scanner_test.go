@@ -9,23 +9,23 @@ import (
 	"pgregory.net/rapid"
 )
 
-func newMemorySource(data []byte, windowSize int) *scanSource {
-	return &scanSource{
-		getWindowSize: func() int { return windowSize }, maxAhead: maxWindowsAhead,
-		read: func(_ context.Context, offset uint64, length int) ([]byte, error) {
+func newMemorySource(data []byte, windowSize int) *ScanSource {
+	return &ScanSource{
+		GetWindowSize: func() int { return windowSize }, maxAhead: maxWindowsAhead,
+		Read: func(_ context.Context, offset uint64, length int) ([]byte, error) {
 			return data[min(int(offset), len(data)):min(int(offset)+length, len(data))], nil
 		},
 	}
 }
 
-func scanSkipping(ctx context.Context, limit int, sources ...*scanSource) (units []byte, err error) {
-	frames := &scanner{id: 1, sources: sources, limit: uint64(limit), skipBelow: uint64(limit), onUnit: func(unit []byte, _ int) error {
+func scanSkipping(ctx context.Context, limit int, sources ...*ScanSource) (units []byte, err error) {
+	frames := &Scanner{ID: 1, Sources: sources, Limit: uint64(limit), SkipBelow: uint64(limit), OnUnit: func(unit []byte, _ int) error {
 		units = append(units, unit...)
 		return nil
 	}}
-	defer frames.close()
-	for err == nil && frames.offset < frames.limit {
-		_, err = frames.scanFrame(ctx, false)
+	defer frames.Close()
+	for err == nil && frames.Offset < frames.Limit {
+		_, err = frames.ScanFrame(ctx, false)
 	}
 	return units, err
 }
@@ -36,16 +36,16 @@ func TestSkippingScannerYieldsEveryByteThatASourceHas(t *testing.T) {
 		var frameOffsets []int
 		for _, size := range rapid.SliceOfN(rapid.IntRange(1, 9000), 1, 6).Draw(draws, "sizes") {
 			frameOffsets = append(frameOffsets, len(expected))
-			expected = appendFrame(expected, &Owner{Key: "key"}, 0, [][]byte{bytes.Repeat([]byte{7}, size)})
+			expected = AppendFrame(expected, &Owner{Key: "key"}, 0, [][]byte{bytes.Repeat([]byte{7}, size)})
 		}
 		frameOffsets = append(frameOffsets, len(expected)-1)
-		expected = padBatch(expected)
-		stampBatch(expected, 1, 0)
+		expected = PadBatch(expected)
+		StampBatch(expected, 1, 0)
 		anyOffset := rapid.IntRange(0, len(expected)-1)
 		for _, offset := range rapid.SliceOfN(rapid.OneOf(rapid.SampledFrom(frameOffsets), anyOffset), 1, 4).Draw(draws, "damage") {
 			expected[offset] ^= 1
 		}
-		windowSize := alignment * rapid.IntRange(1, 3).Draw(draws, "window")
+		windowSize := Alignment * rapid.IntRange(1, 3).Draw(draws, "window")
 		short := newMemorySource(expected[:anyOffset.Draw(draws, "length")], windowSize)
 		actual, err := scanSkipping(t.Context(), len(expected), short, newMemorySource(expected, windowSize))
 		require.NoError(draws, err)
@@ -55,11 +55,11 @@ func TestSkippingScannerYieldsEveryByteThatASourceHas(t *testing.T) {
 
 func TestScannerDoesNotSkipAUnitThatTheTargetCouldNotRead(t *testing.T) {
 	damaged := encodeBatch(Owner{}, 0, make([]byte, 100))
-	stampBatch(damaged, 1, 0)
+	StampBatch(damaged, 1, 0)
 	damaged[headerSize] ^= 1
-	target := newMemorySource(nil, alignment)
+	target := newMemorySource(nil, Alignment)
 	target.err = context.DeadlineExceeded
-	actual, err := scanSkipping(t.Context(), len(damaged), target, newMemorySource(damaged, alignment))
+	actual, err := scanSkipping(t.Context(), len(damaged), target, newMemorySource(damaged, Alignment))
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.Len(t, actual, headerSize)
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
-	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -29,7 +29,7 @@ type ClientConfig struct {
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
 	RecordCacheBytes uint64
 	// BlockCache receives the bodies of hot objects that arrive with their records. It may be nil.
-	BlockCache *extent.Cache
+	BlockCache *blockcache.Cache
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

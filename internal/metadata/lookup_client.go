@@ -10,8 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/coherence"
-	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -26,7 +26,7 @@ type lookupClient struct {
 	usesLeases   bool
 	gatewayID    uint64
 	records      *coherence.Cache[*Object]
-	blocks       *extent.Cache
+	blocks       *blockcache.Cache
 	recentWrites recentWrites
 	// holders maps a topology.ShardID to its *coherence.Holder. Entries are never removed, because a
 	// Holder remembers which sessions have ended.

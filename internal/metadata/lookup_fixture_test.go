@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
-	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -36,7 +36,7 @@ type lookupFixture struct {
 	writer, reader *metadatatest.Gateway
 	bucket         *metadata.Bucket
 	registries     []*prometheus.Registry
-	blocks         *extent.Cache
+	blocks         *blockcache.Cache
 	// trustsClocks applies to the gateways that are added later.
 	trustsClocks bool
 	// visibleVersion is the newest version that was acknowledged or read.
@@ -45,7 +45,7 @@ type lookupFixture struct {
 
 func runWithManifest(t *testing.T, mode coherence.Mode, test func(f *lookupFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &lookupFixture{t: t, blocks: extent.NewCache(1 << 20)}
+		f := &lookupFixture{t: t, blocks: blockcache.New(1 << 20)}
 		addRegistry := func() prometheus.Registerer {
 			f.registries = append(f.registries, prometheus.NewRegistry())
 			return f.registries[len(f.registries)-1]

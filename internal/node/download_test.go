@@ -14,13 +14,14 @@ import (
 	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
 func shortenReclamation(componentConfig any) {
 	switch config := componentConfig.(type) {
-	case *extent.WriterConfig:
+	case *writer.Config:
 		config.MaxExtentSize, config.MaxExtentAge = 1<<20, time.Second
 	case *compaction.Config:
 		config.Interval = time.Second

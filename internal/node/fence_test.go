@@ -15,13 +15,14 @@ import (
 
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
 )
 
 // listFenceFiles returns the extent ID of each fence file on every disk, in ascending order.
 func (c *testCluster) listFenceFiles() (ids []extent.ID) {
 	for _, config := range c.configs {
 		for _, device := range config.Disks {
-			names, err := device.FS().List(device.Join(extent.DirectoryName))
+			names, err := device.FS().List(device.Join(store.DirectoryName))
 			require.NoError(c.t, err)
 			for _, name := range names {
 				if digits, isFence := strings.CutSuffix(name, ".fence"); isFence {

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -54,7 +54,7 @@ func TestLargeClusterFormsAndServes(t *testing.T) {
 			registries[name] = prometheus.NewRegistry()
 			config.Registerer = registries[name]
 			config.Tune = func(componentConfig any) {
-				if store, isStore := componentConfig.(*extent.StoreConfig); isStore {
+				if store, isStore := componentConfig.(*store.Config); isStore {
 					store.RecentBytes = 64 << 10 // The default would allocate 64 GiB for 1,000 nodes.
 				}
 			}

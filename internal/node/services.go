@@ -7,9 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/control"
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/reader"
+	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/extent/writer"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/object"
@@ -27,9 +31,9 @@ type services struct {
 
 	metadataServer *metadata.Server
 	metadataClient *metadata.Client
-	extentStore    *extent.Store
-	extentWriter   *extent.Writer
-	extentReader   *extent.Reader
+	extentStore    *store.Store
+	extentWriter   *writer.Writer
+	extentReader   *reader.Reader
 	repair         *repair.Service
 	objects        *object.Service
 	s3Server       *s3.Server
@@ -55,7 +59,7 @@ func (n *Node) startServices(view *topology.View) *services {
 func (s *services) startStorage() {
 	n, view := s.node, s.view
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
-	byteCache := extent.NewCache(config.CacheBytes - config.CacheBytes/journalCacheDivisor - config.CacheBytes/recordCacheDivisor)
+	byteCache := blockcache.New(config.CacheBytes - config.CacheBytes/journalCacheDivisor - config.CacheBytes/recordCacheDivisor)
 	s.metadataServer = metadata.NewServer(metadata.ServerConfig{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, Logger: logger, Registerer: registerer,
 	})
@@ -64,16 +68,16 @@ func (s *services) startStorage() {
 		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache,
 		Logger: logger, Registerer: registerer,
 	})
-	var throttle *extent.Throttle
+	var throttle *flow.Throttle
 	if !config.UnthrottledRepair {
-		throttle = extent.NewThrottle(config.Clock, registerer)
+		throttle = flow.NewThrottle(config.Clock, registerer)
 	}
-	s.extentStore = extent.NewStore(tune(n, extent.StoreConfig{
+	s.extentStore = store.New(tune(n, store.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk,
 		Logger:              logger, Registerer: registerer,
 	}))
-	s.extentWriter = extent.NewWriter(tune(n, extent.WriterConfig{
+	s.extentWriter = writer.New(tune(n, writer.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		Incarnation: n.incarnation, Clock: config.Clock, Logger: logger, Registerer: registerer,
 	}))
@@ -85,9 +89,9 @@ func (s *services) startStorage() {
 		Logger: logger, Registerer: registerer,
 	}))
 	n.startLoop(s.repair.Run)
-	s.extentReader = extent.NewReader(extent.ReaderConfig{
+	s.extentReader = reader.New(reader.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
-		Store: s.extentStore, OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
+		RecentAppends: s.extentStore.GetRecentAppends(), OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	n.startLoop(s.extentReader.RefreshLocations)
 	if len(n.disks) > 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
@@ -231,7 +232,7 @@ func (b *body) release() {
 
 // partStream reads one part up to the object offset end. The zero value is no stream.
 type partStream struct {
-	*extent.Stream
+	*reader.Stream
 	end uint64
 }
 

@@ -11,8 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/disk"
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/reader"
+	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -54,7 +57,7 @@ func runInCluster(t *testing.T, test func(*fixture)) {
 		table := f.cluster.AddGateway().Client
 		for _, node := range f.cluster.Nodes {
 			node.View.Update(clusterMap)
-			store := extent.NewStore(extent.StoreConfig{Transport: node.Transport, View: node.View, Table: table, RecentBytes: -1})
+			store := store.New(store.Config{Transport: node.Transport, View: node.View, Table: table, RecentBytes: -1})
 			t.Cleanup(store.Close)
 			f.disks = append(f.disks, disk.NewMemory())
 			require.NoError(t, store.AddDisk(node.ID, f.disks[len(f.disks)-1]))
@@ -70,9 +73,9 @@ func runInCluster(t *testing.T, test func(*fixture)) {
 
 func (f *fixture) addGateway() *gateway {
 	host := f.cluster.AddGateway()
-	writer := extent.NewWriter(extent.WriterConfig{Transport: host.Transport, View: host.View, Table: host.Client, Clock: host.Clock})
+	writer := writer.New(writer.Config{Transport: host.Transport, View: host.View, Table: host.Client, Clock: host.Clock})
 	f.Cleanup(writer.Close)
-	reader := extent.NewReader(extent.ReaderConfig{Transport: host.Transport, View: host.View, Table: host.Client, Cache: extent.NewCache(4 << 20)})
+	reader := reader.New(reader.Config{Transport: host.Transport, View: host.View, Table: host.Client, Cache: blockcache.New(4 << 20)})
 	return &gateway{NewService(Config{Metadata: host.Client, Writer: writer, Reader: reader, Clock: host.Clock}), host}
 }
 

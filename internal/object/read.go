@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
@@ -17,7 +18,7 @@ func (s *Service) GetObject(ctx context.Context, input GetInput) (output GetOutp
 			return err
 		}
 		var err error
-		if len(record.Parts) == 1 && extent.IsInOneBlock(output.Offset, output.Length) {
+		if len(record.Parts) == 1 && reader.IsInOneBlock(output.Offset, output.Length) {
 			// Only a body can follow bytes that have moved.
 			if output.Data, err = s.readBlock(stepContext, record, output.Offset, output.Length); !errors.Is(err, extent.ErrLocationGone) {
 				return err

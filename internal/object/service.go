@@ -7,6 +7,8 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/reader"
+	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -17,8 +19,8 @@ const maxAttempts = 8
 // Config holds the dependencies of a Service, which does not close them.
 type Config struct {
 	Metadata *metadata.Client
-	Writer   *extent.Writer
-	Reader   *extent.Reader
+	Writer   *writer.Writer
+	Reader   *reader.Reader
 	Clock    clock.Clock
 	// Stopped is closed when the node stops, which ends the retries of downloads. It may be nil.
 	Stopped <-chan struct{}
@@ -27,8 +29,8 @@ type Config struct {
 // Service implements Operations. It starts no goroutine.
 type Service struct {
 	metadata  *metadata.Client
-	writer    *extent.Writer
-	reader    *extent.Reader
+	writer    *writer.Writer
+	reader    *reader.Reader
 	clock     clock.Clock
 	stopped   <-chan struct{}
 	deadlines deadlines

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -60,7 +61,7 @@ type Config struct {
 	View      *topology.View
 	Clock     clock.Clock
 	Table     Table
-	Store     *extent.Store
+	Store     *store.Store
 	// Incarnation and RotateExtents belong to the node's extent.Writer.
 	Incarnation   uint64
 	RotateExtents func()

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/devcluster"
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/workload"
 	"github.com/tyto-store/tyto/test/clustertest"
 )
@@ -22,7 +22,7 @@ func measureDisks(cluster *clustertest.Cluster) (sizes []int64) {
 	for _, node := range cluster.GetNodes(devcluster.AllNodes) {
 		for _, disk := range node.Disks {
 			size := int64(0)
-			entries, _ := os.ReadDir(filepath.Join(disk, extent.DirectoryName))
+			entries, _ := os.ReadDir(filepath.Join(disk, store.DirectoryName))
 			for _, entry := range entries {
 				if info, err := entry.Info(); err == nil {
 					size += info.Size()

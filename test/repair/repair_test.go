@@ -18,7 +18,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/devcluster"
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/workload"
 	"github.com/tyto-store/tyto/test/clustertest"
 )
@@ -43,7 +43,7 @@ func readReplicas(cluster *clustertest.Cluster, targets ...string) map[string][]
 	replicas := make(map[string][]byte)
 	for _, node := range cluster.GetNodes(targets...) {
 		for _, disk := range node.Disks {
-			paths, _ := filepath.Glob(filepath.Join(disk, extent.DirectoryName, strings.Repeat("?", 16)))
+			paths, _ := filepath.Glob(filepath.Join(disk, store.DirectoryName, strings.Repeat("?", 16)))
 			for _, path := range paths {
 				if content, err := os.ReadFile(path); err == nil && len(content) > 0 {
 					replicas[path] = content
@@ -146,7 +146,7 @@ func TestDamagedExtentFilesAreRepairedWithoutARead(t *testing.T) {
 		damagedCount++
 	}
 	require.GreaterOrEqual(t, damagedCount, len(fileDamage))
-	orphan := filepath.Join(cluster.GetNodes("c1")[0].Disks[0], extent.DirectoryName, "0000010000000001")
+	orphan := filepath.Join(cluster.GetNodes("c1")[0].Disks[0], store.DirectoryName, "0000010000000001")
 	require.NoError(t, os.WriteFile(orphan, make([]byte, 20), 0o600)) // A truncated header.
 
 	clustertest.WaitUntil(t, func() error {

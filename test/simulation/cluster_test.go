@@ -22,7 +22,8 @@ import (
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/disk"
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
@@ -72,14 +73,14 @@ func (s settings) tune(componentConfig any) {
 	case *journal.Config:
 		config.MemtableBytes, config.SegmentBytes, config.RetainedLogBytes = 256<<10, 128<<10, s.RetainedLogBytes
 		config.Timing.ScrubInterval = 10 * time.Second
-	case *extent.WriterConfig:
+	case *writer.Config:
 		config.MaxExtentSize, config.MaxExtentAge = s.ExtentBytes, 5*time.Second
 	case *compaction.Config:
 		config.Interval = s.CompactionInterval
 	case *repair.Config:
 		config.GracePeriod, config.ScrubPeriod = 4*time.Second, 10*time.Second
 		config.RebalanceMinAge = -100_000 * time.Hour // Every closed extent may move, whatever the wall clocks say.
-	case *extent.StoreConfig:
+	case *store.Config:
 		config.RecentBytes = 256 << 10
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/admin"
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
 )
 
 // checkGrowth adds a machine to a healthy cluster, and cuts some power while replicas move to it. The
@@ -40,7 +40,7 @@ func (s *simulation) checkGrowth() {
 
 func (m *machine) listReplicaFiles() (names []string) {
 	for _, installed := range m.disks {
-		listed, _ := installed.FS().Unwrap().List(installed.Join(extent.DirectoryName)) // A journal disk has no such directory.
+		listed, _ := installed.FS().Unwrap().List(installed.Join(store.DirectoryName)) // A journal disk has no such directory.
 		names = append(names, listed...)
 	}
 	return names

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,9 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/reader"
+	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -44,12 +48,12 @@ type Node struct {
 	View      *topology.View
 	Clock     *clock.Simulated
 	Transport *rpc.Transport
-	Store     *extent.Store
+	Store     *store.Store
 	Client    *extent.Client
 	// Writer is nil until the node first writes.
-	Writer *extent.Writer
+	Writer *writer.Writer
 	// Reader has no cache.
-	Reader *extent.Reader
+	Reader *reader.Reader
 
 	cluster *Cluster
 	id      topology.NodeID
@@ -139,7 +143,7 @@ func (c *Cluster) GetDisk(id topology.DiskID) *disk.Disk { return c.GetOwner(id)
 
 // GetPath returns the path of a replica on its disk.
 func (c *Cluster) GetPath(diskID topology.DiskID, id extent.ID) string {
-	return c.GetDisk(diskID).Join(extent.DirectoryName, id.String())
+	return c.GetDisk(diskID).Join(store.DirectoryName, id.String())
 }
 
 // ReadReplica returns the file of a replica, or nil if it cannot be read.
@@ -179,14 +183,14 @@ func (n *Node) Start() {
 	var err error
 	n.Transport, err = rpc.NewTransport(rpc.Config{Network: n.host, ListenAddress: n.Name, Token: "extenttest"})
 	require.NoError(c.t, err)
-	n.Store = extent.NewStore(extent.StoreConfig{Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1})
+	n.Store = store.New(store.Config{Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1})
 	for id, device := range n.Disks {
 		if device.Err() == nil {
 			require.NoError(c.t, n.Store.AddDisk(id, device))
 		}
 	}
 	n.Client = extent.NewClient(n.Transport, n.View)
-	n.Reader = extent.NewReader(extent.ReaderConfig{Transport: n.Transport, View: n.View, Table: c.Table, OnCorruption: func(_ extent.ID, id topology.DiskID) {
+	n.Reader = reader.New(reader.Config{Transport: n.Transport, View: n.View, Table: c.Table, OnCorruption: func(_ extent.ID, id topology.DiskID) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.damage = append(n.damage, id)
@@ -230,10 +234,10 @@ func (n *Node) CutPower() {
 }
 
 // StartWriter completes config, starts the node's writer, and waits for its standby extents.
-func (n *Node) StartWriter(config extent.WriterConfig) *extent.Writer {
+func (n *Node) StartWriter(config writer.Config) *writer.Writer {
 	config.Transport, config.View, config.Table, config.Clock = n.Transport, n.View, n.cluster.Table, n.Clock
 	config.Incarnation = n.View.Self().Incarnation
-	n.Writer = extent.NewWriter(config)
+	n.Writer = writer.New(config)
 	time.Sleep(100 * time.Millisecond)
 	return n.Writer
 }
@@ -243,7 +247,7 @@ func (n *Node) Write(size int) *Object {
 	t := n.cluster.t
 	t.Helper()
 	if n.Writer == nil {
-		n.StartWriter(extent.WriterConfig{})
+		n.StartWriter(writer.Config{})
 	}
 	object := NewObject(size)
 	written, err := n.Writer.WriteBytes(t.Context(), object.Owner, object.Data)
@@ -254,7 +258,7 @@ func (n *Node) Write(size int) *Object {
 }
 
 // ReadStream returns the bytes of stream up to its end or its first error, and closes it.
-func ReadStream(stream *extent.Stream) ([]byte, error) {
+func ReadStream(stream *reader.Stream) ([]byte, error) {
 	defer stream.Close()
 	data := []byte{}
 	for {
@@ -281,4 +285,26 @@ func (n *Node) RequireReadable(objects ...*Object) {
 		require.NoError(n.cluster.t, err)
 		require.True(n.cluster.t, bytes.Equal(object.Data, actual), "object %s has wrong bytes", object.Owner.Key)
 	}
+}
+
+// RunCluster passes node a1 as the gateway. Its write replicas are in zones b and c.
+func RunCluster(t *testing.T, test func(t *testing.T, cluster *Cluster, gateway *Node)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := Start(t)
+		test(t, cluster, cluster.Nodes[0])
+	})
+}
+
+// WriteFiveCopies waits for the fifth copy too.
+func WriteFiveCopies(gateway *Node, size int) *Object {
+	object := gateway.Write(size)
+	time.Sleep(time.Second)
+	return object
+}
+
+// FlipPayloadBit damages one block of the object's first segment.
+func FlipPayloadBit(t *testing.T, cluster *Cluster, object *Object, disk topology.DiskID, blockIndex int) {
+	offset := int64(object.Segments[0].Offset) + int64(blockIndex)*extent.BlockSize + 1000
+	require.NoError(t, cluster.GetDisk(disk).FlipBits(cluster.GetPath(disk, object.GetExtent()), offset))
 }

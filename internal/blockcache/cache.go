@@ -1,0 +1,49 @@
+// Package blockcache holds the object bytes that a node keeps in memory. They are immutable, so they need no coherence.
+package blockcache
+
+import (
+	"github.com/maypok86/otter/v2"
+
+	"github.com/tyto-store/tyto/internal/extent"
+)
+
+// cacheEntryOverhead approximates the memory of an entry and its slot in the table.
+const cacheEntryOverhead = 160
+
+// Cache holds verified blocks by write ID and block index, so moving a frame invalidates nothing.
+// Admission is by frequency (W-TinyLFU), so a scan evicts no hot block; see journal/block-cache.md.
+// It is safe for concurrent use, and a nil Cache holds nothing.
+type Cache struct {
+	blocks *otter.Cache[blockKey, []byte]
+}
+
+type blockKey struct {
+	writeID    extent.WriteID
+	blockIndex int64
+}
+
+// New returns a cache that uses about capacity bytes.
+func New(capacity int64) *Cache {
+	return &Cache{otter.Must(&otter.Options[blockKey, []byte]{
+		MaximumWeight: uint64(max(capacity, 1)),
+		Weigher:       func(_ blockKey, block []byte) uint32 { return uint32(cap(block) + cacheEntryOverhead) },
+		// Eviction runs on the caller, so the cache owns no goroutine.
+		Executor: func(task func()) { task() },
+	})}
+}
+
+// Get returns a block, which must not be modified. It does not allocate.
+func (c *Cache) Get(writeID extent.WriteID, blockIndex int64) ([]byte, bool) {
+	if c == nil {
+		return nil, false
+	}
+	return c.blocks.GetIfPresent(blockKey{writeID, blockIndex})
+}
+
+// Put adds a whole, verified block. The cache keeps data, which must not be modified afterwards
+// and should not be a small part of a large array.
+func (c *Cache) Put(writeID extent.WriteID, blockIndex int64, data []byte) {
+	if c != nil {
+		c.blocks.SetIfAbsent(blockKey{writeID, blockIndex}, data)
+	}
+}

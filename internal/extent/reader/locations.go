@@ -1,0 +1,91 @@
+package reader
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	maxCachedLocations = 64 << 10
+	// A node looks up at most maxStaleLocations moved extents in each locationRefreshInterval.
+	maxStaleLocations       = 32
+	locationRefreshInterval = time.Second
+)
+
+// locationCache has the disks of the extents whose placement hints turned out to be stale. It is safe
+// for concurrent use.
+type locationCache struct {
+	signal chan struct{}
+
+	mutex sync.Mutex // Guards the maps.
+	disks map[extent.ID][]topology.DiskID
+	// stale has the extents that await a lookup.
+	stale map[extent.ID]bool
+}
+
+func newLocationCache() *locationCache {
+	return &locationCache{signal: make(chan struct{}, 1), disks: make(map[extent.ID][]topology.DiskID), stale: make(map[extent.ID]bool)}
+}
+
+// findDisks returns a slice that must not be modified.
+func (l *locationCache) findDisks(id extent.ID) (disks []topology.DiskID, found bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	disks, found = l.disks[id]
+	return disks, found
+}
+
+func (l *locationCache) setDisks(id extent.ID, disks []topology.DiskID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for victim := range l.disks {
+		if len(l.disks) < maxCachedLocations {
+			break
+		}
+		delete(l.disks, victim)
+	}
+	l.disks[id] = disks
+}
+
+// markStale does not block. A request beyond maxStaleLocations is dropped; the next read repeats it.
+func (l *locationCache) markStale(id extent.ID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.stale) < maxStaleLocations {
+		l.stale[id] = true
+		flow.Notify(l.signal)
+	}
+}
+
+func (l *locationCache) takeStale() map[extent.ID]bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	defer clear(l.stale)
+	return maps.Clone(l.stale)
+}
+
+// RefreshLocations looks up the extents of which reads have missed a replica, until ctx ends. Reads
+// succeed without it, but each would keep asking the disk that the replica has left.
+func (r *Reader) RefreshLocations(ctx context.Context) {
+	for clock.Sleep(ctx, locationRefreshInterval) {
+		select {
+		case <-r.locations.signal:
+		case <-ctx.Done():
+			return
+		}
+		lookupContext, cancel := context.WithTimeout(ctx, extent.TableTimeout)
+		for id := range r.locations.takeStale() {
+			if row, err := r.config.Table.GetExtent(lookupContext, id); err == nil {
+				r.locations.setDisks(id, row.Disks)
+			}
+		}
+		cancel()
+	}
+}

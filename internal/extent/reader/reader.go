@@ -1,0 +1,359 @@
+// Package reader selects replicas, hedges reads, and verifies every block (I11).
+package reader
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tyto-store/tyto/internal/blockcache"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/health"
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	readTimeout = 10 * time.Second
+	// A read is hedged after hedgeFactor times the mean latency of reads of its class, plus a margin.
+	hedgeFactor      = 4
+	smallHedgeMargin = 4 * time.Millisecond
+	bulkHedgeMargin  = 50 * time.Millisecond
+	maxHedgeDelay    = 500 * time.Millisecond
+	slowReadPenalty  = time.Second
+
+	// readBudgetBytes bounds the large fetches of all streams, read-ahead included.
+	readBudgetBytes = 64 << 20
+)
+
+// Config configures a Reader. The fields from Cache on are optional.
+type Config struct {
+	Transport *rpc.Transport
+	View      *topology.View
+	Table     extent.Table
+	Cache     *blockcache.Cache
+	// RecentAppends are those of the node's own store, which are read without an RPC.
+	RecentAppends *blockcache.RecentAppends
+	// OnCorruption reports a replica with a damaged or missing block. It must not block.
+	OnCorruption func(extent.ID, topology.DiskID)
+	Throttle     *flow.Throttle
+	Logger       *slog.Logger
+	Registerer   prometheus.Registerer
+}
+
+// Reader fetches and verifies blocks. It is safe for concurrent use, and has no goroutine of its own.
+type Reader struct {
+	config    Config
+	client    *extent.Client
+	health    *health.Tracker
+	budget    *semaphore.Weighted
+	latencies *health.ReadLatencies
+
+	smallLatency, bulkLatency flow.MovingMean
+
+	fetches, fetchedBytes, hedges, corruptReads prometheus.Counter
+
+	locations     *locationCache
+	pins          pinTable
+	sharedFetches blockcache.FetchGroup
+}
+
+// fetchResult holds verified blocks, which are invalid once buffer has been released.
+type fetchResult struct {
+	blocks [][]byte
+	buffer rpc.ResponseBuffer
+}
+
+// blockRange is a run of blocks in one segment.
+type blockRange struct {
+	writeID extent.WriteID
+	segment *extent.Segment
+	first   int // The index in the segment.
+	count   int
+	// isNew is set if the fifth copy probably lacks the blocks.
+	isNew bool
+}
+
+func (b blockRange) getSequenceIndex(index int) int64 {
+	return int64(b.segment.Start/extent.BlockSize) + int64(b.first+index)
+}
+
+func (b blockRange) getEndIndex() int64 { return b.getSequenceIndex(b.count) }
+
+// getStoredOffset returns the offset of the first block in its extent.
+func (b blockRange) getStoredOffset() uint64 {
+	return b.segment.Offset + uint64(extent.GetBlockOffset(b.first))
+}
+
+// getStoredSize returns the bytes that the blocks and their checksums occupy.
+func (b blockRange) getStoredSize() int {
+	return min(b.count*extent.BlockSize, int(b.segment.Length)-b.first*extent.BlockSize) + b.count*extent.ChecksumSize
+}
+
+// New returns a reader, and registers the handler that reports its pins.
+func New(config Config) *Reader {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	client := extent.NewClient(config.Transport, config.View)
+	reader := &Reader{
+		config: config, client: client, health: health.NewTracker(client, config.View), budget: semaphore.NewWeighted(readBudgetBytes),
+		latencies: health.NewReadLatencies(), pins: pinTable{counts: make(map[extent.ID]int)},
+		locations:    newLocationCache(),
+		fetches:      extent.NewCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
+		fetchedBytes: extent.NewCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
+		hedges:       extent.NewCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
+		corruptReads: extent.NewCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
+	}
+	extent.PinsMethod.Handle(config.Transport, reader.servePins)
+	return reader
+}
+
+// fetchShared is fetchBlocks through the cache. It may return fewer blocks than requested, or more.
+func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) (fetchResult, error) {
+	shared, err := r.sharedFetches.Fetch(ctx, r.config.Cache, blocks.writeID, blocks.getSequenceIndex(0), func() ([][]byte, error) {
+		fetched, err := r.fetchBlocks(ctx, blocks)
+		if len(fetched.blocks) > 1 {
+			for index, block := range fetched.blocks {
+				fetched.blocks[index] = bytes.Clone(block) // A cached block must not pin the whole response.
+			}
+			fetched.buffer.Release()
+		}
+		return fetched.blocks, err
+	})
+	return fetchResult{blocks: shared}, err
+}
+
+// fetchBlocks returns verified blocks. It asks the extent table only if the known disks fail.
+func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResult, error) {
+	r.fetches.Inc()
+	r.fetchedBytes.Add(float64(blocks.getStoredSize()))
+	if block := r.readRecentBlock(blocks); block != nil {
+		return fetchResult{blocks: [][]byte{block}}, nil
+	}
+	id := extent.ID(blocks.segment.ExtentId)
+	disks, found := r.locations.findDisks(id)
+	if !found {
+		disks = blocks.segment.Disks
+	}
+	preferred := disks
+	if blocks.isNew && !found {
+		preferred = disks[:min(len(disks), extent.Replicated.WriteCopyCount)]
+	}
+	verified := fetchResult{blocks: make([][]byte, blocks.count)}
+	// Only the fifth copy may lag, so two replicas without the bytes suggest that the extent moved.
+	err := r.readReplicas(ctx, blocks, preferred, &verified, 2)
+	if err == nil {
+		return verified, nil
+	}
+	if ctx.Err() != nil {
+		return fetchResult{}, ctx.Err()
+	}
+	row, tableError := r.config.Table.GetExtent(ctx, id)
+	if errors.Is(tableError, extent.ErrNotFound) {
+		return fetchResult{}, fmt.Errorf("extent %v: %w", id, extent.ErrLocationGone)
+	}
+	if tableError == nil && !slices.Equal(row.Disks, disks) {
+		disks = row.Disks
+		r.locations.setDisks(id, disks)
+	}
+	if err = r.readReplicas(ctx, blocks, disks, &verified, len(disks)+1); err == nil {
+		return verified, nil
+	}
+	// Compaction may have deleted the extent since the lookup.
+	if _, tableError = r.config.Table.GetExtent(ctx, id); errors.Is(tableError, extent.ErrNotFound) {
+		err = extent.ErrLocationGone
+	} else if tableError != nil && errors.Is(err, extent.ErrCorrupt) {
+		err = extent.ErrUnavailable
+	}
+	return fetchResult{}, fmt.Errorf("read extent %v at offset %d: %w", id, blocks.segment.Offset, err)
+}
+
+// readRecentBlock returns a single verified block (I11) from the memory of the node's own store, or nil.
+func (r *Reader) readRecentBlock(blocks blockRange) (block []byte) {
+	if r.config.RecentAppends == nil || blocks.count != 1 {
+		return nil
+	}
+	r.config.RecentAppends.Read(extent.ID(blocks.segment.ExtentId), blocks.getStoredOffset(), blocks.getStoredSize(), func(unit []byte) {
+		if extent.VerifyUnit(unit, extent.GetBlockSeed(blocks.writeID, blocks.getSequenceIndex(0))) {
+			block = bytes.Clone(unit[:len(unit)-extent.ChecksumSize])
+		}
+	})
+	return block
+}
+
+// rankReplicas orders disks by health, then by latency, then by distance. Ties depend on the frame, so
+// that one replica in each zone caches it. bypassed is a disk that would be first but for its latency, or 0.
+func (r *Reader) rankReplicas(disks []topology.DiskID, segment *extent.Segment, now time.Time) (ranked []topology.DiskID, bypassed topology.DiskID) {
+	snapshot, self := r.config.View.Snapshot(), r.config.View.Self()
+	ranks, bestPlainRank := make([]uint64, 0, 8), uint64(math.MaxUint64)
+	for _, disk := range disks {
+		rank := uint64(r.health.GetCondition(disk, now))<<4 | uint64(extent.GetDistance(snapshot, self, disk))
+		rank = rank<<56 | uint64(extent.MixSeed(segment.ExtentId, segment.Offset, uint64(disk))>>8)<<32 | uint64(disk)
+		ranks, bestPlainRank = append(ranks, rank|uint64(r.latencies.GetSlowness(disk, now))<<58), min(bestPlainRank, rank)
+	}
+	slices.Sort(ranks)
+	ranked = make([]topology.DiskID, len(ranks))
+	for index, rank := range ranks {
+		ranked[index] = topology.DiskID(rank)
+	}
+	if len(ranked) > 0 && ranked[0] != topology.DiskID(bestPlainRank) {
+		bypassed = topology.DiskID(bestPlainRank)
+	}
+	return ranked, bypassed
+}
+
+// probeReplica repeats a small read at a slow disk, if that is due, only to measure its latency.
+func (r *Reader) probeReplica(disk topology.DiskID, request *extent.ReadRequest, now time.Time) {
+	if !r.latencies.StartProbe(disk, now) {
+		return
+	}
+	request.Disk = disk
+	extent.ReadMethod.Go(r.config.Transport, r.client.FindAddress(disk), request, readTimeout, func(_ *extent.ReplicaResponse, err error) {
+		if err == nil {
+			r.latencies.RecordRead(disk, now)
+		}
+	})
+}
+
+type readResult struct {
+	disk   topology.DiskID
+	data   []byte
+	buffer rpc.ResponseBuffer
+	err    error
+}
+
+// readReplicas fills the nil blocks of verified, each from the first replica whose copy passes
+// its checksum (I11). It moves to the next replica after an error or a short delay, and gives up
+// once maxMissingCount replicas lack the range.
+func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []topology.DiskID, verified *fetchResult, maxMissingCount int) error {
+	request := &extent.ReadRequest{
+		ExtentId: blocks.segment.ExtentId, Offset: blocks.getStoredOffset(), Length: uint32(blocks.getStoredSize()),
+	}
+	if blocks.count == 1 {
+		request.WriteId, request.BlockIndex = blocks.writeID[:], uint64(blocks.getSequenceIndex(0))
+	}
+	method, meanLatency, margin := extent.ReadMethod, &r.smallLatency, smallHedgeMargin
+	isSmall := blocks.count <= extent.MaxSmallSize/extent.BlockSize
+	if !isSmall {
+		method, meanLatency, margin = extent.ReadMethod.WithClass(rpc.ClassBulk), &r.bulkLatency, bulkHedgeMargin
+	}
+	hedgeDelay := min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay)
+	startedAt := time.Now()
+	if failpoint.IsEnabled("read-from-one-zone") {
+		disks = disks[:min(2, len(disks))]
+	}
+	disks, bypassed := r.rankReplicas(disks, blocks.segment, startedAt)
+	if bypassed != 0 && isSmall {
+		r.probeReplica(bypassed, request, startedAt)
+	}
+	results := make(chan readResult, len(disks))
+	timer := time.NewTimer(hedgeDelay)
+	defer timer.Stop()
+
+	failure := extent.ErrCorrupt
+	var missing []topology.DiskID
+	for sentCount, receivedCount := 0, 0; receivedCount < len(disks) && len(missing) < maxMissingCount; {
+		if sentCount < len(disks) {
+			disk, sentAt := disks[sentCount], time.Now()
+			request.Disk = disk
+			method.GoWithBuffer(r.config.Transport, r.client.FindAddress(disk), request, readTimeout, func(response *extent.ReplicaResponse, buffer rpc.ResponseBuffer, err error) {
+				if isSmall && err == nil {
+					r.latencies.RecordRead(disk, sentAt)
+				}
+				results <- readResult{disk, response.GetData(), buffer, extent.CheckStatus(disk, response.GetStatus(), err)}
+			})
+			if sentCount++; sentCount > 1 {
+				// Doubling keeps an overloaded cluster from receiving every read five times.
+				timer.Reset(hedgeDelay << (sentCount - 1))
+			}
+		}
+		var result readResult
+		select {
+		case result = <-results:
+			receivedCount++
+		case <-timer.C:
+			r.hedges.Inc()
+			continue
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		switch {
+		case result.err == nil && r.verifyBlocks(blocks, result, verified.blocks):
+			verified.buffer = result.buffer
+			latency := time.Since(startedAt)
+			meanLatency.AddSample(min(latency, hedgeDelay), 16)
+			if isSmall {
+				r.config.Throttle.Observe(flow.SignalFetch, latency)
+			}
+			firstLag := health.LagNone
+			if receivedCount == 1 && result.disk != disks[0] {
+				firstLag = health.LagSevere
+			}
+			r.health.RecordLag(disks[0], firstLag, slowReadPenalty)
+			r.reportMissing(blocks.segment, missing)
+			return nil
+		case result.err == nil:
+		case extent.HasStatus(result.err, extent.Status_STATUS_MISSING):
+			missing = append(missing, result.disk)
+		case extent.HasStatus(result.err, extent.Status_STATUS_OVERLOADED), errors.Is(result.err, rpc.ErrOverloaded):
+			failure = extent.ErrOverloaded
+		default:
+			r.health.RecordError(result.disk, result.err)
+			failure = extent.ErrUnavailable
+		}
+	}
+	return failure
+}
+
+// verifyBlocks copies the intact blocks of a response to verified, and reports whether that is now full.
+func (r *Reader) verifyBlocks(blocks blockRange, result readResult, verified [][]byte) bool {
+	isIntact := len(result.data) == blocks.getStoredSize()
+	if isIntact {
+		index := 0
+		for unit := range slices.Chunk(result.data, extent.BlockSize+extent.ChecksumSize) {
+			if extent.VerifyUnit(unit, extent.GetBlockSeed(blocks.writeID, blocks.getSequenceIndex(index))) {
+				verified[index] = unit[:len(unit)-extent.ChecksumSize]
+			} else {
+				isIntact = false
+			}
+			index++
+		}
+	}
+	if !isIntact {
+		r.corruptReads.Inc()
+		r.reportDamage(extent.ID(blocks.segment.ExtentId), result.disk)
+	}
+	return !slices.ContainsFunc(verified, func(block []byte) bool { return block == nil })
+}
+
+// reportMissing handles the replicas that lacked the bytes of a successful read. They have moved or
+// are damaged, unless one is the lagging fifth copy of a recent extent.
+func (r *Reader) reportMissing(segment *extent.Segment, missing []topology.DiskID) {
+	id := extent.ID(segment.ExtentId)
+	for _, disk := range missing {
+		index := slices.Index(segment.Disks, disk)
+		if index >= 0 && index < extent.Replicated.WriteCopyCount {
+			r.reportDamage(id, disk)
+		}
+		if index < extent.Replicated.WriteCopyCount || id.Epoch() < r.config.View.Snapshot().Epoch {
+			r.locations.markStale(id)
+		}
+	}
+}
+
+func (r *Reader) reportDamage(id extent.ID, disk topology.DiskID) {
+	r.config.Logger.Debug("a replica has a damaged or missing block", "extent", id, "disk", disk)
+	if r.config.OnCorruption != nil {
+		r.config.OnCorruption(id, disk)
+	}
+}

@@ -1,0 +1,191 @@
+package reader
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sort"
+
+	"github.com/tyto-store/tyto/internal/extent"
+)
+
+const (
+	// A fetch has bulkFetchBlocks if the read budget allows. Otherwise it has smallFetchBlocks and no
+	// read-ahead, so slow clients that hold the budget block nobody.
+	bulkFetchBlocks  = 16
+	smallFetchBlocks = 2
+	maxReadAhead     = 3
+	// maxCachedRead is the longest read whose blocks enter the cache.
+	maxCachedRead = 4 << 20
+)
+
+// Stream yields one range of a byte sequence as verified chunks. It is not safe for concurrent use.
+type Stream struct {
+	reader   *Reader
+	ctx      context.Context
+	cancel   context.CancelFunc // Nil until the stream reads ahead.
+	writeID  extent.WriteID
+	segments []*extent.Segment
+	isCached bool
+
+	offset, end   int64       // What remains to be returned.
+	current       fetchResult // Its first block holds offset.
+	reservedBytes int64       // The budget that current holds.
+	readAhead     []*prefetch
+	err           error
+}
+
+type prefetch struct {
+	blocks  blockRange
+	done    chan struct{}
+	fetched fetchResult
+	err     error
+}
+
+// Open returns a stream of length bytes from offset of the byte sequence writeID. segments are in
+// order, and cover at least that range. Nothing is read before Next or Prefetch.
+func (r *Reader) Open(ctx context.Context, writeID extent.WriteID, segments []*extent.Segment, offset, length int64) *Stream {
+	return &Stream{
+		reader: r, ctx: ctx, writeID: writeID, segments: segments, offset: offset, end: offset + length,
+		isCached: length <= maxCachedRead && r.config.Cache != nil,
+	}
+}
+
+// Next returns the next chunk, of at most BlockSize bytes, or io.EOF after the last. The chunk must
+// not be modified, and is valid until the next call of Next or Close. An error repeats on later calls.
+func (s *Stream) Next() ([]byte, error) {
+	if s.err == nil && s.offset >= s.end {
+		s.err = io.EOF
+	}
+	var block []byte
+	if s.err == nil {
+		block, s.err = s.nextBlock()
+	}
+	start := s.offset % extent.BlockSize
+	if s.err == nil && start >= int64(len(block)) {
+		s.err = fmt.Errorf("byte sequence %v ends before offset %d", s.writeID, s.offset)
+	}
+	if s.err != nil {
+		return nil, s.err
+	}
+	chunk := block[start:min(int64(len(block)), start+s.end-s.offset)]
+	s.offset += int64(len(chunk))
+	return chunk, nil
+}
+
+func (s *Stream) nextBlock() ([]byte, error) {
+	if len(s.current.blocks) == 0 {
+		s.releaseBlocks()
+		if len(s.readAhead) == 0 {
+			if block, found := s.reader.config.Cache.Get(s.writeID, s.offset/extent.BlockSize); found {
+				return block, nil
+			}
+		}
+		if err := s.fetchNext(); err != nil {
+			return nil, err
+		}
+	}
+	block := s.current.blocks[0]
+	s.current.blocks = s.current.blocks[1:]
+	return block, nil
+}
+
+func (s *Stream) fetchNext() (err error) {
+	if len(s.readAhead) > 0 {
+		next := s.readAhead[0]
+		s.readAhead = s.readAhead[1:]
+		s.reservedBytes = int64(next.blocks.getStoredSize())
+		s.startReadAhead(next.blocks.getEndIndex())
+		<-next.done
+		s.current = next.fetched
+		return next.err
+	}
+	blocks, err := planFetch(s.writeID, s.segments, s.offset/extent.BlockSize, s.end)
+	if err != nil {
+		return err
+	}
+	if size := int64(blocks.getStoredSize()); blocks.count <= smallFetchBlocks || !s.reader.budget.TryAcquire(size) {
+		blocks.count = min(blocks.count, smallFetchBlocks)
+	} else {
+		s.reservedBytes = size
+	}
+	if s.isCached {
+		s.current, err = s.reader.fetchShared(s.ctx, blocks)
+		return err
+	}
+	s.startReadAhead(blocks.getEndIndex())
+	s.current, err = s.reader.fetchBlocks(s.ctx, blocks)
+	return err
+}
+
+// planFetch returns the longest run from blockIndex, up to the offset end, that one fetch may have.
+func planFetch(writeID extent.WriteID, segments []*extent.Segment, blockIndex, end int64) (blockRange, error) {
+	start := uint64(blockIndex) * extent.BlockSize
+	index := sort.Search(len(segments), func(index int) bool { return segments[index].Start+uint64(segments[index].Length) > start })
+	if index == len(segments) || segments[index].Start > start {
+		return blockRange{}, fmt.Errorf("no segment of byte sequence %v holds offset %d", writeID, start)
+	}
+	segment := segments[index]
+	length := min(segment.Start+uint64(segment.Length), uint64(end)) - start
+	return blockRange{
+		writeID: writeID, segment: segment, first: int((start - segment.Start) / extent.BlockSize),
+		count: min(extent.CountBlocks(int(length)), bulkFetchBlocks),
+	}, nil
+}
+
+// Prefetch starts the first fetches of a long stream without waiting for them. Call it before Next.
+func (s *Stream) Prefetch() {
+	if !s.isCached {
+		s.startReadAhead(s.offset / extent.BlockSize)
+	}
+}
+
+// startReadAhead starts the fetches from block nextIndex that are not yet running, as far as the budget allows.
+func (s *Stream) startReadAhead(nextIndex int64) {
+	for len(s.readAhead) < maxReadAhead {
+		if len(s.readAhead) > 0 {
+			nextIndex = s.readAhead[len(s.readAhead)-1].blocks.getEndIndex()
+		}
+		if nextIndex*extent.BlockSize >= s.end {
+			return
+		}
+		// A planning error is reported when the stream reaches that block.
+		blocks, err := planFetch(s.writeID, s.segments, nextIndex, s.end)
+		if err != nil || !s.reader.budget.TryAcquire(int64(blocks.getStoredSize())) {
+			return
+		}
+		if s.cancel == nil {
+			s.ctx, s.cancel = context.WithCancel(s.ctx)
+		}
+		next := &prefetch{blocks: blocks, done: make(chan struct{})}
+		s.readAhead = append(s.readAhead, next)
+		go func(ctx context.Context) {
+			defer close(next.done)
+			next.fetched, next.err = s.reader.fetchBlocks(ctx, blocks)
+		}(s.ctx)
+	}
+}
+
+func (s *Stream) releaseBlocks() {
+	if s.reservedBytes > 0 {
+		s.reader.budget.Release(s.reservedBytes)
+	}
+	s.current.buffer.Release()
+	s.current, s.reservedBytes = fetchResult{}, 0
+}
+
+// Close stops the read-ahead and frees the stream's memory. Further calls do nothing.
+func (s *Stream) Close() {
+	if s.cancel != nil {
+		s.cancel()
+	}
+	for _, next := range s.readAhead {
+		<-next.done
+		s.reservedBytes += int64(next.blocks.getStoredSize())
+	}
+	s.readAhead = nil
+	s.releaseBlocks()
+	if s.err == nil {
+		s.err = io.ErrClosedPipe
+	}
+}

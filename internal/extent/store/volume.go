@@ -1,0 +1,310 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/bits"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
+)
+
+const (
+	// DirectoryName is the directory of a data disk that holds one file for each replica, named by
+	// ID.String.
+	DirectoryName = "extents"
+	fenceSuffix   = ".fence"
+
+	// maxStall is the age of a pending operation at which a disk refuses further requests.
+	maxStall = 5 * time.Second
+	// maxQueueLength bounds the requests that wait for one disk in each queue.
+	maxQueueLength = 2048
+)
+
+// volume is the replicas of one disk. It opens a file for each
+// operation: that costs little beside the I/O, and a file that was truncated or deleted behind the
+// store's back is noticed at once.
+type volume struct {
+	device    *disk.Disk
+	directory string
+	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
+	writeQueue, readQueue, backgroundQueue *diskQueue
+	// unreferencedLengths maps the ID of a replica that was too long to delete to the length that is proven
+	// unreferenced, so that only its tail needs a further proof.
+	unreferencedLengths sync.Map
+
+	mutex sync.Mutex
+	// busy has the replicas that an operation is changing. The channel is closed when it ends.
+	busy map[extent.ID]chan struct{}
+}
+
+// diskQueue bounds the operations that run on a disk, and those that wait for it.
+type diskQueue struct {
+	slots  chan struct{}
+	length atomic.Int64
+}
+
+func newDiskQueue(concurrency int) *diskQueue {
+	return &diskQueue{slots: make(chan struct{}, concurrency)}
+}
+
+func (q *diskQueue) run(ctx context.Context, operation func() error) error {
+	defer q.length.Add(-1)
+	if q.length.Add(1) > maxQueueLength {
+		return extent.ErrOverloaded
+	}
+	select {
+	case q.slots <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-q.slots }()
+	return operation()
+}
+
+// openVolume scales the queues down to maxOpenFiles, unless that is 0. A running operation has one file open.
+func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
+	writeCount, readCount, backgroundCount := 32, 16, 4
+	if total := writeCount + readCount + backgroundCount; maxOpenFiles != 0 && maxOpenFiles < total {
+		readCount, backgroundCount = max(1, readCount*maxOpenFiles/total), max(1, backgroundCount*maxOpenFiles/total)
+		writeCount = max(1, maxOpenFiles-readCount-backgroundCount)
+	}
+	v := &volume{
+		device: device, directory: device.Join(DirectoryName), busy: make(map[extent.ID]chan struct{}),
+		writeQueue: newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
+	}
+	return v, device.MakeDirectory(v.directory)
+}
+
+func (v *volume) getPath(id extent.ID) string {
+	return v.device.FS().PathJoin(v.directory, id.String())
+}
+
+// checkUsable accepts a nil volume, which stands for a disk that the node does not have.
+func (v *volume) checkUsable() error {
+	if v == nil || v.device.Err() != nil || v.device.StalledFor() > maxStall {
+		return disk.ErrFailed
+	}
+	return nil
+}
+
+// runExclusive runs operation when no other operation is changing the replica of id.
+func (v *volume) runExclusive(ctx context.Context, id extent.ID, operation func() error) error {
+	done := make(chan struct{})
+	for {
+		if err := v.checkUsable(); err != nil {
+			return err
+		}
+		v.mutex.Lock()
+		other := v.busy[id]
+		if other == nil {
+			v.busy[id] = done
+		}
+		v.mutex.Unlock()
+		if other == nil {
+			break
+		}
+		select {
+		case <-other:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		delete(v.busy, id)
+		close(done)
+	}()
+	return operation()
+}
+
+func (v *volume) getLength(id extent.ID) (uint64, error) {
+	info, err := v.device.FS().Stat(v.getPath(id))
+	if err != nil {
+		return 0, ignoreNotExist(err)
+	}
+	return uint64(info.Size()), nil
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// appendBatch durably writes a writer's batch. A repeated request rewrites the same bytes (I10).
+func (v *volume) appendBatch(id extent.ID, offset int64, data []byte) error {
+	if _, err := v.device.FS().Stat(v.getPath(id) + fenceSuffix); err == nil {
+		return errFenced
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := v.checkPrefix(id, uint64(offset)); err != nil {
+		return err
+	}
+	// A writer sends a later offset only after the first append has made the name durable.
+	return v.write(id, offset, data, syncLevel{data: true, name: offset == 0})
+}
+
+// checkPrefix refuses to leave a hole in a replica, as after a rollback of its disk.
+func (v *volume) checkPrefix(id extent.ID, offset uint64) error {
+	length, err := v.getLength(id)
+	if err == nil && length < offset {
+		return fmt.Errorf("extent %v ends at %d, before offset %d: %w", id, length, offset, fs.ErrNotExist)
+	}
+	return err
+}
+
+type syncLevel struct{ data, name bool }
+
+func (v *volume) write(id extent.ID, offset int64, data []byte, level syncLevel) error {
+	file, err := v.device.OpenFile(v.getPath(id), disk.ReadWrite|disk.Direct)
+	if err != nil {
+		return err
+	}
+	if len(data) > 0 {
+		if !disk.IsAligned(data) {
+			buffer := getAlignedBuffer(len(data))
+			defer putAlignedBuffer(buffer)
+			data = append((*buffer)[:0], data...)
+		}
+		_, err = file.WriteAt(data, offset)
+	}
+	if failpoint.IsEnabled("skip-extent-fsync") && level.data {
+		level.data, level.name = false, false
+	}
+	if err == nil && level.data {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err == nil && level.name {
+		err = v.device.SyncDirectory(v.directory)
+	}
+	return err
+}
+
+// read passes up to length bytes to consume, which must not retain them. With HasUnreadableSector, random bytes
+// stand for the sectors that the disk cannot read. Those fail their checksums (I11), so they are handled and
+// repaired like any corruption, and the other blocks of the range stay usable.
+func (v *volume) read(id extent.ID, offset int64, length int, isDirect bool, consume func(data []byte, hasUnreadableSector bool) error) error {
+	var mode disk.OpenMode
+	skipped, size := 0, length
+	if isDirect {
+		mode, skipped = disk.Direct, int(offset%extent.Alignment)
+		size = extent.AlignUp(skipped + length)
+	}
+	file, err := v.device.OpenFile(v.getPath(id), mode)
+	if err != nil {
+		return err
+	}
+	buffer := getAlignedBuffer(size)
+	defer putAlignedBuffer(buffer)
+	count, err := file.ReadAt(*buffer, offset-int64(skipped))
+	hasUnreadableSector := errors.Is(err, disk.ErrUnreadable)
+	if hasUnreadableSector && !isDirect {
+		_ = file.Close() // The page cache can fail more than the sector.
+		return v.read(id, offset, length, true, consume)
+	} else if hasUnreadableSector {
+		count, err = readBySector(file, *buffer, offset-int64(skipped))
+	}
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return consume((*buffer)[min(skipped, count):min(skipped+length, count)], hasUnreadableSector)
+}
+
+// readBySector is ReadAt with random bytes for unreadable sectors. A fixed pattern could equal the lost
+// content, which would then never be rewritten.
+func readBySector(file disk.File, buffer []byte, offset int64) (total int, err error) {
+	for sector := range slices.Chunk(buffer, extent.Alignment) {
+		count, err := file.ReadAt(sector, offset+int64(total))
+		if errors.Is(err, disk.ErrUnreadable) {
+			count, err = rand.Read(sector)
+		}
+		if total += count; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// fence durably creates the marker that appendBatch checks, and returns the replica's length.
+func (v *volume) fence(id extent.ID) (uint64, error) {
+	marker, err := v.device.OpenFile(v.getPath(id)+fenceSuffix, disk.ReadWrite)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(marker.Sync(), marker.Close()); err != nil {
+		return 0, err
+	}
+	if err := v.device.SyncDirectory(v.directory); err != nil {
+		return 0, err
+	}
+	return v.getLength(id)
+}
+
+// remove refuses a replica that is longer than deletableLength (I12). It does not sync the directory: a file
+// that returns after a power loss is an orphan again.
+func (v *volume) remove(id extent.ID, deletableLength uint64) error {
+	length, err := v.getLength(id)
+	if err != nil {
+		return err
+	}
+	if length > deletableLength && !failpoint.IsEnabled("delete-beyond-proven-length") {
+		return errReferenced
+	}
+	if err := ignoreNotExist(v.device.FS().Remove(v.getPath(id))); err != nil {
+		return err
+	}
+	return ignoreNotExist(v.device.FS().Remove(v.getPath(id) + fenceSuffix))
+}
+
+// listExtents returns the extents that have a file or a fence. It ignores other names.
+func (v *volume) listExtents(ctx context.Context) (ids []extent.ID, err error) {
+	if err := v.checkUsable(); err != nil {
+		return nil, err
+	}
+	err = v.backgroundQueue.run(ctx, func() error {
+		names, err := v.device.FS().List(v.directory)
+		for _, name := range names {
+			name = strings.TrimSuffix(name, fenceSuffix)
+			if id, err := strconv.ParseUint(name, 16, 64); err == nil && extent.ID(id).String() == name {
+				ids = append(ids, extent.ID(id))
+			}
+		}
+		return err
+	})
+	slices.Sort(ids)
+	return slices.Compact(ids), err
+}
+
+// alignedPools has one pool for each power of two, by its exponent.
+var alignedPools [bits.UintSize]sync.Pool
+
+// getAlignedBuffer returns size bytes of arbitrary content that suit direct I/O.
+func getAlignedBuffer(size int) *[]byte {
+	exponent := bits.Len(uint(max(size, extent.Alignment) - 1))
+	buffer, found := alignedPools[exponent].Get().(*[]byte)
+	if !found {
+		buffer = new(disk.NewAlignedBuffer(1 << exponent)[: 1<<exponent : 1<<exponent])
+	}
+	*buffer = (*buffer)[:size]
+	return buffer
+}
+
+func putAlignedBuffer(buffer *[]byte) { alignedPools[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }

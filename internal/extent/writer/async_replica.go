@@ -1,0 +1,131 @@
+package writer
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// The fifth copy is sent when this many bytes are waiting, or the oldest has waited extent.AsyncReplicaDelay.
+	asyncBatchBytes = 1 << 20
+	// maxAsyncBacklog bounds the bytes of one extent that wait in memory.
+	maxAsyncBacklog = 9 << 20
+)
+
+// asyncReplica sends the acknowledged batches of one extent to the disk in the third zone, from memory
+// and in large appends. After any failure it gives up, and repair completes the replica.
+type asyncReplica struct {
+	writer *Writer
+	id     extent.ID
+	disk   topology.DiskID
+	// signal wakes the sender, and drained the lane.
+	signal, drained chan struct{}
+	sender          sync.WaitGroup
+
+	mutex                            sync.Mutex // Guards the fields below.
+	pending                          *[]byte    // From bufferPool; nil if nothing is waiting.
+	isStarted, isFinishing, isBroken bool
+}
+
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// add queues a copy of batch. Only the lane that owns the extent calls it.
+func (f *asyncReplica) add(batch []byte, profile *laneProfile) {
+	if !f.tryAdd(batch, profile, false) {
+		// A short back pressure costs less than repair, which reads the bytes again.
+		timer := time.NewTimer(profile.asyncReplicaTimeout)
+		defer timer.Stop()
+		for isLastTry := false; !f.tryAdd(batch, profile, isLastTry); {
+			select {
+			case <-f.drained:
+			case <-timer.C:
+				isLastTry = true
+			}
+		}
+	}
+}
+
+// tryAdd returns false if the backlog is full, unless isLastTry makes it give up on the copy.
+func (f *asyncReplica) tryAdd(batch []byte, profile *laneProfile, isLastTry bool) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isBroken {
+		return true
+	}
+	if f.pending == nil {
+		f.pending = bufferPool.Get().(*[]byte)
+		*f.pending = (*f.pending)[:0]
+	}
+	if len(*f.pending)+len(batch) > maxAsyncBacklog {
+		f.isBroken = isLastTry
+		return isLastTry
+	}
+	*f.pending = append(*f.pending, batch...)
+	if len(*f.pending) >= asyncBatchBytes {
+		flow.Notify(f.signal)
+	}
+	if !f.isStarted {
+		f.isStarted = true
+		f.sender.Go(func() { f.send(profile.class == rpc.ClassBackground) })
+	}
+	return true
+}
+
+func (f *asyncReplica) send(isBackground bool) {
+	method := extent.AppendMethod.WithClass(rpc.ClassBulk)
+	if isBackground {
+		method = extent.AppendMethod.WithClass(rpc.ClassBackground)
+	}
+	ticker := time.NewTicker(extent.AsyncReplicaDelay)
+	defer ticker.Stop()
+	for offset, isDone := uint64(0), false; !isDone; {
+		select {
+		case <-f.signal:
+		case <-ticker.C:
+		}
+		f.mutex.Lock()
+		buffer := f.pending
+		f.pending, isDone = nil, f.isFinishing || f.isBroken
+		f.mutex.Unlock()
+		flow.Notify(f.drained)
+		if buffer == nil {
+			continue
+		}
+		request := &extent.AppendRequest{Disk: f.disk, ExtentId: uint64(f.id), Offset: offset, Data: *buffer, Background: isBackground}
+		request.SkipThrottle = isBackground && f.writer.config.Throttle.IsReclaiming()
+		_, err := extent.CallDisk(f.writer.finishContext, f.writer.client, method, f.disk, request, appendTimeout)
+		offset += uint64(len(*buffer))
+		bufferPool.Put(buffer)
+		if err != nil {
+			f.writer.health.RecordError(f.disk, err)
+			f.mutex.Lock()
+			f.pending, f.isBroken, isDone = nil, true, true
+			f.mutex.Unlock()
+			flow.Notify(f.drained)
+		}
+	}
+}
+
+func (f *asyncReplica) hasFailed() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.isBroken
+}
+
+// finish sends what is waiting, and reports whether the disk has every batch.
+func (f *asyncReplica) finish() bool {
+	f.mutex.Lock()
+	f.isFinishing = true
+	f.mutex.Unlock()
+	flow.Notify(f.signal)
+	f.sender.Wait()
+	if f.isBroken {
+		f.writer.metrics.abandonedAsyncReplicas.Inc()
+	}
+	return !f.isBroken
+}

@@ -1,0 +1,110 @@
+package writer
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
+)
+
+var errWriterClosed = fmt.Errorf("writer is closed: %w", extent.ErrUnavailable)
+
+// appendRequest is one frame on its way through a lane.
+type appendRequest struct {
+	owner  extent.Owner
+	start  uint64
+	blocks [][]byte // The lane may still read them after a caller has given up.
+	length int
+
+	// isComplete is set by whichever comes first: the lane with a result, or the caller giving up.
+	isComplete atomic.Bool
+	done       chan struct{}
+	// The result, valid after done is closed. The caller owns one reference to extent.
+	segment *extent.Segment
+	extent  *openExtent
+	err     error
+}
+
+func (r *appendRequest) getFrameSize() int { return extent.GetFrameSize(r.length, len(r.owner.Key)) }
+
+// completeRequest delivers a result, and reports whether the caller is still waiting for it.
+func (r *appendRequest) completeRequest(segment *extent.Segment, target *openExtent, err error) bool {
+	if r.isComplete.Swap(true) {
+		return false
+	}
+	r.segment, r.extent, r.err = segment, target, err
+	close(r.done)
+	return true
+}
+
+// abandon gives up on the request, and reports whether it had no result yet.
+func (r *appendRequest) abandon() bool { return r.completeRequest(nil, nil, context.Canceled) }
+
+func (r *appendRequest) wait(ctx context.Context) error {
+	select {
+	case <-r.done:
+	case <-ctx.Done():
+		r.completeRequest(nil, nil, ctx.Err())
+		<-r.done
+	}
+	return r.err
+}
+
+// appendQueue feeds one or more lanes. The callers' memory budgets bound the requests that are not
+// complete, and take drops the others.
+type appendQueue struct {
+	signal chan struct{} // Holds a token whenever requests may be nonempty.
+
+	mutex    sync.Mutex
+	requests []*appendRequest
+	isClosed bool
+}
+
+func newAppendQueue() *appendQueue { return &appendQueue{signal: make(chan struct{}, 1)} }
+
+func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) *appendRequest {
+	request := &appendRequest{owner: owner, start: start, blocks: blocks, length: extent.SumLengths(blocks), done: make(chan struct{})}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isClosed {
+		request.completeRequest(nil, nil, errWriterClosed)
+		return request
+	}
+	q.requests = append(q.requests, request)
+	flow.Notify(q.signal)
+	return request
+}
+
+// take appends to batch the oldest requests that fit in maxBytes, and at least one if there is any.
+func (q *appendQueue) take(batch []*appendRequest, maxBytes int) []*appendRequest {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for ; count < len(q.requests); count++ {
+		request := q.requests[count]
+		if request.isComplete.Load() {
+			continue
+		}
+		if maxBytes -= request.getFrameSize(); maxBytes < 0 && len(batch) > 0 {
+			flow.Notify(q.signal)
+			break
+		}
+		batch = append(batch, request)
+	}
+	remainingCount := copy(q.requests, q.requests[count:])
+	clear(q.requests[remainingCount:])
+	q.requests = q.requests[:remainingCount]
+	return batch
+}
+
+func (q *appendQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, request := range q.requests {
+		request.completeRequest(nil, nil, errWriterClosed)
+	}
+	q.requests, q.isClosed = nil, true
+}

@@ -1,0 +1,229 @@
+package writer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tyto-store/tyto/internal/extent"
+)
+
+const (
+	initialSegmentSize  = 1 << 20
+	maxSegmentsInFlight = 3
+	// segmentFillTimeout bounds the time for which a slow body holds budget that it has not filled.
+	segmentFillTimeout = time.Second
+	// slowSegmentDelay bounds the part of that time in which it holds the budget that others wait for.
+	slowSegmentDelay = 25 * time.Millisecond
+)
+
+var blockPool = sync.Pool{New: func() any { return new([extent.BlockSize]byte) }}
+
+// Write stores body, which it reads to the end, in bounded memory. size is a hint, and -1 if it is
+// unknown. An error of body is returned wrapped.
+func (w *Writer) Write(ctx context.Context, owner extent.Owner, size int64, body io.Reader) (*Written, error) {
+	return w.WriteObserved(ctx, owner, size, body, func([]byte) {})
+}
+
+// WriteObserved is Write, and also passes the body's bytes in order to observe, which must not retain
+// them. observe runs in parallel with reading the body, and never after WriteObserved has returned.
+func (w *Writer) WriteObserved(ctx context.Context, owner extent.Owner, size int64, body io.Reader, observe func(chunk []byte)) (*Written, error) {
+	if err := checkOwner(&owner); err != nil {
+		return nil, err
+	}
+	u := &upload{
+		writer: w, owner: owner, size: size, observe: observe,
+		slots: make(chan struct{}, maxSegmentsInFlight), observed: make(chan struct{}), segmentSize: initialSegmentSize,
+	}
+	close(u.observed)
+	u.ctx, u.cancel = context.WithCancelCause(ctx)
+	defer u.cancel(nil)
+	if err := u.readBody(body); err != nil {
+		u.cancel(err)
+	}
+	u.flush()
+	u.segments.Wait()
+	written, err := collect(u.ctx, u.requests)
+	if cause := context.Cause(u.ctx); cause != nil {
+		if err == nil {
+			written.Release()
+		}
+		return nil, cause
+	}
+	return written, err
+}
+
+// upload cuts one body into segments. It reserves a segment's memory only when the first block has
+// arrived, and a timer sends a segment that fills slowly, so a stalled client holds no budget.
+type upload struct {
+	writer  *Writer
+	owner   extent.Owner
+	size    int64
+	observe func([]byte)
+
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	slots    chan struct{} // One token for each segment that holds budget.
+	segments sync.WaitGroup
+
+	mutex       sync.Mutex // Guards the fields below.
+	filling     *pendingSegment
+	start       uint64 // Of the segment that is filling, or else of the next one.
+	segmentSize int
+	observed    chan struct{} // Closed when every earlier segment has been observed.
+	requests    []*appendRequest
+}
+
+type pendingSegment struct {
+	blocks        [][]byte
+	reservedBytes int
+	budget        *semaphore.Weighted // The source of reservedBytes.
+	timer         *time.Timer
+}
+
+func (u *upload) readBody(body io.Reader) error {
+	for u.ctx.Err() == nil {
+		buffer := blockPool.Get().(*[extent.BlockSize]byte)
+		length, err := fillBlock(body, buffer[:])
+		isLast := err == io.EOF //nolint:errorlint // An error that only wraps io.EOF is not a clean end.
+		if err != nil && !isLast {
+			return fmt.Errorf("read body: %w", err)
+		}
+		if length == 0 {
+			blockPool.Put(buffer)
+			return nil
+		}
+		for !u.addBlock(buffer[:length]) {
+			if err := u.beginSegment(isLast); err != nil {
+				return err
+			}
+		}
+		if isLast {
+			return nil
+		}
+	}
+	return nil
+}
+
+// fillBlock differs from io.ReadFull in that it keeps an error that comes with the last bytes, and
+// does not confuse the end of the body with the body's own io.ErrUnexpectedEOF.
+func fillBlock(body io.Reader, block []byte) (length int, err error) {
+	for length < len(block) && err == nil {
+		var count int
+		count, err = body.Read(block[length:])
+		length += count
+	}
+	return length, err
+}
+
+// beginSegment waits for the memory of the next segment.
+func (u *upload) beginSegment(hasOneBlock bool) error {
+	select {
+	case u.slots <- struct{}{}:
+	case <-u.ctx.Done():
+		return context.Cause(u.ctx)
+	}
+	u.mutex.Lock()
+	reservedBytes := u.segmentSize
+	if remaining := u.size - int64(u.start); hasOneBlock {
+		reservedBytes = extent.BlockSize
+	} else if remaining > 0 {
+		reservedBytes = extent.CountBlocks(int(min(int64(reservedBytes), remaining))) * extent.BlockSize
+	}
+	u.mutex.Unlock()
+	if err := acquireBudget(u.ctx, u.writer.bulkBudget, reservedBytes, bulkBudgetTimeout); err != nil {
+		return err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	segment := &pendingSegment{reservedBytes: reservedBytes, budget: u.writer.bulkBudget}
+	segment.timer = time.AfterFunc(slowSegmentDelay, func() { u.handleFillTimeout(segment) })
+	u.filling = segment
+	return nil
+}
+
+// addBlock returns false if no segment is filling.
+func (u *upload) addBlock(block []byte) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.filling == nil {
+		return false
+	}
+	u.filling.blocks = append(u.filling.blocks, block)
+	if len(u.filling.blocks)*extent.BlockSize == u.filling.reservedBytes {
+		u.flushLocked()
+	}
+	return true
+}
+
+// handleFillTimeout moves the reservation of a segment that is still filling to the slow budget, which
+// nobody waits for. It sends the segment if that budget is exhausted, or at the second timeout.
+func (u *upload) handleFillTimeout(segment *pendingSegment) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.filling != segment {
+		return
+	}
+	slowBudget := u.writer.slowBudget
+	if segment.budget == slowBudget || !slowBudget.TryAcquire(int64(segment.reservedBytes)) {
+		u.flushLocked()
+		return
+	}
+	segment.budget.Release(int64(segment.reservedBytes))
+	segment.budget = slowBudget
+	segment.timer.Reset(segmentFillTimeout - slowSegmentDelay)
+}
+
+// flush sends the segment that is filling, if there is one.
+func (u *upload) flush() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.filling != nil {
+		u.flushLocked()
+	}
+}
+
+func (u *upload) flushLocked() {
+	segment := u.filling
+	u.filling = nil
+	segment.timer.Stop()
+	freeMemory := func() {
+		segment.budget.Release(int64(segment.reservedBytes))
+		<-u.slots
+	}
+	if len(segment.blocks) == 0 || u.ctx.Err() != nil {
+		freeMemory()
+		return
+	}
+	queue := u.writer.bulkQueue
+	if u.start == 0 && u.size >= 0 && u.size <= extent.MaxSmallSize {
+		queue = u.writer.smallQueue
+	}
+	request := queue.submit(u.owner, u.start, segment.blocks)
+	u.requests = append(u.requests, request)
+	u.start += uint64(request.length)
+	// A fast body soon sends full segments, and a slow one reserves about what it sends.
+	u.segmentSize = min(2*len(segment.blocks)*extent.BlockSize, extent.MaxSegmentSize)
+	previous, observed := u.observed, make(chan struct{})
+	u.observed = observed
+	u.segments.Go(func() {
+		defer freeMemory()
+		<-previous
+		for _, block := range segment.blocks {
+			u.observe(block)
+		}
+		close(observed)
+		if err := request.wait(u.ctx); err != nil {
+			u.cancel(err)
+			return
+		}
+		for _, block := range segment.blocks {
+			blockPool.Put((*[extent.BlockSize]byte)(block[:extent.BlockSize]))
+		}
+		request.blocks = nil
+	})
+}

@@ -1,0 +1,261 @@
+// Package writer appends object bytes to extents, and returns once they are durable (I9).
+package writer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tyto-store/tyto/internal/blockcache"
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/health"
+	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	defaultExtentSize = 256 << 20
+	// defaultExtentAge bounds the time from an extent's first append until it is closed, so that
+	// repair can complete a missing fifth copy within a minute (I9).
+	defaultExtentAge = 30 * time.Second
+
+	// The budgets bound the payload bytes that wait for their acknowledgment. Small bodies have
+	// their own, so they never queue behind large ones.
+	smallBudgetBytes   = 32 << 20
+	bulkBudgetBytes    = 48 << 20
+	slowBudgetBytes    = 256 << 20 // For segments that have been filling for slowSegmentDelay.
+	smallBudgetTimeout = time.Second
+	bulkBudgetTimeout  = 30 * time.Second
+
+	bulkLaneCount = 2
+	closeTimeout  = time.Second
+)
+
+// Config configures a Writer. The fields from Cache on are optional.
+type Config struct {
+	Transport *rpc.Transport
+	View      *topology.View
+	Table     extent.Table
+	Clock     clock.Clock
+	// Incarnation identifies the process. The map may still name the previous one.
+	Incarnation uint64
+	// Cache receives the blocks of small bodies.
+	Cache      *blockcache.Cache
+	Throttle   *flow.Throttle
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	// An extent is closed when it reaches MaxExtentSize, or MaxExtentAge after its first append.
+	MaxExtentSize int64
+	MaxExtentAge  time.Duration
+}
+
+// Writer appends frames to extents that it alone writes. It is safe for concurrent use.
+type Writer struct {
+	config    Config
+	client    *extent.Client
+	health    *health.Tracker
+	allocator *allocator
+	metrics   writerMetrics
+
+	smallQueue, bulkQueue, backgroundQueue *appendQueue
+	smallBudget, bulkBudget, slowBudget    *semaphore.Weighted
+
+	// rotationCount is the number of calls of RotateExtents.
+	rotationCount atomic.Uint64
+	// lastBulkAppend is when a batch of large bodies last became durable.
+	lastBulkAppend atomic.Pointer[time.Time]
+
+	// Lanes stop with ctx. Extents are closed under finishContext, which ends a little later.
+	ctx, finishContext   context.Context
+	cancel, cancelFinish context.CancelFunc
+	workers, finishers   sync.WaitGroup
+}
+
+type writerMetrics struct {
+	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
+}
+
+// New starts a writer, which allocates its standby extents in the background.
+func New(config Config) *Writer {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.MaxExtentSize = cmp.Or(config.MaxExtentSize, defaultExtentSize)
+	config.MaxExtentAge = cmp.Or(config.MaxExtentAge, defaultExtentAge)
+	w := &Writer{
+		config:          config,
+		client:          extent.NewClient(config.Transport, config.View),
+		smallQueue:      newAppendQueue(),
+		bulkQueue:       newAppendQueue(),
+		backgroundQueue: newAppendQueue(),
+		smallBudget:     semaphore.NewWeighted(smallBudgetBytes),
+		slowBudget:      semaphore.NewWeighted(slowBudgetBytes),
+		bulkBudget:      semaphore.NewWeighted(bulkBudgetBytes),
+		metrics: writerMetrics{
+			batches:                extent.NewCounter(config.Registerer, "written_batches", "Appends that four disks acknowledged."),
+			frames:                 extent.NewCounter(config.Registerer, "written_frames", "Frames in those appends."),
+			bytes:                  extent.NewCounter(config.Registerer, "written_bytes", "Bytes in those appends, with framing and padding."),
+			failovers:              extent.NewCounter(config.Registerer, "write_failovers", "Appends that were repeated on a standby extent."),
+			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
+		},
+	}
+	w.ctx, w.cancel = context.WithCancel(context.Background())
+	w.finishContext, w.cancelFinish = context.WithCancel(context.Background())
+	w.health = health.NewTracker(w.client, config.View)
+	w.allocator = newAllocator(w)
+	w.workers.Go(w.allocator.run)
+	w.workers.Go(newLane(w, w.smallQueue, &smallProfile).run)
+	w.workers.Go(newLane(w, w.backgroundQueue, &backgroundProfile).run)
+	for range bulkLaneCount {
+		w.workers.Go(newLane(w, w.bulkQueue, &bulkProfile).run)
+	}
+	return w
+}
+
+// Close fails pending writes, and spends up to a second on closing extents. Repair seals the rest.
+func (w *Writer) Close() {
+	w.cancel()
+	timer := time.AfterFunc(closeTimeout, w.cancelFinish)
+	defer timer.Stop()
+	w.workers.Wait()
+	w.finishers.Wait()
+	w.cancelFinish()
+}
+
+// OldestEpoch returns a lower bound on the epoch of every extent that a write, now or later, may
+// still be committed into.
+func (w *Writer) OldestEpoch() uint32 { return w.allocator.getOldestEpoch() }
+
+// RotateExtents makes the writer leave the extents that it is appending to within a second.
+func (w *Writer) RotateExtents() { w.rotationCount.Add(1) }
+
+// GetLastBulkAppendTime returns when a batch of large bodies last became durable, or the zero time. It tells
+// a write that waits for its turn from one that waits for an outage.
+func (w *Writer) GetLastBulkAppendTime() time.Time {
+	if last := w.lastBulkAppend.Load(); last != nil {
+		return *last
+	}
+	return time.Time{}
+}
+
+// Written is a durable byte sequence (I9) that no record references yet.
+type Written struct {
+	Segments []*extent.Segment
+	extents  []*openExtent
+}
+
+// Release must be called when the commit has ended, in any way. Until then the extents stay open,
+// which keeps compaction away from them. Further calls do nothing.
+func (w *Written) Release() {
+	for _, target := range w.extents {
+		target.release()
+	}
+	w.extents = nil
+}
+
+// collect waits for requests. After an error it releases what they wrote.
+func collect(ctx context.Context, requests []*appendRequest) (*Written, error) {
+	written := &Written{}
+	var firstError error
+	for _, request := range requests {
+		if firstError != nil && request.abandon() {
+			continue
+		}
+		if err := request.wait(ctx); err != nil {
+			firstError = cmp.Or(firstError, err)
+			continue
+		}
+		written.Segments = append(written.Segments, request.segment)
+		written.extents = append(written.extents, request.extent)
+	}
+	if firstError != nil {
+		written.Release()
+		return nil, firstError
+	}
+	return written, nil
+}
+
+func checkOwner(owner *extent.Owner) error {
+	if len(owner.Key) > extent.MaxKeySize {
+		return fmt.Errorf("key has %d bytes, and the limit is %d", len(owner.Key), extent.MaxKeySize)
+	}
+	return nil
+}
+
+// WriteBytes stores data, which it does not retain. Empty data gives no segments.
+func (w *Writer) WriteBytes(ctx context.Context, owner extent.Owner, data []byte) (*Written, error) {
+	if len(data) > extent.MaxSmallSize {
+		return w.Write(ctx, owner, int64(len(data)), bytes.NewReader(data))
+	}
+	if err := checkOwner(&owner); err != nil {
+		return nil, err
+	}
+	if len(data) == 0 {
+		return &Written{}, nil
+	}
+	if err := acquireBudget(ctx, w.smallBudget, len(data), smallBudgetTimeout); err != nil {
+		return nil, err
+	}
+	defer w.smallBudget.Release(int64(len(data)))
+	blocks := make([][]byte, 0, extent.CountBlocks(len(data)))
+	for block := range slices.Chunk(data, extent.BlockSize) {
+		blocks = append(blocks, bytes.Clone(block))
+	}
+	written, err := collect(ctx, []*appendRequest{w.smallQueue.submit(owner, 0, blocks)})
+	if err != nil {
+		return nil, err
+	}
+	for index, block := range blocks {
+		w.config.Cache.Put(owner.WriteID, int64(index), block)
+	}
+	return written, nil
+}
+
+// Relocate stores frames again at background priority, and returns one segment for each. It may
+// use the space that foreground writes must leave free, so that a full cluster can compact.
+func (w *Writer) Relocate(ctx context.Context, frames []*extent.Frame) (*Written, error) {
+	requests := make([]*appendRequest, len(frames))
+	for index, frame := range frames {
+		requests[index] = w.backgroundQueue.submit(frame.Owner, frame.Start, slices.Collect(slices.Chunk(frame.Payload(), extent.BlockSize)))
+	}
+	return collect(ctx, requests)
+}
+
+// appendPaced sends a background batch to one disk in throttled pieces, because a whole frame would
+// hold up foreground messages on a slow link. It does not modify batch.
+func (w *Writer) appendPaced(ctx context.Context, disk topology.DiskID, batch *extent.AppendRequest) error {
+	piece := &extent.AppendRequest{Disk: disk, ExtentId: batch.ExtentId, Offset: batch.Offset, Background: true}
+	for piece.Data = range slices.Chunk(batch.Data, w.config.Throttle.GetTransferSize()) {
+		if err := w.config.Throttle.Wait(ctx, flow.DirectionOut, len(piece.Data)); err != nil {
+			return err
+		}
+		piece.SkipThrottle = w.config.Throttle.IsReclaiming()
+		if _, err := extent.CallDisk(ctx, w.client, extent.AppendMethod.WithClass(rpc.ClassBackground), disk, piece, appendTimeout); err != nil {
+			return err
+		}
+		piece.Offset += uint64(len(piece.Data))
+	}
+	return nil
+}
+
+func acquireBudget(ctx context.Context, budget *semaphore.Weighted, byteCount int, timeout time.Duration) error {
+	if budget.TryAcquire(int64(byteCount)) {
+		return nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := budget.Acquire(waitContext, int64(byteCount)); err != nil {
+		return errors.Join(extent.ErrOverloaded, ctx.Err())
+	}
+	return nil
+}

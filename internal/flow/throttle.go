@@ -1,0 +1,255 @@
+package flow
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tyto-store/tyto/internal/clock"
+)
+
+// LatencySignal names one kind of foreground operation that background traffic can delay.
+type LatencySignal int
+
+const (
+	SignalDiskWrite LatencySignal = iota // A synced append to a local disk.
+	SignalAppend                         // A batch of small objects, until four disks acknowledge it.
+	SignalFetch                          // A small read from a replica.
+	signalCount
+)
+
+// Direction names one of the two streams of background bytes that a node limits separately.
+type Direction int
+
+const (
+	DirectionOut Direction = iota // From the node's disks, or to other nodes.
+	DirectionIn                   // From other nodes.
+	directionCount
+)
+
+// journal/repair-rate.md has the measurements behind these values.
+const (
+	// Rates are in bytes per second. The floor guarantees that repair ends.
+	minBackgroundRate     = 2 << 20
+	initialBackgroundRate = 8 << 20
+	maxBackgroundRate     = 4 << 30
+
+	// A transfer has the bytes of transferDuration, so a foreground message waits about that long
+	// behind it on a link of any speed.
+	transferDuration = 3 * time.Millisecond
+	minTransferSize  = 32 << 10
+	maxTransferSize  = 512 << 10
+	// transferAlignment suits direct I/O.
+	transferAlignment = 4096
+	// timerSlack is the unused time that later transfers may make up for.
+	timerSlack = 2 * time.Millisecond
+
+	// Evacuating extents that are 60% dead moves 0.87 bytes out of a node for each byte of client
+	// writes that it stores. The rest of reclaimRateFactor works off a backlog; see journal/disk-limit.md.
+	reclaimRateFactor = 1.5
+	// writeRateWindow is the time constant of the moving average of client writes.
+	writeRateWindow = 5 * time.Second
+
+	adjustInterval = 250 * time.Millisecond
+	// Every node suspends background traffic for probeDuration at the same wall times. Operations that
+	// start at least probeMargin inside that time give the baseline. Skewed clocks only blur it.
+	probePeriod   = 5 * time.Second
+	probeDuration = 350 * time.Millisecond
+	probeMargin   = 40 * time.Millisecond
+
+	// fastGrowthDelay is the time without excess latency after which the rate grows quickly.
+	fastGrowthDelay = 2 * time.Second
+
+	allowedLatencyRatio  = 1.3
+	allowedLatencyExcess = time.Millisecond
+	minSampleCount       = 5
+)
+
+// Throttle limits one node's background traffic to the rate at which its foreground latency stays
+// near the latency without that traffic. It is safe for concurrent use. A nil Throttle does not
+// limit anything.
+type Throttle struct {
+	clock   clock.Clock
+	signals [signalCount]struct{ probe, loaded latencyMean }
+	// clientBytes counts the client writes that the node has stored since adjustedAt.
+	clientBytes atomic.Int64
+	// reclamationCount is the number of calls of BeginReclamation without EndReclamation.
+	reclamationCount atomic.Int64
+
+	mutex      sync.Mutex // Guards the fields below.
+	rate       float64    // What foreground latency allows.
+	writeRate  float64    // Of clientBytes.
+	nextStarts [directionCount]time.Time
+	baselines  [signalCount]time.Duration
+	adjustedAt time.Time
+	usedBytes  [directionCount]int
+	// foregroundAt is the last adjustment that had foreground samples, and loadedRate the rate then.
+	foregroundAt time.Time
+	loadedRate   float64
+	// delayedAt is the last adjustment that found a latency above its limit.
+	delayedAt time.Time
+}
+
+type latencyMean struct{ sum, count atomic.Int64 }
+
+// take returns the mean and starts a new one, if there are enough samples.
+func (m *latencyMean) take() (time.Duration, bool) {
+	if m.count.Load() < minSampleCount {
+		return 0, false
+	}
+	return time.Duration(m.sum.Swap(0) / m.count.Swap(0)), true
+}
+
+// NewThrottle returns the throttle that one node's Store, Writer and Reader share.
+func NewThrottle(source clock.Clock, registerer prometheus.Registerer) *Throttle {
+	throttle := &Throttle{clock: source, rate: initialBackgroundRate, loadedRate: initialBackgroundRate}
+	promauto.With(registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tyto_extent_background_limit_bytes_per_second", Help: "The present limit on repair, scrub and compaction, in each direction.",
+	}, throttle.getRate)
+	return throttle
+}
+
+func (t *Throttle) getRate() float64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getRateLocked()
+}
+
+func (t *Throttle) getRateLocked() float64 {
+	if !t.IsReclaiming() {
+		return t.rate
+	}
+	return max(t.rate, minBackgroundRate+reclaimRateFactor*t.writeRate)
+}
+
+// BeginReclamation keeps the limit in proportion to the rate of client writes until EndReclamation,
+// whatever that does to their latency. Otherwise sustained overwrites would fill the disks with garbage.
+func (t *Throttle) BeginReclamation() {
+	if t != nil {
+		t.reclamationCount.Add(1)
+	}
+}
+
+// EndReclamation undoes one call of BeginReclamation.
+func (t *Throttle) EndReclamation() {
+	if t != nil {
+		t.reclamationCount.Add(-1)
+	}
+}
+
+func (t *Throttle) IsReclaiming() bool { return t != nil && t.reclamationCount.Load() > 0 }
+
+// AddClientBytes records a foreground append to a local disk.
+func (t *Throttle) AddClientBytes(byteCount int) {
+	if t != nil {
+		t.clientBytes.Add(int64(byteCount))
+	}
+}
+
+// GetTransferSize returns the bytes that one background message should carry; a multiple of 4 KiB.
+func (t *Throttle) GetTransferSize() int {
+	if t == nil {
+		return maxTransferSize
+	}
+	return min(max((int(t.getRate()*transferDuration.Seconds())+transferAlignment-1)&^(transferAlignment-1), minTransferSize), maxTransferSize)
+}
+
+// getProbePhase returns the time from the start of a probe to the instant that is offset from now.
+func (t *Throttle) getProbePhase(offset time.Duration) time.Duration {
+	return time.Duration(uint64(t.clock.Wall().Add(offset).UnixNano()) % uint64(probePeriod))
+}
+
+// Observe records a foreground operation that has just ended.
+func (t *Throttle) Observe(signal LatencySignal, latency time.Duration) {
+	if t == nil {
+		return
+	}
+	mean := &t.signals[signal].loaded
+	if phase := t.getProbePhase(-latency); phase < probeDuration {
+		if phase < probeMargin || phase > probeDuration-probeMargin {
+			return
+		}
+		mean = &t.signals[signal].probe
+	}
+	mean.sum.Add(int64(latency))
+	mean.count.Add(1)
+}
+
+// Wait returns when byteCount background bytes may move.
+func (t *Throttle) Wait(ctx context.Context, stream Direction, byteCount int) error {
+	if t == nil {
+		return nil
+	}
+	if delay := t.reserve(stream, byteCount); delay > 0 && !clock.Sleep(ctx, delay) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+// reserve returns the time until the bytes' turn. Turns are evenly spaced, so nothing is saved up
+// for a burst.
+func (t *Throttle) reserve(stream Direction, byteCount int) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	if now.Sub(t.adjustedAt) >= adjustInterval {
+		t.adjustLocked(now)
+	}
+	t.usedBytes[stream] += byteCount
+	delay := max(t.nextStarts[stream].Sub(now), -timerSlack)
+	if phase := t.getProbePhase(max(delay, 0)); phase < probeDuration && now.Sub(t.foregroundAt) < probePeriod {
+		delay = max(delay, 0) + probeDuration - phase
+	}
+	t.nextStarts[stream] = now.Add(delay + time.Duration(float64(byteCount)/t.getRateLocked()*float64(time.Second)))
+	return delay
+}
+
+func (t *Throttle) adjustLocked(now time.Time) {
+	// excess is the worst ratio of a mean latency to its limit.
+	excess := 0.0
+	for signal := range t.signals {
+		baseline := &t.baselines[signal]
+		if probed, found := t.signals[signal].probe.take(); found && *baseline == 0 {
+			*baseline = probed
+		} else if found {
+			*baseline += (probed - *baseline) / 3
+		}
+		if loaded, found := t.signals[signal].loaded.take(); found {
+			t.foregroundAt = now
+			if *baseline > 0 {
+				excess = max(excess, float64(loaded)/(float64(*baseline)*allowedLatencyRatio+float64(allowedLatencyExcess)))
+			}
+		}
+	}
+	elapsedSeconds := now.Sub(t.adjustedAt).Seconds()
+	t.writeRate += (float64(t.clientBytes.Swap(0))/elapsedSeconds - t.writeRate) * min(elapsedSeconds/writeRateWindow.Seconds(), 1)
+	usedRate := float64(max(t.usedBytes[DirectionOut], t.usedBytes[DirectionIn])) / elapsedSeconds
+	hasForeground := now.Sub(t.foregroundAt) < probePeriod
+	if hasForeground {
+		// A rate that was reached without foreground load can be far above what the link carries.
+		t.rate = t.loadedRate
+	}
+	switch {
+	case excess > 1:
+		t.rate, t.delayedAt = min(t.rate, 2*usedRate+initialBackgroundRate)*max(0.95/excess, 0.7), now
+	case usedRate < t.rate/2:
+		// A limit that is not reached must not grow, or it would take long to come back down.
+	case !hasForeground:
+		t.rate *= 2
+	case now.Sub(t.delayedAt) > fastGrowthDelay:
+		t.rate *= 1.2
+	default:
+		// Lower rates grow faster, so nodes that see the same delays converge on the same rate.
+		t.rate *= 1 + max(0.02, 0.07*math.Sqrt(initialBackgroundRate/t.rate))
+	}
+	t.rate = min(max(t.rate, minBackgroundRate), maxBackgroundRate)
+	if hasForeground {
+		t.loadedRate = t.rate
+	}
+	t.adjustedAt, t.usedBytes = now, [directionCount]int{}
+}

@@ -41,21 +41,25 @@ The verdict is not stored. Polls derive it again after each start.
 ## Splits and merges
 
 The first version compared only replicas of one shard. A shard with a higher generation that contains another's start key still counted as
-proof of a merge, but each history counts generations by itself. The five tests of `lineage_test.go` failed, and do so with `ignore-lineage`:
+proof of a merge, but each history counts generations by itself. The tests of `lineage_test.go` failed, and do so with `ignore-lineage`:
 
 | case | result |
 |---|---|
 | A shard that is frozen only in the lost history offers itself | The serving neighbor absorbed it, which replaced the serving shard. |
 | A shard of the lost history sends a snapshot before its parent has noticed the divergence | Stores deleted the serving shard that it overlaps. |
+| A merge exists only in the lost history, whose directory has survived | Stores deleted the serving shard. |
 | A serving shard sends a snapshot to a store that has just restarted | The store deleted its diverged shard. |
 | A store has a shard of the lost history, but not its parent | The directory made it delete that shard. |
 | The absent voters are replaced, and the shard then merges | They deleted their diverged replicas. |
 
 Term gaps now follow the keys: a split or a merge copies them, with the ID of their shard. No shard replaces another if either one's last committed
-entry, or a split from which it descends, lies in the other's gaps. The directory has no gaps, so it only makes a replica ask the listed voters.
+entry, or a split from which it descends, lies in the other's gaps. The directory has no gaps, so it only makes a replica ask the listed voters,
+whose shard must have inherited the last gap of a replica that is not frozen.
 
 ## What remains
 
-A voter of protocol version 1 records no gaps, and confirms a merge by generation alone.
+A voter of protocol version 1 records no gaps, and confirms a merge by generation alone. If it drops a gap in a merge, a replica that
+missed the freeze stays until another shard needs its range.
+
 A commit that no returning voter had stored, from the last 600 ms before it stopped, is replaced with only a warning.
 No tool lists or merges the lost writes.

@@ -32,6 +32,11 @@ Only the last was built.
   becomes the others' floor. If no fenced voter was reachable either, the origin's return made the excluded voters passive while the rolled-back
   ones refused its state, and the shard had no leader again. A result that has committed nothing no longer stops a replica that contradicts it.
   `rebuild_rollback_test.go` has both cases.
+- **Voters of protocol version 1 that return after the fences** cannot be fenced, which kept an interrupted rebuild from resuming
+  with all nodes up. It now treats them as unreachable, if that loses no write.
+- **A frozen shard that is absorbed during its rebuild**, on the offer of a returning voter, had a higher generation than its successor.
+  Its replicas stayed, and kept the neighbor's replicas on the same stores from ever applying the merge. The merge entry and the
+  tombstone now end it by its ID. `rebuild_stall_test.go` has these two cases.
 
 ## Wrong guesses and failures
 

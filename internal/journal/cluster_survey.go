@@ -67,6 +67,15 @@ func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) 
 	return c
 }
 
+// omitOutdatedStores returns a survey of shard in which the stores that cannot be fenced are unreachable.
+func (c *ClusterSurvey) omitOutdatedStores(shard topology.ShardID) *ClusterSurvey {
+	isOutdated := func(store topology.StoreID) bool { return slices.Contains(c.outdatedStores, store) }
+	replicas := slices.DeleteFunc(slices.Clone(c.replicas[shard]), func(replica surveyedReplica) bool { return isOutdated(replica.store) })
+	return &ClusterSurvey{
+		stores: slices.DeleteFunc(slices.Clone(c.stores), isOutdated), replicas: map[topology.ShardID][]surveyedReplica{shard: replicas}, fences: c.fences,
+	}
+}
+
 func (c *ClusterSurvey) hasLeader(state *ShardState) bool {
 	return slices.ContainsFunc(c.replicas[state.Shard.Id], func(survey surveyedReplica) bool {
 		return survey.LeaderlessNanoseconds == 0 && state.isVoter(survey.store)

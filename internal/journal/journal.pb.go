@@ -1348,7 +1348,9 @@ type MergeResponse struct {
 	// A descriptor that proves that the merge has happened.
 	Successor *topology.Shard `protobuf:"bytes,2,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The history of a local replica lacks committed entries of the right shard, or the split that created it.
-	IsDiverged    bool `protobuf:"varint,3,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	IsDiverged bool `protobuf:"varint,3,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// The successor has not inherited a term gap of the right shard, so it may have absorbed another history of that shard.
+	LacksTermGap  bool `protobuf:"varint,4,opt,name=lacks_term_gap,json=lacksTermGap,proto3" json:"lacks_term_gap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1402,13 @@ func (x *MergeResponse) GetSuccessor() *topology.Shard {
 func (x *MergeResponse) GetIsDiverged() bool {
 	if x != nil {
 		return x.IsDiverged
+	}
+	return false
+}
+
+func (x *MergeResponse) GetLacksTermGap() bool {
+	if x != nil {
+		return x.LacksTermGap
 	}
 	return false
 }
@@ -1517,12 +1526,13 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"_\n" +
 	"\fMergeRequest\x124\n" +
 	"\acommand\x18\x01 \x01(\v2\x1a.tyto.journal.MergeCommandR\acommand\x12\x19\n" +
-	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\x81\x01\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\xa7\x01\n" +
 	"\rMergeResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x122\n" +
 	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\x12\x1f\n" +
 	"\vis_diverged\x18\x03 \x01(\bR\n" +
-	"isDiverged*\x8d\x01\n" +
+	"isDiverged\x12$\n" +
+	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\x8d\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +

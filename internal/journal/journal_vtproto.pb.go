@@ -438,6 +438,7 @@ func (m *MergeResponse) CloneVT() *MergeResponse {
 	r := new(MergeResponse)
 	r.IsLeader = m.IsLeader
 	r.IsDiverged = m.IsDiverged
+	r.LacksTermGap = m.LacksTermGap
 	if rhs := m.Successor; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Shard }); ok {
 			r.Successor = vtpb.CloneVT()
@@ -1090,6 +1091,9 @@ func (this *MergeResponse) EqualVT(that *MergeResponse) bool {
 		return false
 	}
 	if this.IsDiverged != that.IsDiverged {
+		return false
+	}
+	if this.LacksTermGap != that.LacksTermGap {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2270,6 +2274,16 @@ func (m *MergeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksTermGap {
+		i--
+		if m.LacksTermGap {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsDiverged {
 		i--
 		if m.IsDiverged {
@@ -2783,6 +2797,9 @@ func (m *MergeResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsDiverged {
+		n += 2
+	}
+	if m.LacksTermGap {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5684,6 +5701,26 @@ func (m *MergeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksTermGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksTermGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8583,6 +8620,26 @@ func (m *MergeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksTermGap", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksTermGap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,6 +44,15 @@ func (s *ShardState) excludesLineage(other *ShardState) bool {
 	})
 }
 
+// lacksTermGapOf reports whether other has a gap that s would know if it descended from other.
+func (s *ShardState) lacksTermGapOf(other *ShardState) bool {
+	if len(other.TermGaps) == 0 || len(s.InheritedTermGaps) == maxTermGaps || failpoint.IsEnabled("ignore-lineage") {
+		return false
+	}
+	last := other.TermGaps[len(other.TermGaps)-1]
+	return !slices.ContainsFunc(s.listTermGaps(other.Shard.Id), func(gap *TermGap) bool { return gap.NextTerm == last.NextTerm })
+}
+
 // getCommittedState returns a copy of the applied state, positioned at the last committed entry.
 func (g *group) getCommittedState() *ShardState {
 	state, committed := g.state.CloneVT(), g.getCommitted()

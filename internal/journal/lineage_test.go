@@ -105,25 +105,51 @@ func TestDivergedReplicaIsKeptAfterItsReplacementAndAMerge(t *testing.T) {
 	})
 }
 
+// freezeSecondShard keeps shard 1 from absorbing shard 2 until revokeLeases is reset.
+func (c *testCluster) freezeSecondShard() {
+	var callCount atomic.Int64
+	c.application.revokeLeases.Store(new(func(context.Context) error {
+		if callCount.Add(1) > 1 {
+			return errors.New("shard 1 cannot revoke its leases")
+		}
+		return nil
+	}))
+	require.NoError(c.test, c.getLeaderReplica(2).Merge(c.test.Context(), journal.MaxMergeBytes))
+	time.Sleep(time.Second)
+}
+
 func TestShardThatIsFrozenOnlyInADivergedHistoryIsNotAbsorbed(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		c.splitFirstShard("m", 2)
-		c.recoverWithoutZoneB(func() {
-			var callCount atomic.Int64
-			c.application.revokeLeases.Store(new(func(context.Context) error {
-				if callCount.Add(1) > 1 {
-					return errors.New("shard 1 cannot revoke its leases")
-				}
-				return nil
-			}))
-			require.NoError(t, c.getLeaderReplica(2).Merge(t.Context(), journal.MaxMergeBytes))
-			time.Sleep(time.Second)
-		})
+		c.recoverWithoutZoneB(c.freezeSecondShard)
 		c.application.revokeLeases.Store(nil)
 		c.put(2, "right", "version 3")
 		c.Network.Heal()
 		time.Sleep(15 * time.Second)
 		c.requireValue(2, "right", "version 3")
 		require.Contains(t, c.Nodes[1].Store.ListDivergedShards(), topology.ShardID(2))
+	})
+}
+
+func TestMergeInADivergedHistoryDeletesNoServingShard(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.splitFirstShard("m", 2)
+		c.recoverWithoutZoneB(func() {
+			require.NoError(t, c.getLeaderReplica(2).Merge(t.Context(), journal.MaxMergeBytes))
+			time.Sleep(time.Second)
+			c.publishDirectory() // A gateway can keep this map through the rollback.
+		})
+		c.put(2, "right", "version 3")
+		c.crashZones("b")
+		c.Network.Heal()
+		// Zone b does not know of the divergence while it is passive.
+		for range 4 {
+			c.restartZones("b")
+			time.Sleep(recoveryWait)
+		}
+		for _, node := range c.listOthers(c.listZoneNodes('b')...) {
+			require.NotNil(t, node.Store.Replica(2), node.Name)
+		}
+		c.requireValue(2, "right", "version 3")
 	})
 }

@@ -115,11 +115,19 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 		if !isLost || state.IsFrozen && !state.isTentative() {
 			continue
 		}
+		candidates := survey.stores
+		// The fenced voters already keep the shard from serving, so it must not wait for an upgrade.
+		if shard.IsInterrupted && len(shard.outdatedStores) > 0 && !failpoint.IsEnabled("resumption-waits-for-upgrade") {
+			fenceable := survey.omitOutdatedStores(state.Shard.Id)
+			if reduced, _ := fenceable.assessShard(state); !reduced.MayLoseWrites {
+				shard, candidates = reduced, fenceable.stores
+			}
+		}
 		if index+1 < len(survey.states) {
 			shard.next = survey.states[index+1]
 		}
 		if len(shard.Survivors) > 0 {
-			shard.NewVoters = chooseVoters(view.Snapshot(), slices.Concat(shard.Survivors, survey.stores))
+			shard.NewVoters = chooseVoters(view.Snapshot(), slices.Concat(shard.Survivors, candidates))
 		}
 		lost = append(lost, shard)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -123,8 +124,8 @@ func isMergedInto(shard, other *topology.Shard) bool {
 	return other != nil && other.Id != shard.Id && other.Generation > shard.Generation && other.Contains(shard.StartKey)
 }
 
-func (g *group) removeIfMerged(other *topology.Shard) {
-	if isMergedInto(g.state.Shard, other) && !g.mayHaveDiverged() {
+func (g *group) removeMergedReplica() {
+	if !g.mayHaveDiverged() {
 		g.startRemoval(math.MaxUint64)
 	}
 }
@@ -158,7 +159,9 @@ func (g *group) tickMerge() {
 		store.update(func() {
 			g.offerAfter = store.now.Add(retryDelay)
 			g.divergence.isLineageExcluded = g.divergence.isLineageExcluded || response.GetIsDiverged()
-			g.removeIfMerged(response.GetSuccessor())
+			if response.GetSuccessor() != nil && (g.state.IsFrozen || !response.LacksTermGap) {
+				g.removeMergedReplica()
+			}
 		})
 		return nil
 	})
@@ -235,11 +238,14 @@ func (s *Store) handleMerge(ctx context.Context, _ rpc.Peer, request *MergeReque
 	var left *Replica
 	response := &MergeResponse{}
 	findNeighbor := func() {
+		// A rebuild can raise the generation of a frozen shard beyond that of its successor.
+		hasEnded := s.tombstones[right.Shard.Id] == math.MaxUint64 && !failpoint.IsEnabled("keep-rebuilt-absorbed-shard")
 		for _, g := range s.groups {
+			isSuccessor := isMergedInto(right.Shard, g.state.Shard) || hasEnded && g.state.Shard.Contains(right.Shard.StartKey)
 			if g.state.excludesLineage(right) {
 				response.IsDiverged = response.IsDiverged || !g.mayHaveDiverged()
-			} else if isMergedInto(right.Shard, g.state.Shard) && !g.state.isTentative() && !right.excludesLineage(g.state) {
-				response.Successor = g.state.Shard
+			} else if isSuccessor && !g.mayHaveDiverged() && !g.state.isTentative() && !right.excludesLineage(g.state) {
+				response.Successor, response.LacksTermGap = g.state.Shard, g.state.lacksTermGapOf(right)
 			} else if g.state.isLeftOf(right) && g.leadership != nil && g.replica != nil {
 				left, response.IsLeader = g.replica, true
 			}
@@ -276,7 +282,7 @@ func (w *worker) applyMerge(entry *raftpb.Entry) error {
 	merged.Shard.EndKey, merged.EndBoundary = bytes.Clone(right.EndKey), command.Right.EndBoundary
 	merged.Shard.Generation = max(merged.Shard.Generation, right.Generation) + 1
 	merged.inheritTermGaps(command.Right)
-	if !w.claimRange(merged) {
+	if !w.claimRange(merged, right.Id) {
 		return nil
 	}
 	batch := newStateBatch(store.db.DB, merged.Shard)
@@ -310,7 +316,8 @@ func (w *worker) applyMerge(entry *raftpb.Entry) error {
 // claimRange waits until the replicas that merged has replaced are removed, then closes the handle and
 // reserves the range. It returns false if the store has stopped, or if it holds a shard that a later
 // split took from merged or that has diverged: this replica can then continue only from a snapshot.
-func (w *worker) claimRange(merged *ShardState) (isClaimed bool) {
+// absorbed, if not 0, is a shard that has ended even if a rebuild has raised its generation since its offer.
+func (w *worker) claimRange(merged *ShardState, absorbed topology.ShardID) (isClaimed bool) {
 	g, store := w.group, w.group.store
 	for {
 		var changed chan struct{}
@@ -320,7 +327,7 @@ func (w *worker) claimRange(merged *ShardState) (isClaimed bool) {
 				g.closeReplica()
 				g.state = g.state.CloneVT()
 				g.state.Shard, isClaimed = merged.Shard, true
-			case other.compareLineage(merged) && isMergedInto(other.state.Shard, merged.Shard):
+			case other.compareLineage(merged) && (other.id == absorbed || isMergedInto(other.state.Shard, merged.Shard)):
 				other.startRemoval(math.MaxUint64)
 				changed = other.getChangeSignal()
 			default:

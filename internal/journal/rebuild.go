@@ -116,7 +116,7 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	state.AppliedTerm, state.AppliedIndex = start.term, start.index
 	state.recordRebuildGap(previous)
 	isExtended := endsBefore(previous.Shard, state.Shard)
-	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state)); !task.isRebuilt {
+	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state, 0)); !task.isRebuilt {
 		state = previous
 	} else {
 		err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {

@@ -2,6 +2,8 @@ package journal
 
 import (
 	"context"
+	"math"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -24,4 +26,31 @@ func (s *Store) StallSnapshots() {
 func (l LostShard) FenceSurvivors(ctx context.Context, transport *rpc.Transport, view *topology.View) error {
 	_, err := l.fenceSurvivors(ctx, transport, view)
 	return err
+}
+
+// ReportNoFenceSupport makes the store answer surveys as one of protocol version 1 does.
+func (s *Store) ReportNoFenceSupport() {
+	surveyMethod.Handle(s.config.Transport, func(ctx context.Context, peer rpc.Peer, request *rpc.Empty) (*SurveyResponse, error) {
+		response, err := s.handleSurvey(ctx, peer, request)
+		if err == nil {
+			response.SupportsFences = false
+		}
+		return response, err
+	})
+}
+
+// DelayMergeOffers waits for the offers in progress, and postpones each replica's next one.
+func (s *Store) DelayMergeOffers(delay time.Duration) {
+	for isOffering := true; isOffering; time.Sleep(time.Millisecond) {
+		s.update(func() {
+			isOffering = false
+			for _, g := range s.groups {
+				if g.offerAfter == math.MaxInt64 {
+					isOffering = true
+				} else {
+					g.offerAfter = s.now.Add(delay)
+				}
+			}
+		})
+	}
 }

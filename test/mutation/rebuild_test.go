@@ -13,5 +13,7 @@ func TestRebuildRules(t *testing.T) {
 		{failpoint: "rebuild-discards-committed-entries", directory: "internal/journal", run: "TestMajorityThatARebuildExcluded"},
 		{failpoint: "rollback-forgets-fence", directory: "internal/journal", run: "TestOldMembershipStaysFenced"},
 		{failpoint: "stop-for-outdated-rebuild", directory: "internal/journal", run: "RemovedTheFences"},
+		{failpoint: "resumption-waits-for-upgrade", directory: "internal/journal", run: "OfTheReleaseHaveReturned"},
+		{failpoint: "keep-rebuilt-absorbed-shard", directory: "internal/journal", run: "AbsorbedDuringItsRebuild"},
 	})
 }

@@ -37,7 +37,16 @@ boot_ids -
 boot_ids bound WITHOUT_I3_BOOT_VECTOR
 boot_ids bound WITHOUT_I3_BOOT_CHECK
 boot_ids bound WITHOUT_I3_RESIGNATION
-boot_ids bound WITHOUT_I3_REPORT_DISCARD"
+boot_ids bound WITHOUT_I3_REPORT_DISCARD
+stopped_clocks - SAME_ZONE
+stopped_clocks - OTHER_ZONE
+stopped_clocks expected_version!=0 SAME_ZONE EXPECT_NO_HIT
+stopped_clocks expected_version==0 SAME_ZONE WITHOUT_I14_CONFIRMATION
+stopped_clocks expected_version==0 SAME_ZONE WITHOUT_I14_OTHER_ZONE
+stopped_clocks expected_version==0 SAME_ZONE WITHOUT_I14_LATER_PROBE
+stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_STRICT_ORDER
+stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_SESSION_BOUND
+stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_GATEWAY_CHECK"
 
 run_check() {
 	local model=$1 assertion=$2 macros=("${@:3}") directory optimization=0

@@ -29,9 +29,9 @@ release:
 test:
 	go test ./...
 
-# A rolling upgrade from RELEASE_COMMIT to the working tree, under checked load.
+# A rolling upgrade from RELEASE_COMMIT to the working tree, under checked load, and downgrades during and after one.
 test-upgrade: bin/tyto-$(RELEASE_COMMIT)
-	go test -count 1 -run TestRollingUpgrade ./test/cluster -release-binary $(CURDIR)/$<
+	go test -count 1 -run 'TestRollingUpgrade|TestDowngrade' ./test/cluster -release-binary $(CURDIR)/$<
 
 # The executable of a commit, such as bin/tyto-b35770d. It is built outside the repository.
 bin/tyto-%:

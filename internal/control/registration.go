@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -60,11 +61,15 @@ func isRegistered(node *topology.Node, registration *Registration) bool {
 	})
 }
 
-// checkRegistration refuses a node that would break the zone layout or take over a running node.
+// checkRegistration refuses a node that would misread the journal, break the zone layout or take over a running node.
 func checkRegistration(clusterMap *topology.Map, registration *Registration, isUp func(topology.NodeID) bool) error {
 	if registration.ClusterId != "" && registration.ClusterId != clusterMap.ClusterId {
 		return newRefusal("the disks of node %q belong to cluster %s, not to cluster %s",
 			registration.Name, registration.ClusterId, clusterMap.ClusterId)
+	}
+	if version := registration.ProtocolVersion; clusterMap.HasProtocolVersion(version+1) && !failpoint.IsEnabled("register-older-protocol") {
+		return newRefusal("node %q has protocol version %d, but the cluster has completed its upgrade to a later one: "+
+			"run a build with protocol version %d, because there is no downgrade", registration.Name, version, topology.ProtocolVersion)
 	}
 	if zones := topology.NewSnapshot(clusterMap).Zones; len(registration.Disks) > 0 &&
 		len(zones) >= topology.ZoneCount && !slices.Contains(zones, registration.Zone) {

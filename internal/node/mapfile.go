@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -19,6 +20,9 @@ const (
 	mapFileName        = "cluster-map"
 	mapDeltaFileName   = "cluster-map.delta"
 	minMapSaveInterval = 250 * time.Millisecond
+	// upgradedFormatVersion replaces topology.MapFormatVersion in a saved base whose nodes all have protocol version 2.
+	// A build of protocol version 1 then refuses the disk, whose delta and journal commands it would misread.
+	upgradedFormatVersion = 2
 )
 
 // loadMap returns the newest map on any disk, or nil.
@@ -30,10 +34,11 @@ func (n *Node) loadMap() (*topology.Map, error) {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			n.logger.Warn("ignoring a damaged copy of the cluster map", "disk", source.Path(), "error", err)
-		case stored.FormatVersion != topology.MapFormatVersion:
-			return nil, fmt.Errorf("the cluster map on disk %s has format version %d: this build supports version %d",
-				source.Path(), stored.FormatVersion, topology.MapFormatVersion)
+		case stored.FormatVersion != topology.MapFormatVersion && stored.FormatVersion != upgradedFormatVersion:
+			return nil, fmt.Errorf("the cluster map on disk %s has format version %d: this build supports versions %d and %d",
+				source.Path(), stored.FormatVersion, topology.MapFormatVersion, upgradedFormatVersion)
 		default:
+			stored.FormatVersion = topology.MapFormatVersion
 			if stored = applySavedDelta(source, stored); stored.Version > newest.GetVersion() {
 				newest = stored
 			}
@@ -76,6 +81,10 @@ func (n *Node) saveMapFile(target *nodeDisk, name string, message fileMessage) (
 }
 
 func (n *Node) saveMap(target *nodeDisk, clusterMap *topology.Map) (isSaved bool) {
+	if clusterMap.HasProtocolVersion(2) && !failpoint.IsEnabled("keep-map-format-after-upgrade") {
+		clusterMap = clusterMap.CloneSharingShards()
+		clusterMap.FormatVersion = upgradedFormatVersion
+	}
 	return n.saveMapFile(target, mapFileName, clusterMap)
 }
 
@@ -88,9 +97,9 @@ type mapCopy struct {
 }
 
 // updateMapCopy writes a new base once the deltas have cost as much as one. A build of protocol version 1
-// reads only the base.
+// reads only the base, so every map up to the one that completes the upgrade is a base.
 func (n *Node) updateMapCopy(target *nodeDisk, saved mapCopy, next *topology.Map) mapCopy {
-	if saved.base != nil && next.HasProtocolVersion(2) {
+	if saved.base != nil && saved.base.HasProtocolVersion(2) && next.HasProtocolVersion(2) {
 		delta := topology.ComputeDelta(saved.base, next)
 		if saved.deltaBytes += max(delta.SizeVT(), disk.Alignment); saved.deltaBytes < next.SizeVT() {
 			n.saveMapFile(target, mapDeltaFileName, delta)

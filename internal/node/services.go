@@ -45,6 +45,7 @@ type services struct {
 
 func (n *Node) startServices(view *topology.View) *services {
 	s := &services{node: n, view: view}
+	n.startLoop(s.retireVersion1AfterUpgrade)
 	s.startStorage()
 	s.startGateway()
 	s.startControl()

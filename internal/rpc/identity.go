@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,7 +121,7 @@ func (c *client) exchangeIdentities() (err error) {
 	if err != nil {
 		return err
 	}
-	return local.checkPeer(c.remote, c.class)
+	return cmp.Or(local.checkPeer(c.remote, c.class), c.closeWithVersion1())
 }
 
 func (s *server) exchangeIdentities() error {

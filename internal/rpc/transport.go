@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -66,6 +67,9 @@ type Transport struct {
 	startTime  time.Time
 	// refusalLog limits the warnings about refused peers, which redial continuously.
 	refusalLog rate.Sometimes
+	// version1Lifetime ends with RetireVersion1.
+	version1Lifetime context.Context
+	retireVersion1   context.CancelFunc
 
 	identity         atomic.Pointer[Identity]
 	handlers         atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
@@ -111,6 +115,7 @@ func NewTransport(config Config) (*Transport, error) {
 		}
 		t.address = cmp.Or(t.address, t.listener.Addr().String())
 	}
+	t.version1Lifetime, t.retireVersion1 = context.WithCancel(context.Background())
 	t.identity.Store(&Identity{})
 	t.handlers.Store(&map[MethodID]*handler{})
 	t.peers.Store(&map[string]*peer{})

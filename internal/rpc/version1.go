@@ -1,8 +1,12 @@
 package rpc
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"regexp"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
 // A peer that speaks only protocol version 1 does not name its cluster in the handshake. It does name it
@@ -41,4 +45,24 @@ func (c *client) queryVersion1Cluster() (string, error) {
 		}
 		return string(match[1]), nil
 	}
+}
+
+var errVersion1Retired = errors.New("the peer has protocol version 1, and the cluster has completed its upgrade")
+
+// RetireVersion1 ends all calls to peers of protocol version 1, which would misread the journal from now on.
+// Such a peer can still call this node, and so receives the controller's refusal.
+func (t *Transport) RetireVersion1() { t.retireVersion1() }
+
+// closeWithVersion1 ties a connection that was dialed to a peer of protocol version 1 to RetireVersion1.
+func (c *connection) closeWithVersion1() error {
+	lifetime := c.transport.version1Lifetime
+	if !c.isVersion1() || c.class == ClassJoin || failpoint.IsEnabled("call-retired-protocol") {
+		return nil
+	}
+	if lifetime.Err() != nil {
+		return errVersion1Retired
+	}
+	stop := context.AfterFunc(lifetime, func() { c.close(errVersion1Retired) })
+	context.AfterFunc(c.ctx, func() { stop() })
+	return nil
 }

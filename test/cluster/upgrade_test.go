@@ -22,16 +22,20 @@ import (
 	"github.com/tyto-store/tyto/test/clustertest"
 )
 
-var releaseBinaryFlag = flag.String("release-binary", "", "absolute path of the executable from which TestRollingUpgrade starts")
+var releaseBinaryFlag = flag.String("release-binary", "", "absolute path of the executable from which the upgrade tests start")
 
 const minPartSize = 5 << 20
 
-func TestRollingUpgrade(t *testing.T) {
+func getReleaseBinary(t *testing.T) string {
 	if *releaseBinaryFlag == "" {
 		t.Skip("-release-binary is not set; run `make test-upgrade`")
 	}
 	require.True(t, filepath.IsAbs(*releaseBinaryFlag), "-release-binary=%s: expected an absolute path", *releaseBinaryFlag)
-	cluster := clustertest.Start(t, devcluster.Config{Binary: *releaseBinaryFlag, ServerArguments: []string{"--shard-split-load", "200"}})
+	return *releaseBinaryFlag
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{Binary: getReleaseBinary(t), ServerArguments: []string{"--shard-split-load", "200"}})
 	nodes, initialShardCount := cluster.GetNodes(devcluster.AllNodes), waitForExtentSplits(cluster)
 	firstNode, lastNode := nodes[0].Name, nodes[len(nodes)-1].Name
 	buckets := []*upgradeBucket{writeUpgradeBucket(t, cluster, "before-upgrade", firstNode)}

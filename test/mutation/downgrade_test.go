@@ -1,0 +1,13 @@
+//go:build mutation
+
+package mutation
+
+import "testing"
+
+func TestDowngradeRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "keep-map-format-after-upgrade", directory: "internal/node", run: "TestSavedMapChangesItsFormatWhenTheUpgradeCompletes"},
+		{failpoint: "register-older-protocol", directory: "internal/control", run: "TestOlderProtocolIsRefusedOnlyAfterACompleteUpgrade"},
+		{failpoint: "call-retired-protocol", directory: "internal/rpc", run: "TestRetiredVersion1PeerCanCallButIsNotCalled"},
+	})
+}

@@ -19,7 +19,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from bench_compare.clusters import Build, HostCluster, LocalCluster
+from bench_compare.clusters import Build, Cluster, HostCluster, LocalCluster
 from bench_compare.generator import run_generators
 from bench_compare.supervisor import BenchError, Supervisor
 from bench_compare.table import Result, format_table
@@ -27,26 +27,57 @@ from bench_compare.table import Result, format_table
 MIN_SERVER_COUNT = 9
 
 
-def parse_options(arguments):
+def parse_options(arguments: list[str]) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        usage="%(prog)s [options] BUILD... [-- LOAD]...", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        usage="%(prog)s [options] BUILD... [-- LOAD]...",
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
     )
     add = parser.add_argument
     add("builds", metavar="BUILD", nargs="+", type=Build)
     add("--runs", type=int, default=3, help="runs of each build (default: 3)")
     add("--generator", default="bin/tyto", help="executable that generates the load (default: bin/tyto)")
-    add("--data-directory", default=tempfile.gettempdir(), help="each cluster's data is in a temporary subdirectory of it")
-    add("--output-directory", type=Path, default=Path("bin/bench"), help="receives table.txt, reports, logs and profiles (default: bin/bench)")
+    add(
+        "--data-directory",
+        default=tempfile.gettempdir(),
+        help="each cluster's data is in a temporary subdirectory of it",
+    )
+    add(
+        "--output-directory",
+        type=Path,
+        default=Path("bin/bench"),
+        help="receives table.txt, reports, logs and profiles (default: bin/bench)",
+    )
     add("--base-port", type=int, default=9000, help="first of the 1,000 ports in use (default: 9000)")
-    add("--profile", type=int, metavar="INDEX", help="take a CPU profile of this server at the start of each measured step")
+    add(
+        "--profile",
+        type=int,
+        metavar="INDEX",
+        help="take a CPU profile of this server at the start of each measured step",
+    )
     add("--profile-seconds", type=int, default=10, help="duration of that profile (default: 10)")
-    add("--start-timeout", type=int, default=90, help="seconds for the hosts to connect, and for a cluster to form (default: 90)")
+    add(
+        "--start-timeout",
+        type=int,
+        default=90,
+        help="seconds for the hosts to connect, and for a cluster to form (default: 90)",
+    )
     add("--nodes", type=int, default=MIN_SERVER_COUNT, help="one machine: server processes (default: 9)")
     add("--generators", type=int, default=1, help="generator processes on each client (default: 1)")
-    add("--servers", type=lambda text: text.split(","), metavar="HOST,...", help="server hosts, which take the three zones in turn")
-    add("--clients", type=lambda text: text.split(","), metavar="HOST,...", help="hosts that generate the load")
+    add(
+        "--servers",
+        type=lambda text: text.split(","),
+        metavar="HOST,...",
+        help="server hosts, which take the three zones in turn",
+    )
+    add(
+        "--clients",
+        type=lambda text: text.split(","),
+        metavar="HOST,...",
+        help="hosts that generate the load",
+    )
     add("--self", dest="own_host", metavar="HOST", help="this host, as --servers or --clients names it")
-    groups = [[]]
+    groups: list[list[str]] = [[]]
     for argument in arguments:
         if argument == "--":
             groups.append([])
@@ -57,8 +88,15 @@ def parse_options(arguments):
 
     if options.servers or options.clients or options.own_host:
         hosts = (options.servers or []) + (options.clients or [])
-        if not (options.servers and options.clients) or options.own_host not in hosts or len(set(hosts)) < len(hosts):
-            parser.error(f"--self={options.own_host}: expected one of --servers and --clients, which must both name distinct hosts")
+        if (
+            not (options.servers and options.clients)
+            or options.own_host not in hosts
+            or len(set(hosts)) < len(hosts)
+        ):
+            parser.error(
+                f"--self={options.own_host}: expected one of --servers and --clients, "
+                "which must both name distinct hosts"
+            )
         if not os.environ.get("TYTO_TOKEN"):
             parser.error("--servers needs the same secret in TYTO_TOKEN on every host")
         options.nodes = len(options.servers)
@@ -74,31 +112,42 @@ def parse_options(arguments):
     return options
 
 
-def run_build(cluster, build, run_number, results):
+def run_build(cluster: Cluster, build: Build, run_number: int, results: list[Result]) -> None:
     """Runs every load on a new cluster. On the first client, it appends the reports to results."""
     options, run_name = cluster.options, f"{build.name}-run{run_number}"
     start_time = time.monotonic()
-    with tempfile.TemporaryDirectory(prefix="tyto-bench-", dir=options.data_directory) as directory:
-        with cluster.run_servers(build, Path(directory), run_name) as credentials:
+    with (
+        tempfile.TemporaryDirectory(prefix="tyto-bench-", dir=options.data_directory) as directory,
+        cluster.run_servers(build, Path(directory), run_name) as credentials,
+    ):
+        if cluster.is_reporter:
+            print(
+                f"==> {run_name}: the cluster formed in {time.monotonic() - start_time:.0f} s",
+                file=sys.stderr,
+            )
+        for load_number, load in enumerate(options.loads, 1):
+            load_name = f"{run_name}-load{load_number}"
+            report, own_failures = run_generators(cluster, credentials, load, load_name)
+            failures = cluster.wait_for_hosts(load_name, own_failures)
             if cluster.is_reporter:
-                print(f"==> {run_name}: the cluster formed in {time.monotonic() - start_time:.0f} s", file=sys.stderr)
-            for load_number, load in enumerate(options.loads, 1):
-                load_name = f"{run_name}-load{load_number}"
-                report, own_failures = run_generators(cluster, credentials, load, load_name)
-                failures = cluster.wait_for_hosts(load_name, own_failures)
-                if cluster.is_reporter:
-                    if failures:
-                        print(f"    {len(failures)} generators failed; {min(failures)}: {failures[min(failures)]}", file=sys.stderr)
-                    results.append(Result(load_number, build.name, run_number, bool(failures), json.loads(report)))
-                    (options.output_directory / "table.txt").write_text(format_table(results))
+                if failures:
+                    print(
+                        f"    {len(failures)} generators failed; {min(failures)}: {failures[min(failures)]}",
+                        file=sys.stderr,
+                    )
+                results.append(
+                    Result(load_number, build.name, run_number, bool(failures), json.loads(report))
+                )
+                (options.output_directory / "table.txt").write_text(format_table(results))
 
 
-def main():
+def main() -> int:
     options = parse_options(sys.argv[1:])
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     options.output_directory.mkdir(parents=True, exist_ok=True)
     cluster = (HostCluster if options.servers else LocalCluster)(options, Supervisor())
-    results, failure = [], None
+    results: list[Result] = []
+    failure = None
     try:
         cluster.connect()
         for path in [options.generator, *(build.path for build in options.builds)]:

@@ -1,5 +1,7 @@
 """Forms a cluster of one build: as processes on this machine, or with one server on each host."""
 
+import abc
+import argparse
 import base64
 import contextlib
 import hmac
@@ -8,21 +10,30 @@ import os
 import signal
 import socket
 import urllib.request
-from typing import NamedTuple
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
 
 from .barrier import Barrier, Coordinator
 from .host_metrics import serve_host_metrics
-from .supervisor import BenchError
+from .supervisor import BenchError, Supervisor
 
 # Offsets from --base-port. The first three are those of `tyto dev`.
-S3_OFFSET, RPC_OFFSET, ADMIN_OFFSET, HOST_METRICS_OFFSET, COORDINATOR_OFFSET, GENERATOR_OFFSET = 0, 300, 600, 900, 901, 910
+S3_OFFSET, RPC_OFFSET, ADMIN_OFFSET, HOST_METRICS_OFFSET, COORDINATOR_OFFSET, GENERATOR_OFFSET = (
+    0,
+    300,
+    600,
+    900,
+    901,
+    910,
+)
 ZONES = "abc"
 SEED_COUNT = 9
 LOOPBACK = "127.0.0.1"
 
 
 class Build:
-    def __init__(self, text):
+    def __init__(self, text: str) -> None:
         words = text.split()
         name = words.pop(0)[:-1] if words and words[0].endswith(":") else None
         self.variables = {}
@@ -39,139 +50,229 @@ class Credentials(NamedTuple):
     secret_key: str
 
 
-def compute_hmac(secret, message):
+def compute_hmac(secret: str, message: str) -> str:
     return hmac.new(secret.encode(), message.encode(), "sha256").hexdigest()
 
 
-def call_admin(address, token, path, body=None, timeout_seconds=10):
+def call_admin(
+    address: str, token: str, path: str, body: dict[str, str] | None = None, timeout_seconds: float = 10
+) -> bytes:
     password = compute_hmac(token, "tyto admin password")[:32]  # As admin.DerivePassword.
     headers = {"Authorization": "Basic " + base64.b64encode(f"admin:{password}".encode()).decode()}
-    request = urllib.request.Request(f"http://{address}{path}", body and json.dumps(body).encode(), headers)
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=timeout_seconds) as response:
-        return response.read()
+    request = urllib.request.Request(
+        f"http://{address}{path}", json.dumps(body).encode() if body else None, headers
+    )
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
+        request, timeout=timeout_seconds
+    ) as response:
+        return bytes(response.read())
 
 
-class Cluster:
+class Cluster(abc.ABC):
     """The addresses of a cluster. The methods that synchronize hosts do nothing on a single machine."""
 
-    generator_prefix = ()
+    generator_prefix: Sequence[str] = ()
 
-    def __init__(self, options, supervisor, server_hosts, client_hosts, own_host):
+    def __init__(
+        self,
+        options: argparse.Namespace,
+        supervisor: Supervisor,
+        server_hosts: list[str],
+        client_hosts: list[str],
+        own_host: str,
+    ) -> None:
         self.options, self.supervisor = options, supervisor
         nodes_per_host = options.nodes // len(server_hosts)
         self.s3_addresses = self.list_addresses(server_hosts, S3_OFFSET, nodes_per_host)
         self.admin_addresses = self.list_addresses(server_hosts, ADMIN_OFFSET, nodes_per_host)
         self.host_metrics_addresses = self.list_addresses(server_hosts, HOST_METRICS_OFFSET)
         self.generator_addresses = self.list_addresses(client_hosts, GENERATOR_OFFSET, options.generators)
-        self.own_generator_indexes = [index for index, address in enumerate(self.generator_addresses) if address.startswith(f"{own_host}:")]
+        self.own_generator_indexes = [
+            index
+            for index, address in enumerate(self.generator_addresses)
+            if address.startswith(f"{own_host}:")
+        ]
         self.is_reporter = own_host == client_hosts[0]
 
-    def list_addresses(self, hosts, port_offset, count_per_host=1):
-        return [f"{host}:{self.options.base_port + port_offset + index}" for host in hosts for index in range(count_per_host)]
+    @abc.abstractmethod
+    def connect(self) -> None:
+        """Prepares this host, once before all runs."""
 
-    def wait_until_healthy(self, token):
-        def check_status():
+    @abc.abstractmethod
+    def run_servers(
+        self, build: Build, directory: Path, run_name: str
+    ) -> contextlib.AbstractContextManager[Credentials]:
+        """Runs a healthy cluster of build until the block ends."""
+
+    def list_addresses(self, hosts: list[str], port_offset: int, count_per_host: int = 1) -> list[str]:
+        return [
+            f"{host}:{self.options.base_port + port_offset + index}"
+            for host in hosts
+            for index in range(count_per_host)
+        ]
+
+    def wait_until_healthy(self, token: str) -> None:
+        def check_status() -> None:
             status = json.loads(call_admin(self.admin_addresses[0], token, "/v1/status"))
             if not status["healthy"] or len(status["nodes"]) < self.options.nodes:
-                raise BenchError(f"{len(status['nodes'])} of {self.options.nodes} nodes have joined; problems: {status['problems'][:3]}")
+                raise BenchError(
+                    f"{len(status['nodes'])} of {self.options.nodes} nodes have joined; "
+                    f"problems: {status['problems'][:3]}"
+                )
 
-        self.supervisor.retry_until_success(check_status, "the cluster is not healthy", self.options.start_timeout)
+        self.supervisor.retry_until_success(
+            check_status, "the cluster is not healthy", self.options.start_timeout
+        )
 
-    def wait_for_hosts(self, name, values):
+    def wait_for_hosts(self, name: str, values: dict[str, Any]) -> dict[str, Any]:
         return values
 
-    def report_failure(self, failure):
-        pass
+    def report_failure(self, failure: str) -> None:
+        return
 
-    def disconnect(self):
-        pass
+    def disconnect(self) -> None:
+        return
 
 
 class LocalCluster(Cluster):
     """The servers get three quarters of the cores, and the generators the rest."""
 
-    def __init__(self, options, supervisor):
+    def __init__(self, options: argparse.Namespace, supervisor: Supervisor) -> None:
         super().__init__(options, supervisor, [LOOPBACK], [LOOPBACK], LOOPBACK)
         cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
         server_core_count = len(cores) * 3 // 4
         self.server_prefix = ["taskset", "--cpu-list", ",".join(cores[:server_core_count] or cores)]
         self.generator_prefix = ["taskset", "--cpu-list", ",".join(cores[server_core_count:])]
 
-    def connect(self):
-        serve_host_metrics((LOOPBACK, self.options.base_port + HOST_METRICS_OFFSET), LOOPBACK, self.options.data_directory)
+    def connect(self) -> None:
+        serve_host_metrics(
+            (LOOPBACK, self.options.base_port + HOST_METRICS_OFFSET), LOOPBACK, self.options.data_directory
+        )
 
     @contextlib.contextmanager
-    def run_servers(self, build, directory, run_name):
+    def run_servers(self, build: Build, directory: Path, run_name: str) -> Iterator[Credentials]:
         options, description_path = self.options, directory / "cluster.json"
-        command = [*self.server_prefix, build.path, "dev", f"--dir={directory}", f"--nodes={options.nodes}", f"--base-port={options.base_port}"]
+        command = [
+            *self.server_prefix,
+            build.path,
+            "dev",
+            f"--dir={directory}",
+            f"--nodes={options.nodes}",
+            f"--base-port={options.base_port}",
+        ]
         log_path = options.output_directory / f"{run_name}-server.log"
-        with self.supervisor.run_server([*command, "--", *build.flags], build.variables, log_path, signal.SIGTERM):
-            self.supervisor.wait_until(description_path.exists, lambda: f"{description_path} does not exist", options.start_timeout)
-            description, token = json.loads(description_path.read_text()), (directory / "token").read_text().strip()
+        with self.supervisor.run_server(
+            [*command, "--", *build.flags], build.variables, log_path, signal.SIGTERM
+        ):
+            self.supervisor.wait_until(
+                description_path.exists, lambda: f"{description_path} does not exist", options.start_timeout
+            )
+            description, token = (
+                json.loads(description_path.read_text()),
+                (directory / "token").read_text().strip(),
+            )
             self.wait_until_healthy(token)
             yield Credentials(token, description["access_key"], description["secret_key"])
 
 
 class HostCluster(Cluster):
-    def __init__(self, options, supervisor):
+    def __init__(self, options: argparse.Namespace, supervisor: Supervisor) -> None:
         super().__init__(options, supervisor, options.servers, options.clients, options.own_host)
         self.secret, self.is_server = os.environ["TYTO_TOKEN"], options.own_host in options.servers
         # Hosts with loopback addresses share one machine, and so its ports.
         self.listen_host = options.own_host if options.own_host.startswith("127.") else ""
         self.barrier = Barrier(supervisor, options.own_host)
 
-    def connect(self):
+    def connect(self) -> None:
         options = self.options
         first_client, port = options.clients[0], options.base_port + COORDINATOR_OFFSET
         builds = [(build.name, build.variables, build.flags) for build in options.builds]
-        proof = compute_hmac(self.secret, json.dumps([options.servers, options.clients, options.runs, options.generators, options.loads, builds]))
+        proof = compute_hmac(
+            self.secret,
+            json.dumps(
+                [options.servers, options.clients, options.runs, options.generators, options.loads, builds]
+            ),
+        )
         try:
             socket.gethostbyname(first_client)
         except OSError as error:
             raise BenchError(f"resolve the first client {first_client}: {error}") from error
         if self.is_reporter:
-            self.barrier.coordinator = Coordinator((self.listen_host, port), options.servers + options.clients, proof)
+            self.barrier.coordinator = Coordinator(
+                (self.listen_host, port), options.servers + options.clients, proof
+            )
         self.barrier.connect((first_client, port), proof, options.start_timeout)
         if self.is_server:
-            serve_host_metrics((self.listen_host, options.base_port + HOST_METRICS_OFFSET), first_client, options.data_directory)
+            serve_host_metrics(
+                (self.listen_host, options.base_port + HOST_METRICS_OFFSET),
+                first_client,
+                options.data_directory,
+            )
 
-    def build_server_command(self, build, directory):
+    def build_server_command(self, build: Build, directory: Path) -> list[str]:
         options = self.options
-        index, rpc_addresses = options.servers.index(options.own_host), self.list_addresses(options.servers, RPC_OFFSET)
+        index, rpc_addresses = (
+            options.servers.index(options.own_host),
+            self.list_addresses(options.servers, RPC_OFFSET),
+        )
         zone = ZONES[index % len(ZONES)]
-        command = [build.path, "server", f"--name={zone}{index // len(ZONES) + 1}", f"--zone={zone}", f"--disk={directory}"]
+        command = [
+            build.path,
+            "server",
+            f"--name={zone}{index // len(ZONES) + 1}",
+            f"--zone={zone}",
+            f"--disk={directory}",
+        ]
         command += [f"--join={','.join(rpc_addresses[:SEED_COUNT])}", f"--advertise={rpc_addresses[index]}"]
-        for flag, offset in {"listen": RPC_OFFSET, "s3-listen": S3_OFFSET, "admin-listen": ADMIN_OFFSET}.items():
+        for flag, offset in {
+            "listen": RPC_OFFSET,
+            "s3-listen": S3_OFFSET,
+            "admin-listen": ADMIN_OFFSET,
+        }.items():
             command.append(f"--{flag}={self.listen_host}:{options.base_port + offset}")
         return command + build.flags
 
     @contextlib.contextmanager
-    def run_servers(self, build, directory, run_name):
+    def run_servers(self, build: Build, directory: Path, run_name: str) -> Iterator[Credentials]:
         # Each cluster has its own token, so a host need not wait until the others have stopped the last one.
         options, token, key = self.options, compute_hmac(self.secret, run_name), {}
         with contextlib.ExitStack() as stack:
             if self.is_server:
-                command, variables = self.build_server_command(build, directory), {**build.variables, "TYTO_TOKEN": token}
+                command, variables = (
+                    self.build_server_command(build, directory),
+                    {**build.variables, "TYTO_TOKEN": token},
+                )
                 log_path = options.output_directory / f"{run_name}-{options.own_host}.log"
                 stack.enter_context(self.supervisor.run_server(command, variables, log_path, signal.SIGKILL))
                 address = self.admin_addresses[options.servers.index(options.own_host)]
-                self.supervisor.retry_until_success(lambda: call_admin(address, token, "/readyz"), "the server is not ready", options.start_timeout)
+                self.supervisor.retry_until_success(
+                    lambda: call_admin(address, token, "/readyz"),
+                    "the server is not ready",
+                    options.start_timeout,
+                )
             self.wait_for_hosts(f"{run_name}-ready", {})
             if self.is_reporter:
                 self.wait_until_healthy(token)
                 key = self.supervisor.retry_until_success(
-                    lambda: json.loads(call_admin(self.admin_addresses[0], token, "/v1/keys", {"name": f"bench-{os.urandom(4).hex()}"})),
+                    lambda: json.loads(
+                        call_admin(
+                            self.admin_addresses[0],
+                            token,
+                            "/v1/keys",
+                            {"name": f"bench-{os.urandom(4).hex()}"},
+                        )
+                    ),
                     "create an access key",
                     options.start_timeout,
                 )
             key = self.wait_for_hosts(f"{run_name}-key", key)
             yield Credentials(token, key["access_key"], key["secret_key"])
 
-    def wait_for_hosts(self, name, values):
+    def wait_for_hosts(self, name: str, values: dict[str, Any]) -> dict[str, Any]:
         return self.barrier.wait_for_hosts(name, values)
 
-    def report_failure(self, failure):
+    def report_failure(self, failure: str) -> None:
         self.barrier.report_failure(failure)
 
-    def disconnect(self):
+    def disconnect(self) -> None:
         self.barrier.disconnect()

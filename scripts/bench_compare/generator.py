@@ -5,13 +5,14 @@ import http.client
 import signal
 import sys
 import threading
+from typing import TextIO
 
-from .clusters import call_admin
+from .clusters import Cluster, Credentials, call_admin
 from .supervisor import BenchError, read_last_line, run_process
 
 
-def build_command(cluster, load, client_index):
-    def join_urls(addresses, path=""):
+def build_command(cluster: Cluster, load: list[str], client_index: int) -> list[str]:
+    def join_urls(addresses: list[str], path: str = "") -> str:
         return ",".join(f"http://{address}{path}" for address in addresses)
 
     return [
@@ -31,58 +32,89 @@ def build_command(cluster, load, client_index):
 class ProgressFollower:
     """Reads the log of generator 0: prints the result of each step, and profiles the measured steps."""
 
-    def __init__(self, cluster, token, load_name, log):
+    def __init__(self, cluster: Cluster, token: str, load_name: str, log: TextIO) -> None:
         self.cluster, self.token, self.load_name, self.log = cluster, token, load_name, log
-        self.partial_line, self.profile_threads = "", []
+        self.partial_line = ""
+        self.profile_threads: list[threading.Thread] = []
 
-    def read_new_lines(self):
+    def read_new_lines(self) -> None:
         *lines, self.partial_line = (self.partial_line + self.log.read()).split("\n")
         for line in lines:
             if line.startswith("result: "):
                 print("   ", line.partition(" ")[2], file=sys.stderr)
-            elif line.startswith(("fixed step: ", "search step: ")) and self.cluster.options.profile is not None:
-                self.profile_threads.append(threading.Thread(target=self.save_profile, args=[len(self.profile_threads) + 1], daemon=True))
+            elif (
+                line.startswith(("fixed step: ", "search step: "))
+                and self.cluster.options.profile is not None
+            ):
+                self.profile_threads.append(
+                    threading.Thread(
+                        target=self.save_profile, args=[len(self.profile_threads) + 1], daemon=True
+                    )
+                )
                 self.profile_threads[-1].start()
 
-    def save_profile(self, step_number):
+    def save_profile(self, step_number: int) -> None:
         options = self.cluster.options
         address, seconds = self.cluster.admin_addresses[options.profile], options.profile_seconds
-        if step_number > 1:  # A server takes one profile at a time, and the previous step may have ended early.
+        if (
+            step_number > 1
+        ):  # A server takes one profile at a time, and the previous step may have ended early.
             self.profile_threads[step_number - 2].join()
         try:
-            profile = call_admin(address, self.token, f"/debug/pprof/profile?seconds={seconds}", timeout_seconds=seconds + 10)
+            profile = call_admin(
+                address, self.token, f"/debug/pprof/profile?seconds={seconds}", timeout_seconds=seconds + 10
+            )
             (options.output_directory / f"{self.load_name}-step{step_number}.prof").write_bytes(profile)
         except (OSError, http.client.HTTPException) as error:
             print(f"    step {step_number} has no profile of {address}: {error}", file=sys.stderr)
 
 
-def run_generators(cluster, credentials, load, load_name):
-    """Returns the merged JSON report, or None on a server, and the error of each failed generator by its log's name.
+def run_generators(
+    cluster: Cluster, credentials: Credentials, load: list[str], load_name: str
+) -> tuple[str, dict[str, str]]:
+    """Returns the merged JSON report, and the error of each failed generator by its log's name.
 
-    A generator that found a wrong answer still prints a report, so the comparison continues.
+    The report is empty on a server. A generator that found a wrong answer still prints one,
+    so the comparison continues.
     """
     if not cluster.own_generator_indexes:
-        return None, {}
+        return "", {}
     variables = {"AWS_ACCESS_KEY_ID": credentials.access_key, "AWS_SECRET_ACCESS_KEY": credentials.secret_key}
     with contextlib.ExitStack() as stack:
         generators = []
         for index in cluster.own_generator_indexes:
-            report_path, log_path = (cluster.options.output_directory / f"{load_name}-client{index}.{suffix}" for suffix in ("json", "log"))
+            report_path, log_path = (
+                cluster.options.output_directory / f"{load_name}-client{index}.{suffix}"
+                for suffix in ("json", "log")
+            )
             report, log = stack.enter_context(report_path.open("w")), stack.enter_context(log_path.open("w"))
-            process = stack.enter_context(run_process(build_command(cluster, load, index), variables, report, log, signal.SIGKILL))
+            process = stack.enter_context(
+                run_process(build_command(cluster, load, index), variables, report, log, signal.SIGKILL)
+            )
             generators.append((process, report_path, log_path))
         _, first_report_path, first_log_path = generators[0]
-        follower = ProgressFollower(cluster, credentials.token, load_name, stack.enter_context(first_log_path.open(errors="replace")))
+        follower = ProgressFollower(
+            cluster, credentials.token, load_name, stack.enter_context(first_log_path.open(errors="replace"))
+        )
 
-        def have_finished():
+        def have_finished() -> bool:
             exit_codes = [process.poll() for process, _, _ in generators]
             if cluster.is_reporter:
                 follower.read_new_lines()
-            for exit_code, (_, report_path, log_path) in zip(exit_codes, generators):
+            for exit_code, (_, report_path, log_path) in zip(exit_codes, generators, strict=True):
                 if exit_code is not None and report_path.stat().st_size == 0:
-                    raise BenchError(f"the generator exited with code {exit_code}: {read_last_line(log_path)} (see {log_path})")
-            return None not in exit_codes and not any(thread.is_alive() for thread in follower.profile_threads)
+                    raise BenchError(
+                        f"the generator exited with code {exit_code}: "
+                        f"{read_last_line(log_path)} (see {log_path})"
+                    )
+            return None not in exit_codes and not any(
+                thread.is_alive() for thread in follower.profile_threads
+            )
 
         cluster.supervisor.wait_until(have_finished)
-    failures = {log_path.name: read_last_line(log_path) for process, _, log_path in generators if process.returncode != 0}
+    failures = {
+        log_path.name: read_last_line(log_path)
+        for process, _, log_path in generators
+        if process.returncode != 0
+    }
     return first_report_path.read_text(), failures

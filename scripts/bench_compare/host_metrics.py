@@ -19,34 +19,42 @@ SIOCGIFADDR = 0x8915
 SECTOR_BYTES = 512
 
 
-def find_interface(peer_host):
+def find_interface(peer_host: str) -> str:
     """Returns the interface that reaches peer_host. A sum over all would count a tunnel's packets twice."""
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.connect((peer_host, 1))  # This selects a route and sends nothing.
         own_address = probe.getsockname()[0]
         for _, name in socket.if_nameindex():
             with contextlib.suppress(OSError):  # The interface has no IPv4 address.
-                if socket.inet_ntoa(fcntl.ioctl(probe, SIOCGIFADDR, struct.pack("256s", name.encode()))[20:24]) == own_address:
+                if (
+                    socket.inet_ntoa(
+                        fcntl.ioctl(probe, SIOCGIFADDR, struct.pack("256s", name.encode()))[20:24]
+                    )
+                    == own_address
+                ):
                     return name
     raise BenchError(f"no network interface has {own_address} as its primary address")
 
 
-def format_counters(interface, device):
+def format_counters(interface: str, device: int) -> str:
     lines = []
     for name, *fields in map(str.split, Path("/proc/net/dev").read_text().replace(":", " ").splitlines()):
         if name == interface:
-            lines += [f"node_network_receive_packets_total {fields[1]}\n", f"node_network_transmit_packets_total {fields[9]}\n"]
+            lines += [
+                f"node_network_receive_packets_total {fields[1]}\n",
+                f"node_network_transmit_packets_total {fields[9]}\n",
+            ]
     for major, minor, _, *fields in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
         if os.makedev(int(major), int(minor)) == device:
             lines.append(f"node_disk_written_bytes_total {int(fields[6]) * SECTOR_BYTES}\n")
     return "".join(lines)
 
 
-def serve_host_metrics(address, peer_host, data_directory):
+def serve_host_metrics(address: tuple[str, int], peer_host: str, data_directory: str) -> None:
     interface, device = find_interface(peer_host), os.stat(data_directory).st_dev
 
     class Handler(http.server.BaseHTTPRequestHandler):
-        def do_GET(self):
+        def do_GET(self) -> None:
             self.send_response_only(200)
             self.end_headers()
             self.wfile.write(format_counters(interface, device).encode())

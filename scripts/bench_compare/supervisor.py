@@ -5,22 +5,31 @@ import math
 import os
 import subprocess
 import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TextIO, TypeVar
 
 POLL_SECONDS = 0.05
+
+Value = TypeVar("Value")
 
 
 class BenchError(Exception):
     """A failure that ends the comparison on every host."""
 
 
-def read_last_line(path):
+def read_last_line(path: Path) -> str:
     return path.read_text(errors="replace").strip().rpartition("\n")[2]
 
 
 @contextlib.contextmanager
-def run_process(command, variables, stdout, stderr, stop_signal):
+def run_process(
+    command: list[str], variables: dict[str, str], stdout: TextIO, stderr: TextIO, stop_signal: int
+) -> Iterator[subprocess.Popen[bytes]]:
     """Runs command with additional environment variables until the block ends."""
-    process = subprocess.Popen(command, env={**os.environ, **variables}, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr)
+    process = subprocess.Popen(
+        command, env={**os.environ, **variables}, stdin=subprocess.DEVNULL, stdout=stdout, stderr=stderr
+    )
     try:
         yield process
     finally:
@@ -29,13 +38,15 @@ def run_process(command, variables, stdout, stderr, stop_signal):
 
 
 class Supervisor:
-    def __init__(self):
+    def __init__(self) -> None:
         # Any thread may set failure, which ends the current wait.
-        self.failure = None
-        self.log_paths_by_server = {}
+        self.failure: str | None = None
+        self.log_paths_by_server: dict[subprocess.Popen[bytes], Path] = {}
 
     @contextlib.contextmanager
-    def run_server(self, command, variables, log_path, stop_signal):
+    def run_server(
+        self, command: list[str], variables: dict[str, str], log_path: Path, stop_signal: int
+    ) -> Iterator[None]:
         """Runs a process whose exit before the end of the block is a failure."""
         with log_path.open("w") as log, run_process(command, variables, log, log, stop_signal) as process:
             self.log_paths_by_server[process] = log_path
@@ -44,26 +55,37 @@ class Supervisor:
             finally:
                 del self.log_paths_by_server[process]
 
-    def wait_until(self, condition, describe_timeout=None, timeout_seconds=math.inf):
+    def wait_until(
+        self,
+        condition: Callable[[], bool],
+        describe_timeout: Callable[[], str] = str,
+        timeout_seconds: float = math.inf,
+    ) -> None:
         deadline = time.monotonic() + timeout_seconds
         while not condition():
             if self.failure:
                 raise BenchError(self.failure)
             for process, log_path in self.log_paths_by_server.items():
                 if process.poll() is not None:
-                    raise BenchError(f"the server exited with code {process.returncode}: {read_last_line(log_path)} (see {log_path})")
+                    raise BenchError(
+                        f"the server exited with code {process.returncode}: "
+                        f"{read_last_line(log_path)} (see {log_path})"
+                    )
             if time.monotonic() > deadline:
                 raise BenchError(f"timeout after {timeout_seconds} s: {describe_timeout()}")
             time.sleep(POLL_SECONDS)
 
-    def retry_until_success(self, operation, description, timeout_seconds):
+    def retry_until_success(
+        self, operation: Callable[[], Value], description: str, timeout_seconds: float
+    ) -> Value:
         """Returns the first result of operation that is not an OSError or a BenchError."""
-        result = last_error = None
+        results: list[Value] = []
+        last_error: Exception | None = None
 
-        def attempt_operation():
-            nonlocal result, last_error
+        def attempt_operation() -> bool:
+            nonlocal last_error
             try:
-                result = operation()
+                results.append(operation())
             except (OSError, BenchError) as error:
                 last_error = error
                 time.sleep(4 * POLL_SECONDS)
@@ -71,4 +93,4 @@ class Supervisor:
             return True
 
         self.wait_until(attempt_operation, lambda: f"{description}: {last_error}", timeout_seconds)
-        return result
+        return results[0]

@@ -1,6 +1,6 @@
 """Formats the reports of `tyto bench`: one row for each measured step of each run."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 MIN_CALLS_PER_REQUEST = 0.005
 
@@ -10,24 +10,29 @@ class Result(NamedTuple):
     build_name: str
     run_number: int
     has_failed: bool
-    report: dict
+    report: dict[str, Any]
 
 
-def format_numbers(decimal_count, *values):
+def format_numbers(decimal_count: int, *values: float | None) -> str:
     return "/".join("-" if value is None else f"{value:.{decimal_count}f}" for value in values)
 
 
-def format_row(result, step):
+def format_row(result: Result, step: dict[str, Any]) -> dict[str, object]:
     counts = step.get("counts", {})
 
-    def format_counts(decimal_count, *names):
+    def format_counts(decimal_count: int, *names: str) -> str:
         return format_numbers(decimal_count, *map(counts.get, names))
 
-    def format_latencies(percentile, *operations):
-        return format_numbers(1, *(step["latencies"].get(operation, {}).get(percentile) for operation in operations))
+    def format_latencies(percentile: str, *operations: str) -> str:
+        return format_numbers(
+            1, *(step["latencies"].get(operation, {}).get(percentile) for operation in operations)
+        )
 
     offered_rate = f"{step['target_rate']:.0f}" if step["target_rate"] else "max"
-    busiest = (counts.get(f"busiest_by_{name}", {}).get("ratio_to_mean") for name in ("packets", "socket_writes", "cpu"))
+    busiest = (
+        counts.get(f"busiest_by_{name}", {}).get("ratio_to_mean")
+        for name in ("packets", "socket_writes", "cpu")
+    )
     return {
         "load": f"{result.load_number}:{result.report['workload']}",
         "step": f"search:{offered_rate}" if step["role"] == "search" else offered_rate,
@@ -43,28 +48,49 @@ def format_row(result, step):
         "calls/req": format_counts(2, "calls_per_request"),
         "packets/req": format_counts(1, "packets_per_request"),
         "busiest:P/W/C": format_numbers(2, *busiest),
-        "bytes:R/Z/D": format_counts(1, "rpc_bytes_per_client_byte", "cross_zone_bytes_per_client_byte", "device_bytes_per_written_byte"),
-        "shards": format_counts(0, "shards") + ("*" if counts.get("has_shard_changes") or counts.get("has_elections") else ""),
+        "bytes:R/Z/D": format_counts(
+            1,
+            "rpc_bytes_per_client_byte",
+            "cross_zone_bytes_per_client_byte",
+            "device_bytes_per_written_byte",
+        ),
+        "shards": format_counts(0, "shards")
+        + ("*" if counts.get("has_shard_changes") or counts.get("has_elections") else ""),
         "sources": format_counts(0, "nodes", "hosts"),
         "errors": step["errors"],
         "wrong": f"{result.report['wrong_answers']}{' FAILED' if result.has_failed else ''}",
     }
 
 
-def format_table(results):
+def format_table(results: list[Result]) -> str:
     rows_by_key, method_lines = {}, {}
     for result in results:
-        for step_index, step in enumerate(step for step in result.report["steps"] or [] if step["role"] != "trial"):
+        for step_index, step in enumerate(
+            step for step in result.report["steps"] or [] if step["role"] != "trial"
+        ):
             key = (result.load_number, step_index, result.build_name)
             row = rows_by_key[(*key, result.run_number)] = format_row(result, step)
-            methods = sorted(step.get("counts", {}).get("calls_per_request_by_method", {}).items(), key=lambda item: -item[1])
+            methods = sorted(
+                step.get("counts", {}).get("calls_per_request_by_method", {}).items(),
+                key=lambda item: -item[1],
+            )
             if methods:
-                calls = ", ".join(f"{name.partition('/')[0]} {count:.2f}" for name, count in methods if count >= MIN_CALLS_PER_REQUEST)
-                method_lines[key] = f"calls/req of {row['load']} {row['step']} {result.build_name} run {result.run_number}: {calls}"
+                calls = ", ".join(
+                    f"{name.partition('/')[0]} {count:.2f}"
+                    for name, count in methods
+                    if count >= MIN_CALLS_PER_REQUEST
+                )
+                method_lines[key] = (
+                    f"calls/req of {row['load']} {row['step']} "
+                    f"{result.build_name} run {result.run_number}: {calls}"
+                )
     if not rows_by_key:
         return "no step was measured\n"
     rows = [rows_by_key[key] for key in sorted(rows_by_key)]
     cells = [list(rows[0]), *([str(value) for value in row.values()] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*cells)]
-    lines = ["  ".join(cell.ljust(width) for cell, width in zip(row, widths)).rstrip() for row in cells]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    lines = [
+        "  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip()
+        for row in cells
+    ]
     return "\n".join(lines + [method_lines[key] for key in sorted(method_lines)]) + "\n"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs real S3 clients against nine-node clusters, over HTTP and HTTPS, after linting the tests.
+# Runs real S3 clients against nine-node clusters, over HTTP and HTTPS, after linting all Python code.
 # Needs Go and micromamba. The client environments are installed once, under TYTO_CLIENT_ENVIRONMENTS.
 # Arguments are passed to pytest.
 set -euo pipefail
@@ -27,9 +27,11 @@ install_environment clients
 install_environment iceberg
 make -C ../.. build
 
-"$environments/clients/bin/ruff" check .
-"$environments/clients/bin/ruff" format --check .
-"$environments/clients/bin/mypy" .
+for directory in . ../../scripts; do
+  "$environments/clients/bin/ruff" check --config pyproject.toml "$directory"
+  "$environments/clients/bin/ruff" format --check --config pyproject.toml "$directory"
+  "$environments/clients/bin/mypy" "$directory"
+done
 
 for scheme in http https; do
   run_pytest clients --scheme "$scheme" --ignore test_iceberg.py "$@"

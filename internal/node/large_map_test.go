@@ -29,6 +29,9 @@ func (c *testCluster) reportLongKeyedShards(shardCount int) {
 		return keys.EncodeObject(1, fmt.Sprintf("%08d", index)+strings.Repeat("k", 1016))
 	}
 	view := c.getView("a1")
+	// A leader hint arrives with a heartbeat, so a1 may still lack it when the cluster is healthy.
+	reports, err := c.nodes["a1"].services.Load().controlClient.GetReports(c.t.Context())
+	require.NoError(c.t, err)
 	// The heartbeats are concurrent, because the controller reports only those of the last 2.5 s.
 	var calls errgroup.Group
 	for start := 0; start < shardCount; start += 2000 {
@@ -44,7 +47,7 @@ func (c *testCluster) reportLongKeyedShards(shardCount int) {
 		sender := c.nodes[nineNodes[start%len(nineNodes)]].transport
 		calls.Go(func() error {
 			_, err := rpc.NewMethod[control.HeartbeatRequest, control.HeartbeatResponse](0x0401, rpc.ClassBulk).
-				Call(c.t.Context(), sender, view.GetAddress(view.GetLeaderHint(topology.RootShardID)), request)
+				Call(c.t.Context(), sender, view.GetAddress(reports.ControllerNode), request)
 			return err
 		})
 	}

@@ -153,6 +153,9 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 		s.addProblem("node %s has diverged: it holds committed writes that shards %v have lost (see \"Diverged replicas\" in docs/operations.md)",
 			node.Name, nodeStatus.DivergedShards)
 	}
+	if failure := heartbeat.GetS3Failure(); failure != "" {
+		s.addProblem("node %s cannot serve S3: %s", node.Name, failure)
+	}
 	for _, disk := range node.Disks {
 		diskStatus := DiskStatus{
 			ID: disk.Id, Path: disk.Path, State: strings.ToLower(strings.TrimPrefix(disk.State.String(), "DISK_STATE_")),

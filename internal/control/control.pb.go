@@ -400,6 +400,8 @@ type HeartbeatRequest struct {
 	IsStopping bool `protobuf:"varint,6,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The shards whose replica on this node holds committed entries that contradict those of other voters.
 	DivergedShards []uint64 `protobuf:"varint,15,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
+	// Why the node accepts no S3 connection, or empty.
+	S3Failure string `protobuf:"bytes,16,opt,name=s3_failure,json=s3Failure,proto3" json:"s3_failure,omitempty"`
 	// The sender understands MapOffer.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -483,6 +485,13 @@ func (x *HeartbeatRequest) GetDivergedShards() []uint64 {
 		return x.DivergedShards
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetS3Failure() string {
+	if x != nil {
+		return x.S3Failure
+	}
+	return ""
 }
 
 func (x *HeartbeatRequest) GetAcceptsPages() bool {
@@ -1592,7 +1601,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xe3\x02\n" +
+	"isAddition\"\x82\x03\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1602,7 +1611,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\foldest_epoch\x18\x05 \x01(\rR\voldestEpoch\x12\x1f\n" +
 	"\vis_stopping\x18\x06 \x01(\bR\n" +
 	"isStopping\x12'\n" +
-	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\x12#\n" +
+	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\x12\x1d\n" +
+	"\n" +
+	"s3_failure\x18\x10 \x01(\tR\ts3Failure\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +

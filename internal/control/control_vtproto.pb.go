@@ -143,6 +143,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.LivenessVersion = m.LivenessVersion
 	r.OldestEpoch = m.OldestEpoch
 	r.IsStopping = m.IsStopping
+	r.S3Failure = m.S3Failure
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
@@ -822,6 +823,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.S3Failure != that.S3Failure {
+		return false
 	}
 	if this.AcceptsPages != that.AcceptsPages {
 		return false
@@ -1832,6 +1836,15 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.S3Failure) > 0 {
+		i -= len(m.S3Failure)
+		copy(dAtA[i:], m.S3Failure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.S3Failure)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
 	}
 	if len(m.DivergedShards) > 0 {
 		var pksize2 int
@@ -3228,6 +3241,10 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.S3Failure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AcceptsPages {
 		n += 3
@@ -4883,6 +4900,38 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedShards", wireType)
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field S3Failure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.S3Failure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
@@ -8719,6 +8768,42 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedShards", wireType)
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field S3Failure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.S3Failure = stringValue
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)

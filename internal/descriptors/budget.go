@@ -31,6 +31,9 @@ type Budget struct {
 	AdminConnections int
 	// remaining is for the connections between nodes and, after them, for S3 clients.
 	remaining int
+	// limit and dataDiskCount are the arguments of NewBudget.
+	limit         uint64
+	dataDiskCount int
 }
 
 // NewBudget divides limit, the process's RLIMIT_NOFILE, on a node with dataDiskCount data disks.
@@ -39,7 +42,7 @@ func NewBudget(limit uint64, dataDiskCount int) (Budget, error) {
 	if required := max(minLimit, minLimitPerDisk*dataDiskCount); total < required {
 		return Budget{}, fmt.Errorf("the limit on open files (ulimit -n) is %d: expected at least %d with %d data disks", limit, required, dataDiskCount)
 	}
-	budget := Budget{RPCHandshakes: min(total/16, 8192), AdminConnections: min(total/32, 1024)}
+	budget := Budget{RPCHandshakes: min(total/16, 8192), AdminConnections: min(total/32, 1024), limit: limit, dataDiskCount: dataDiskCount}
 	if dataDiskCount > 0 {
 		budget.JournalFiles, budget.ExtentFilesPerDisk = min(total/4, 2000), min(total/8/dataDiskCount, 64)
 	}

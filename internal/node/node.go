@@ -222,10 +222,6 @@ func (n *Node) GetRepairService() (*repair.Service, error) {
 	return nil, errNotJoined
 }
 
-func (s *services) getMaxS3Connections() int {
-	return s.node.config.Descriptors.GetS3Connections(len(s.view.Snapshot().Nodes))
-}
-
 // CheckReady implements admin.Backend.
 func (n *Node) CheckReady() error {
 	started := n.services.Load()
@@ -234,9 +230,7 @@ func (n *Node) CheckReady() error {
 		return errors.New("the node is stopping")
 	case started == nil:
 		return errNotJoined
-	case started.getMaxS3Connections() == 0:
-		return errors.New("the limit on open files (ulimit -n) leaves no descriptor for S3 clients in a cluster of this size")
 	default:
-		return started.checkReady()
+		return cmp.Or(started.checkS3Descriptors(), started.checkReady())
 	}
 }

@@ -50,6 +50,7 @@ func (n *Node) startServices(view *topology.View) *services {
 	s.startGateway()
 	s.startControl()
 	s.startDiskTasks()
+	n.startLoop(s.logDescriptorShortage)
 	if listener := n.config.S3Listener; listener != nil {
 		n.startTask(func(context.Context) error { return s.s3Server.Serve(listener) })
 	}
@@ -164,7 +165,11 @@ func (s *services) scrubJournal(ctx context.Context) error {
 }
 
 func (s *services) describeNode() *control.HeartbeatRequest {
-	return &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
+	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
+	if err := s.checkS3Descriptors(); err != nil {
+		request.S3Failure = err.Error()
+	}
+	return request
 }
 
 // checkReady waits for the first leaders and extents, and then stays ready: the outage of one shard

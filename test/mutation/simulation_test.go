@@ -9,11 +9,11 @@ import "testing"
 //	go test -tags mutation -run TestSimulationChecks -timeout 1h ./test/mutation
 func TestSimulationChecks(t *testing.T) {
 	const lostWrite = "not linearizable|every key is readable"
-	const lostShard = "every gateway serves requests|shards without a leader|live voters"
+	const lostShard = "every gateway serves requests|shards without a leader|live voters|has diverged"
 	newMutant := func(failpoint, plan, expected string) mutant {
 		return mutant{
 			failpoint: failpoint, directory: "test/simulation", run: "TestSeeds", expected: expected,
-			flags: []string{"-test.timeout=50m", "-test.parallel=2", "-seeds=100", "-plan=" + plan, "-failures=" + t.TempDir()},
+			flags: []string{"-test.timeout=50m", "-test.parallel=2", "-seeds=300", "-plan=" + plan, "-failures=" + t.TempDir()},
 		}
 	}
 	checkMutants(t, []mutant{

@@ -32,9 +32,15 @@ func (s *simulation) scheduleRebuild(start time.Duration) {
 		endAbsence := s.startFault(absence, absent)
 		s.startFault(s.pickFault("kill", "power loss"), survivors)()
 
+		// Most faults of a survivor postpone the rebuild, so some seeds spare the survivors until after the return.
+		drawFault := s.drawFault
+		if s.random.IntN(3) != 0 {
+			s.drawFault = func() (fault, []*machine) { return pick(s.random, s.enabledFaults...), shuffle(s.random, absent)[:1] }
+		}
 		ctx, stopOperator := context.WithCancel(s.clientContext)
 		s.workload.startClient(ctx, s.random, time.Second, func(random *rand.Rand) { s.runRecover(s.clientContext, pick(random, survivors...)) })
 		returnMachines := sync.OnceFunc(func() {
+			s.scheduleAfter(4*time.Second, func() { s.drawFault = drawFault })
 			endAbsence()
 			s.startLostMachines()
 			s.scheduleAfter(2*time.Second, stopOperator)
@@ -45,8 +51,8 @@ func (s *simulation) scheduleRebuild(start time.Duration) {
 		s.watchForRebuild(ctx, firstShard, func(origin *machine) {
 			s.scheduleAfter(drawDuration(s.random, 0, pick(s.random, 10*time.Millisecond, 2*time.Second)), returnMachines)
 			// The shards are small, so only a fault makes their rebuild last as long as that of a large one.
-			chosen := s.pickFault("pause", "delay messages", "block sending", "partition from some", "stall disk", "power loss")
-			s.scheduleAfter(drawDuration(s.random, time.Second, 8*time.Second), s.startFault(chosen, []*machine{origin}))
+			chosen := s.pickFault("pause", "partition", "block sending", "partition from some", "power loss")
+			s.scheduleAfter(drawDuration(s.random, 3*time.Second, 10*time.Second), s.startFault(chosen, []*machine{origin}))
 		})
 	})
 	s.finishDamage = s.finishRebuild

@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -21,12 +22,18 @@ const (
 	HotKeyInterval = 2 * time.Millisecond
 )
 
+// Range names the bytes that a read will need. A negative Start counts from the end, and Length may exceed
+// the object. The zero value names none.
+type Range struct{ Start, Length int64 }
+
 // Validation is one key of a Batch. All reads of the key that join the batch share it.
 type Validation[Record any] struct {
 	Key  Key
 	Hash uint64
 	// Cached is the entry to confirm, or nil.
 	Cached *Entry[Record]
+	// Range is that of the first read that has one.
+	Range Range
 	// NeedsQuorum asks for an answer that relies on no lease.
 	NeedsQuorum bool
 
@@ -93,6 +100,7 @@ func (q *Queue[Record]) Add(validation Validation[Record], now clock.Instant) (b
 	batch.isUrgent = batch.isUrgent || !validation.Cached.IsHot(now)
 	for ; index < len(batch.Validations); index++ {
 		if shared := &batch.Validations[index]; shared.Hash == validation.Hash && shared.Key == validation.Key {
+			shared.Range = cmp.Or(shared.Range, validation.Range)
 			break
 		}
 	}

@@ -207,6 +207,9 @@ func (a *Agent) HandOverLeadership(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
 	var transfers sync.WaitGroup
+	if store := a.config.GetStore(); store != nil {
+		transfers.Go(func() { store.DeclineReadLeases(ctx) })
+	}
 	for _, replica := range a.listReplicas() {
 		status := replica.Status()
 		if voters := listCaughtUpVoters(status); status.IsLeader && len(voters) > 0 {

@@ -182,3 +182,8 @@ func AlignUp(size int) int { return (size + Alignment - 1) &^ (Alignment - 1) }
 
 // AlignDown returns the last offset up to length at which a batch can end.
 func AlignDown(length uint64) uint64 { return length &^ (Alignment - 1) }
+
+// IsInOneBlock reports whether a range of a byte sequence lies inside one block.
+func IsInOneBlock(offset, length int64) bool {
+	return offset >= 0 && length >= 0 && length <= BlockSize-offset%BlockSize
+}

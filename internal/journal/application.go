@@ -22,11 +22,14 @@ type Application interface {
 }
 
 // StateMachine interprets the commands of one shard. One goroutine calls every method except
-// RevokeLeases. An error from Apply or Flush means failed storage and fails the store.
+// RevokeLeases and VisitWrittenKeys. An error from Apply or Flush means failed storage and fails the store.
 type StateMachine interface {
 	// Apply executes one command deterministically. It must check the command's keys against
 	// batch.Shard(). command is immutable and may be retained.
 	Apply(batch Batch, command []byte) (result any, err error)
+	// VisitWrittenKeys passes visit the hash of each key whose shared reads command may affect, or AllKeys.
+	// It must be quick, and must not use the state.
+	VisitWrittenKeys(command []byte, visit func(hash uint64)) error
 	// Flush is called once before each batch commits. Batch boundaries differ between replicas, so
 	// no result may depend on them.
 	Flush(batch Batch) error

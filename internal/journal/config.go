@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,6 +40,9 @@ type Config struct {
 	SegmentBytes int64
 	// RetainedLogBytes bounds the log kept for replicas that are behind. Beyond it they need a snapshot.
 	RetainedLogBytes int64
+	// RosterReadRate is the number of shared reads a second from which a shard's followers answer them too.
+	// A negative value means never.
+	RosterReadRate float64
 }
 
 // Timing holds the protocol's durations. Safety needs the same LeaseDuration and RecoveryWait on
@@ -71,6 +75,10 @@ func (c *Config) applyDefaults() error {
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
+	c.RosterReadRate = cmp.Or(c.RosterReadRate, DefaultRosterReadRate)
+	if os.Getenv("TYTO_READ_DESIGN") == "leader" {
+		c.RosterReadRate = -1
+	}
 	timing := &c.Timing
 	timing.HeartbeatInterval = cmp.Or(timing.HeartbeatInterval, 100*time.Millisecond)
 	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)

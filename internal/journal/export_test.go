@@ -30,3 +30,12 @@ var (
 	SnapshotMethod = snapshotMethod
 	MergeMethod    = mergeMethod
 )
+
+// DeliverReadGrant grants a lease that starts now, in a round that is roundOffset after the newest one received.
+func (r *Replica) DeliverReadGrant(roundOffset int64, floorIndex uint64) {
+	g := r.group
+	g.store.update(func() {
+		grant := &ReadGrant{Nonce: g.leaseNonce, Start: int64(g.store.now), FloorIndex: floorIndex}
+		g.answerGrant(&Message{Term: g.log.term, Round: int64(g.newestRound.index) + roundOffset, ReadGrant: grant}, &Message{})
+	})
+}

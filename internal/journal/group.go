@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -48,6 +49,10 @@ type group struct {
 	boots      bootVector
 	divergence divergence
 
+	// leaseNonce identifies the read grants for this group. newestRound is the term and the round of its newest heartbeat.
+	leaseNonce  int64
+	newestRound position
+
 	// replicatedIndex is an index that every replica of the shard has reached.
 	replicatedIndex uint64
 	evictableIndex  uint64
@@ -82,7 +87,8 @@ type group struct {
 func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	g := &group{
 		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
-		state: state, log: log, recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
+		state: state, log: log, leaseNonce: rand.Int64() | 1,
+		recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
 		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
 	s.groups[g.id] = g
@@ -223,6 +229,10 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 		g.handleMissing(from)
 	case Kind_KIND_OPENING:
 		g.recovery.evidence.lastOpening = g.store.now
+	case Kind_KIND_RELEASE_REQUEST:
+		g.handleReleaseRequest(from, message)
+	case Kind_KIND_RELEASE:
+		g.handleRelease(from, message)
 	case Kind_KIND_RESIGNATION:
 		g.handleResignation(from, message)
 	}
@@ -283,6 +293,10 @@ func (g *group) processReady(cause *Message) {
 			isVoteChanged = g.log.term != ready.GetTerm() || g.log.vote != ready.GetVote()
 			g.log.term, g.log.vote, g.log.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
+		if isVoteChanged || ready.SoftState != nil {
+			g.dropReadLease()
+		}
+		g.noteReceived(ready.Entries)
 		// A new commit index alone is not worth an fsync. It is stored with the next entries.
 		if isVoteChanged || len(ready.Entries) > 0 {
 			g.logReplacedEntries(ready.Entries)
@@ -337,10 +351,18 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 	}
 	converted := convertMessageFromRaft(g.id, message)
 	switch message.GetType() {
+	case raftpb.MsgApp:
+		converted.Commit = g.getAnnouncedCommit(message.GetTo(), converted.Commit)
 	case raftpb.MsgHeartbeat:
+		converted.Commit = g.getAnnouncedCommit(message.GetTo(), converted.Commit)
+		converted.ReadGrant = g.leadership.getReadGrant(message.GetTo())
 		converted.Round, converted.ReplicatedIndex = int64(g.leadership.sentRound), g.replicatedIndex
 		converted.BootIdsDigest = g.leadership.getFollower(message.GetTo()).bootIDsDigest
 	case raftpb.MsgHeartbeatResp:
+		if cause.Kind == Kind_KIND_RELEASE {
+			return
+		}
+		g.answerGrant(cause, converted)
 		converted.Round, converted.IsUnverified = cause.Round, cause.Commit > g.log.commit
 		converted.IsStalled, converted.Latencies = g.store.isDiskStalled, g.store.latencyMeter.latencies
 		g.boots.stampResponse(converted)

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
@@ -76,6 +77,12 @@ func (m *keyValueMachine) Apply(batch journal.Batch, command []byte) (any, error
 	}
 	previous, _, err := batch.Get(0, key)
 	return string(previous), errors.Join(err, batch.Set(0, key, value))
+}
+
+func (m *keyValueMachine) VisitWrittenKeys(command []byte, visit func(uint64)) error {
+	key, _, _ := bytes.Cut(command, []byte("="))
+	visit(xxhash.Sum64(key))
+	return nil
 }
 
 func (m *keyValueMachine) Flush(batch journal.Batch) error {

@@ -37,6 +37,10 @@ const (
 	// Measure the round trip between two stores. A pong echoes the ping's round, which is its send time.
 	Kind_KIND_PING Kind = 5
 	Kind_KIND_PONG Kind = 6
+	// A read on the sender waits for the entry at index. The leader answers each release up to there.
+	Kind_KIND_RELEASE_REQUEST Kind = 10
+	// The entries up to commit are released.
+	Kind_KIND_RELEASE Kind = 11
 	// Answers a poll while the store or the replica is being opened.
 	Kind_KIND_OPENING Kind = 15
 )
@@ -51,17 +55,21 @@ var (
 		4:  "KIND_RESIGNATION",
 		5:  "KIND_PING",
 		6:  "KIND_PONG",
+		10: "KIND_RELEASE_REQUEST",
+		11: "KIND_RELEASE",
 		15: "KIND_OPENING",
 	}
 	Kind_value = map[string]int32{
-		"KIND_RAFT":        0,
-		"KIND_POLL":        1,
-		"KIND_REPORT":      2,
-		"KIND_MISSING":     3,
-		"KIND_RESIGNATION": 4,
-		"KIND_PING":        5,
-		"KIND_PONG":        6,
-		"KIND_OPENING":     15,
+		"KIND_RAFT":            0,
+		"KIND_POLL":            1,
+		"KIND_REPORT":          2,
+		"KIND_MISSING":         3,
+		"KIND_RESIGNATION":     4,
+		"KIND_PING":            5,
+		"KIND_PONG":            6,
+		"KIND_RELEASE_REQUEST": 10,
+		"KIND_RELEASE":         11,
+		"KIND_OPENING":         15,
 	}
 )
 
@@ -717,6 +725,12 @@ type Message struct {
 	Latencies *StoreLatencies `protobuf:"bytes,20,opt,name=latencies,proto3" json:"latencies,omitempty"`
 	// In a resignation: the leader is slower than its followers.
 	IsSlow bool `protobuf:"varint,21,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// In a heartbeat response: a random number that identifies the replica, and the time on its clock, or 0 if it
+	// declines a read lease.
+	LeaseNonce       int64 `protobuf:"fixed64,25,opt,name=lease_nonce,json=leaseNonce,proto3" json:"lease_nonce,omitempty"`
+	LeaseRequestTime int64 `protobuf:"varint,26,opt,name=lease_request_time,json=leaseRequestTime,proto3" json:"lease_request_time,omitempty"`
+	// In a heartbeat. Its absence ends the recipient's read lease.
+	ReadGrant *ReadGrant `protobuf:"bytes,27,opt,name=read_grant,json=readGrant,proto3" json:"read_grant,omitempty"`
 	// In a report: the sender has recovered, and its log has reached its floor.
 	IsRestored bool `protobuf:"varint,30,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	// In a poll or a report: the most current log that another voter has recently described to the sender.
@@ -913,6 +927,27 @@ func (x *Message) GetIsSlow() bool {
 	return false
 }
 
+func (x *Message) GetLeaseNonce() int64 {
+	if x != nil {
+		return x.LeaseNonce
+	}
+	return 0
+}
+
+func (x *Message) GetLeaseRequestTime() int64 {
+	if x != nil {
+		return x.LeaseRequestTime
+	}
+	return 0
+}
+
+func (x *Message) GetReadGrant() *ReadGrant {
+	if x != nil {
+		return x.ReadGrant
+	}
+	return nil
+}
+
 func (x *Message) GetIsRestored() bool {
 	if x != nil {
 		return x.IsRestored
@@ -969,6 +1004,78 @@ func (x *Message) GetBootIdsDigest() uint64 {
 	return 0
 }
 
+// ReadGrant gives a follower a read lease, or renews it.
+type ReadGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lease_nonce and the lease_request_time of the request.
+	Nonce int64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Entries up to this index may be released without the follower.
+	FloorIndex uint64 `protobuf:"varint,3,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	// The nodes that answer reads, the leader's included.
+	Roster        []uint32 `protobuf:"varint,4,rep,packed,name=roster,proto3" json:"roster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadGrant) Reset() {
+	*x = ReadGrant{}
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadGrant) ProtoMessage() {}
+
+func (x *ReadGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadGrant.ProtoReflect.Descriptor instead.
+func (*ReadGrant) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadGrant) GetNonce() int64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ReadGrant) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ReadGrant) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
+func (x *ReadGrant) GetRoster() []uint32 {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
 // StoreLatencies is what a store has measured of itself in the last second or so. 0 means unknown.
 type StoreLatencies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -988,7 +1095,7 @@ type StoreLatencies struct {
 
 func (x *StoreLatencies) Reset() {
 	*x = StoreLatencies{}
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1107,7 @@ func (x *StoreLatencies) String() string {
 func (*StoreLatencies) ProtoMessage() {}
 
 func (x *StoreLatencies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1120,7 @@ func (x *StoreLatencies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLatencies.ProtoReflect.Descriptor instead.
 func (*StoreLatencies) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StoreLatencies) GetRoundTripNanoseconds() int64 {
@@ -1068,7 +1175,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1187,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1200,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotRequest) GetToStore() uint64 {
@@ -1148,7 +1255,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1267,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1280,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotResponse) GetIsInstalled() bool {
@@ -1194,7 +1301,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1313,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1326,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeCommand) GetRight() *ShardState {
@@ -1247,7 +1354,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1366,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1379,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1300,7 +1407,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1419,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1432,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeRequest) GetCommand() *MergeCommand {
@@ -1357,7 +1464,7 @@ type MergeResponse struct {
 
 func (x *MergeResponse) Reset() {
 	*x = MergeResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1476,7 @@ func (x *MergeResponse) String() string {
 func (*MergeResponse) ProtoMessage() {}
 
 func (x *MergeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1489,7 @@ func (x *MergeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeResponse.ProtoReflect.Descriptor instead.
 func (*MergeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MergeResponse) GetIsLeader() bool {
@@ -1463,7 +1570,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xcf\b\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xd6\t\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1489,6 +1596,11 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\x12:\n" +
 	"\tlatencies\x18\x14 \x01(\v2\x1c.tyto.journal.StoreLatenciesR\tlatencies\x12\x17\n" +
 	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\x12\x1f\n" +
+	"\vlease_nonce\x18\x19 \x01(\x10R\n" +
+	"leaseNonce\x12,\n" +
+	"\x12lease_request_time\x18\x1a \x01(\x03R\x10leaseRequestTime\x126\n" +
+	"\n" +
+	"read_grant\x18\x1b \x01(\v2\x17.tyto.journal.ReadGrantR\treadGrant\x12\x1f\n" +
 	"\vis_restored\x18\x1e \x01(\bR\n" +
 	"isRestored\x12!\n" +
 	"\frelayed_term\x18\x1f \x01(\x04R\vrelayedTerm\x12#\n" +
@@ -1500,7 +1612,13 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x0fboot_ids_digest\x18% \x01(\x06R\rbootIdsDigest\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8b\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"p\n" +
+	"\tReadGrant\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x10R\x05nonce\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x1f\n" +
+	"\vfloor_index\x18\x03 \x01(\x04R\n" +
+	"floorIndex\x12\x16\n" +
+	"\x06roster\x18\x04 \x03(\rR\x06roster\"\x8b\x02\n" +
 	"\x0eStoreLatencies\x124\n" +
 	"\x16round_trip_nanoseconds\x18\x01 \x01(\x03R\x14roundTripNanoseconds\x12)\n" +
 	"\x10sync_nanoseconds\x18\x02 \x01(\x03R\x0fsyncNanoseconds\x121\n" +
@@ -1532,7 +1650,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\x12\x1f\n" +
 	"\vis_diverged\x18\x03 \x01(\bR\n" +
 	"isDiverged\x12$\n" +
-	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\x8d\x01\n" +
+	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\xb9\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -1540,7 +1658,10 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\fKIND_MISSING\x10\x03\x12\x14\n" +
 	"\x10KIND_RESIGNATION\x10\x04\x12\r\n" +
 	"\tKIND_PING\x10\x05\x12\r\n" +
-	"\tKIND_PONG\x10\x06\x12\x10\n" +
+	"\tKIND_PONG\x10\x06\x12\x18\n" +
+	"\x14KIND_RELEASE_REQUEST\x10\n" +
+	"\x12\x10\n" +
+	"\fKIND_RELEASE\x10\v\x12\x10\n" +
 	"\fKIND_OPENING\x10\x0fB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
@@ -1556,7 +1677,7 @@ func file_internal_journal_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_journal_journal_proto_goTypes = []any{
 	(Kind)(0),                // 0: tyto.journal.Kind
 	(*ShardState)(nil),       // 1: tyto.journal.ShardState
@@ -1568,18 +1689,19 @@ var file_internal_journal_journal_proto_goTypes = []any{
 	(*LogRecord)(nil),        // 7: tyto.journal.LogRecord
 	(*Envelope)(nil),         // 8: tyto.journal.Envelope
 	(*Message)(nil),          // 9: tyto.journal.Message
-	(*StoreLatencies)(nil),   // 10: tyto.journal.StoreLatencies
-	(*SnapshotRequest)(nil),  // 11: tyto.journal.SnapshotRequest
-	(*SnapshotResponse)(nil), // 12: tyto.journal.SnapshotResponse
-	(*MergeCommand)(nil),     // 13: tyto.journal.MergeCommand
-	(*Row)(nil),              // 14: tyto.journal.Row
-	(*MergeRequest)(nil),     // 15: tyto.journal.MergeRequest
-	(*MergeResponse)(nil),    // 16: tyto.journal.MergeResponse
-	nil,                      // 17: tyto.journal.Message.BootIdsEntry
-	(*topology.Shard)(nil),   // 18: tyto.topology.Shard
+	(*ReadGrant)(nil),        // 10: tyto.journal.ReadGrant
+	(*StoreLatencies)(nil),   // 11: tyto.journal.StoreLatencies
+	(*SnapshotRequest)(nil),  // 12: tyto.journal.SnapshotRequest
+	(*SnapshotResponse)(nil), // 13: tyto.journal.SnapshotResponse
+	(*MergeCommand)(nil),     // 14: tyto.journal.MergeCommand
+	(*Row)(nil),              // 15: tyto.journal.Row
+	(*MergeRequest)(nil),     // 16: tyto.journal.MergeRequest
+	(*MergeResponse)(nil),    // 17: tyto.journal.MergeResponse
+	nil,                      // 18: tyto.journal.Message.BootIdsEntry
+	(*topology.Shard)(nil),   // 19: tyto.topology.Shard
 }
 var file_internal_journal_journal_proto_depIdxs = []int32{
-	18, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
+	19, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
 	3,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
 	3,  // 2: tyto.journal.ShardState.ancestor_origins:type_name -> tyto.journal.SplitOrigin
 	2,  // 3: tyto.journal.ShardState.term_gaps:type_name -> tyto.journal.TermGap
@@ -1590,18 +1712,19 @@ var file_internal_journal_journal_proto_depIdxs = []int32{
 	0,  // 8: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
 	4,  // 9: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
 	1,  // 10: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
-	10, // 11: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
-	17, // 12: tyto.journal.Message.boot_ids:type_name -> tyto.journal.Message.BootIdsEntry
-	1,  // 13: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	1,  // 14: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
-	14, // 15: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
-	13, // 16: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	18, // 17: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 11: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
+	10, // 12: tyto.journal.Message.read_grant:type_name -> tyto.journal.ReadGrant
+	18, // 13: tyto.journal.Message.boot_ids:type_name -> tyto.journal.Message.BootIdsEntry
+	1,  // 14: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
+	1,  // 15: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	15, // 16: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	14, // 17: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	19, // 18: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }
@@ -1615,7 +1738,7 @@ func file_internal_journal_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journal_proto_rawDesc), len(file_internal_journal_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,7 @@ type leadership struct {
 	recentCommit, earlierCommit uint64
 
 	proposals proposalQueue
+	roster    roster
 	// suspension is the transfer or split in progress, or nil.
 	suspension *suspension
 	// readEpoch changes whenever reads are suspended.
@@ -60,6 +61,7 @@ type appendTime struct {
 }
 
 type follower struct {
+	rosterMember
 	acknowledgedRound clock.Instant
 	isStalled         bool
 	latencies         *StoreLatencies // May be nil.
@@ -89,6 +91,7 @@ func (g *group) startLeadership() {
 func (g *group) endLeadership() {
 	l := g.leadership
 	g.leadership = nil
+	g.wakeForRelease()
 	g.election.lastContact, g.election.lastHeard = g.store.now, g.store.now
 	g.postponeElection()
 	g.publishLease()
@@ -176,6 +179,7 @@ func (g *group) tickLeader() {
 		}
 	}
 	g.removeAbandonedLearner()
+	g.tickRoster()
 	g.sendRound()
 	if hasLostEntries {
 		// The library never lowers a follower's match index within a term.
@@ -203,6 +207,7 @@ func (g *group) sendRound() {
 	l := g.leadership
 	l.sentRound, l.isRoundRequested = max(g.store.now, l.sentRound+1), false
 	l.maxRoundLead = max(l.maxRoundLead, l.sentRound.Sub(g.store.now))
+	g.grantReadLeases()
 	g.stepLocal(raftpb.MsgBeat)
 	g.processReady(nil)
 	g.confirmRounds()
@@ -229,6 +234,7 @@ func (g *group) acceptFollowerResponse(from topology.StoreID, response *Message)
 	case response.isRaft(raftpb.MsgHeartbeatResp):
 		f.acknowledgedRound, f.isStalled = max(f.acknowledgedRound, clock.Instant(response.Round)), response.IsStalled
 		f.latencies = response.Latencies
+		g.noteLeaseRequest(&f.rosterMember, response)
 		if response.IsUnverified {
 			g.sendVerification(from)
 		}
@@ -237,7 +243,8 @@ func (g *group) acceptFollowerResponse(from topology.StoreID, response *Message)
 		f.hasLostEntries = response.Index <= g.getProgress()[from].Match
 		return !f.hasLostEntries // The library would repeat the same append without a pause.
 	case response.isRaft(raftpb.MsgAppResp):
-		f.hasLostEntries = false
+		f.hasLostEntries, f.receivedIndex = false, max(f.receivedIndex, response.Index)
+		g.wakeForRelease()
 	}
 	return true
 }
@@ -247,7 +254,8 @@ func (g *group) sendVerification(to topology.StoreID) {
 	match := g.getProgress()[to].Match
 	if term, err := (raftStorage{g}).Term(match); err == nil {
 		g.store.send(to, &Message{
-			ShardId: g.id, RaftType: int32(raftpb.MsgApp), Term: g.log.term, Index: match, LogTerm: term, Commit: g.log.commit,
+			ShardId: g.id, RaftType: int32(raftpb.MsgApp), Term: g.log.term, Index: match, LogTerm: term,
+			Commit: g.getAnnouncedCommit(to, g.log.commit),
 		})
 	}
 }
@@ -259,6 +267,7 @@ func (g *group) confirmRounds() {
 		return
 	}
 	l.confirmedRound = confirmed
+	l.qualifyLeaseRequests()
 	l.quorumDeadline = max(l.quorumDeadline, g.getLeasesEnd())
 	g.publishLease()
 	if l.isRoundRequested && confirmed == l.sentRound {

@@ -126,7 +126,8 @@ func (g *group) planReplacement(oldStore, newStore topology.StoreID) (changes []
 		addChange(raftpb.ConfChangeAddLearnerNode, newStore)
 	case learners[0] != newStore:
 		addChange(raftpb.ConfChangeRemoveNode, learners[0])
-	case slices.ContainsFunc(g.listFollowers(), func(f FollowerStatus) bool { return f.Store == newStore && f.IsCaughtUp }):
+	case slices.ContainsFunc(g.listFollowers(), func(f FollowerStatus) bool { return f.Store == newStore && f.IsCaughtUp }) &&
+		g.endReadLease(oldStore):
 		addChange(raftpb.ConfChangeAddNode, newStore)
 		if oldStore != 0 {
 			addChange(raftpb.ConfChangeRemoveNode, oldStore)

@@ -8,7 +8,7 @@ import (
 type metrics struct {
 	commands, entries, messages, envelopes prometheus.Counter
 	logBytes, elections, snapshots         prometheus.Counter
-	splits, merges                         prometheus.Counter
+	splits, merges, waitingReads           prometheus.Counter
 	syncSeconds                            prometheus.Histogram
 	roundTripSeconds, divergedReplicas     prometheus.Gauge
 	unverifiedAgeSeconds                   prometheus.Gauge
@@ -33,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")
 	m.splits = newCounter("applied_splits", "Splits applied by a local replica.")
 	m.merges = newCounter("applied_merges", "Merges applied by a local replica.")
+	m.waitingReads = newCounter("waiting_reads", "Reads on a follower that waited for an entry to be applied.")
 	m.syncSeconds = factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "tyto_journal_log_sync_seconds",
 		Help:    "Duration of a group commit's write and fsync.",

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -75,24 +76,56 @@ func (r *Replica) TryRead(read func(view ReadView) error) error {
 	return r.runRead(current, ReadLease, read)
 }
 
+// ReadAsFollower is Read under a follower's read lease (I15). The view is current only for the keys with
+// keyHashes, which may include AllKeys. It waits for their received writes to be released, for at most
+// maxWait, and then returns *NotLeaderError as it does without a lease.
+func (r *Replica) ReadAsFollower(keyHashes []uint64, maxWait time.Duration, read func(view ReadView) error) error {
+	lease, config := r.readLease.Load(), &r.group.store.config
+	if lease == nil {
+		return r.newNotLeaderError()
+	}
+	// A grant stores its floor before its start, so this order never pairs a start with an older floor.
+	view := ReadView{Term: lease.term, LeaseStart: clock.Instant(lease.start.Load())}
+	view.LeaseExpiry = view.LeaseStart.Add(clock.Shorten(config.Timing.LeaseDuration))
+	required := lease.getRequiredIndex(keyHashes)
+	if config.Clock.Now() >= view.LeaseExpiry && !failpoint.IsEnabled("read-after-read-lease") ||
+		required > lease.appliedIndex.Load() && !r.waitForApply(lease, required, maxWait) {
+		return r.newNotLeaderError()
+	}
+	// In a later term, the replica may apply entries that are not released.
+	return r.readState(view, read, func() bool { return r.readLease.Load() == lease })
+}
+
+func (r *Replica) newNotLeaderError() error {
+	return &NotLeaderError{Leader: r.lease.Load().leaderHint}
+}
+
 func (r *Replica) isProven(current *lease, mode ReadMode) bool {
 	return current.isReadable && (mode == ReadQuorum || r.group.store.config.Clock.Now() < current.expiry || failpoint.IsEnabled("read-after-leader-lease"))
 }
 
 func (r *Replica) runRead(before *lease, mode ReadMode, read func(view ReadView) error) error {
+	view := ReadView{Term: before.term, Mode: mode, LeaseStart: before.start, LeaseExpiry: before.expiry}
+	// A replica that was deposed meanwhile may have applied entries that the new leader has not, and a
+	// lease granted by read may have missed a RevokeLeases.
+	return r.readState(view, read, func() bool {
+		after := r.lease.Load()
+		return after.term == before.term && after.readEpoch == before.readEpoch && r.isProven(after, mode)
+	})
+}
+
+// readState calls read, and returns its result only if isStillProven afterwards.
+func (r *Replica) readState(view ReadView, read func(view ReadView) error, isStillProven func() bool) error {
 	store := r.group.store
 	if !store.db.acquire() {
 		return &NotLeaderError{}
 	}
 	defer store.db.release()
 	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.load}
-	reader.keyBuffer = reader.initialBuffer[:0]
-	err := read(ReadView{Reader: reader, Term: before.term, Mode: mode, LeaseStart: before.start, LeaseExpiry: before.expiry})
-	// A replica that was deposed meanwhile may have applied entries that the new leader has not, and a
-	// lease granted by read may have missed a RevokeLeases.
-	after := r.lease.Load()
-	if after.term != before.term || after.readEpoch != before.readEpoch || !r.isProven(after, mode) || store.ctx.Err() != nil {
-		return &NotLeaderError{Leader: after.leaderHint}
+	reader.keyBuffer, view.Reader = reader.initialBuffer[:0], reader
+	err := read(view)
+	if !isStillProven() || store.ctx.Err() != nil {
+		return r.newNotLeaderError()
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package journal
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/topology"
@@ -17,6 +18,10 @@ type Replica struct {
 	machine StateMachine
 	shard   atomic.Pointer[topology.Shard]
 	lease   atomic.Pointer[lease]
+	// readLease is nil unless the replica is a follower with one.
+	readLease       atomic.Pointer[readLease]
+	roster          atomic.Pointer[[]topology.NodeID]
+	sharedReadCount atomic.Uint64
 	// sizeBytes is 0 until the first estimate.
 	sizeBytes atomic.Uint64
 	load      loadMeter
@@ -26,6 +31,7 @@ func newReplica(g *group, shard *topology.Shard) *Replica {
 	r := &Replica{group: g}
 	r.shard.Store(shard)
 	r.lease.Store(&lease{replaced: make(chan struct{})})
+	r.setRoster(nil)
 	return r
 }
 
@@ -38,6 +44,19 @@ func (r *Replica) Shard() *topology.Shard { return r.shard.Load() }
 // LeaderTerm returns the term in which the replica leads, or 0. It takes no lock.
 func (r *Replica) LeaderTerm() uint64 { return r.lease.Load().term }
 
+// GetRoster returns the nodes that probably answer shared reads, or nothing if only the leader does. The
+// result must not be modified. It takes no lock.
+func (r *Replica) GetRoster() []topology.NodeID { return *r.roster.Load() }
+
+func (r *Replica) setRoster(nodes []topology.NodeID) {
+	if current := r.roster.Load(); current == nil || !slices.Equal(*current, nodes) {
+		r.roster.Store(new(nodes))
+	}
+}
+
+// CountSharedRead records a read on the leader that a follower could have answered.
+func (r *Replica) CountSharedRead() { r.sharedReadCount.Add(1) }
+
 func (g *group) closeReplica() {
 	if g.replica == nil {
 		return
@@ -46,6 +65,7 @@ func (g *group) closeReplica() {
 		g.leadership.proposals.failQueued(&NotLeaderError{Leader: g.getLeaderHint()})
 	}
 	g.replica.replaceLease(leaseState{leaderHint: g.getLeaderHint()})
+	g.dropReadLease()
 	g.replica = nil
 	g.signalChange()
 }

@@ -63,14 +63,15 @@ type Store struct {
 	// removedFloors keeps the recovery floor of each replica removed since the start, for its splits.
 	removedFloors map[topology.ShardID]position
 	// tombstones has the generation of each tombstone in the database.
-	tombstones        map[topology.ShardID]uint64
-	logQueue          logQueue
-	outbox            outbox
-	lastTick          clock.Instant
-	isDiskStalled     bool
-	latencyMeter      latencyMeter
-	stallMeter        stallMeter
-	outgoingSnapshots int
+	tombstones         map[topology.ShardID]uint64
+	logQueue           logQueue
+	outbox             outbox
+	lastTick           clock.Instant
+	isDiskStalled      bool
+	declinesReadLeases bool
+	latencyMeter       latencyMeter
+	stallMeter         stallMeter
+	outgoingSnapshots  int
 }
 
 // Open opens or creates the store. Its replicas stay passive for Timing.RecoveryWait.

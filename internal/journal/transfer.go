@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -32,19 +33,25 @@ func (r *Replica) suspend(ctx context.Context, check func() error) (term uint64,
 		term, l.suspension = l.term, &suspension{}
 		l.readEpoch++
 		g.publishLease()
+		if g.hasReadLease(0) {
+			g.sendRound() // It has no grants.
+		}
 		return true, nil
 	})
 	if err != nil {
 		return 0, err
 	}
-	if err = r.machine.RevokeLeases(ctx); err != nil {
+	if err = r.machine.RevokeLeases(ctx); err == nil {
+		err = r.waitAsLeader(ctx, term, func(l *leadership) (bool, error) {
+			l.suspension.areLeasesRevoked = !g.hasReadLease(0) || failpoint.IsEnabled("hand-over-with-read-leases")
+			return l.suspension.areLeasesRevoked, nil
+		})
+	}
+	if err != nil {
 		r.resume(term)
 		return 0, fmt.Errorf("revoke the leases of shard %d: %w", g.id, err)
 	}
-	return term, r.updateLeader(term, func(l *leadership) error {
-		l.suspension.areLeasesRevoked = true
-		return nil
-	})
+	return term, nil
 }
 
 func (r *Replica) resume(term uint64) {

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// lazyApplyBytes is how much a follower lets accumulate between ticks. Nobody waits for a follower's
-// state, and larger batches cost fewer wake-ups and commits.
+// lazyApplyBytes is how much a follower lets accumulate between ticks. Unless a read waits for them,
+// larger batches cost fewer wake-ups and commits.
 const lazyApplyBytes = 64 << 10
 
 // worker does all the I/O on one group's state, on one goroutine: it applies entries, installs
@@ -89,8 +89,7 @@ func (w *worker) run() error {
 		case <-store.ctx.Done():
 		}
 		isRunning := store.update(func() {
-			entries, incoming, rebuild, removalGeneration = g.applyQueue, g.incoming, g.rebuild, g.removalGeneration
-			g.applyQueue, g.applyQueueBytes = nil, 0
+			entries, incoming, rebuild, removalGeneration = g.takeReleasedEntries(), g.incoming, g.rebuild, g.removalGeneration
 		})
 		if !isRunning {
 			return nil
@@ -140,9 +139,19 @@ func (g *group) enqueueApply(entries []*raftpb.Entry) {
 		// Stores the commit index. A restart must not return to a membership that has lost its majority.
 		g.enqueueRecord(nil, false)
 	}
-	if changesShard || g.leadership != nil || g.applyQueueBytes >= lazyApplyBytes {
-		signal(g.wake)
+	if changesShard || g.leadership != nil || g.applyQueueBytes >= lazyApplyBytes || g.isReadWaiting() {
+		g.wakeForRelease()
 	}
+}
+
+func (g *group) takeReleasedEntries() []*raftpb.Entry {
+	count := g.countReleasedEntries()
+	entries := g.applyQueue[:count:count]
+	g.applyQueue = append([]*raftpb.Entry(nil), g.applyQueue[count:]...)
+	for _, entry := range entries {
+		g.applyQueueBytes -= len(entry.Data)
+	}
+	return entries
 }
 
 // holdsCommands is false for an entry that changes the shard's range or members.
@@ -248,6 +257,9 @@ func (g *group) noteApplied(state *ShardState, entries []*raftpb.Entry) {
 	if g.state = state; g.node == nil {
 		return
 	}
+	if lease := g.getReadLease(); lease != nil {
+		lease.appliedIndex.Store(state.AppliedIndex)
+	}
 	_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 	g.processReady(nil)
 	if g.leadership != nil && !holdsCommands(entries[0]) {
@@ -256,6 +268,7 @@ func (g *group) noteApplied(state *ShardState, entries []*raftpb.Entry) {
 	if g.leadership != nil {
 		g.publishLease()
 		g.proposeQueued()
+		g.announceReleases()
 	}
 }
 

@@ -92,6 +92,13 @@ func (c *Client) read(ctx context.Context, request *ReadRequest) (response *Read
 		return nil, errShardOutage
 	}
 	read, needsQuorum := arrival{time: c.leases.clock.Now()}, false
+	if request.Query == Query_QUERY_OBJECT_PAGE {
+		targets := c.lookups.findTargets(request.Key)
+		if response = targets.readAtFollower(ctx, request, &read); response != nil {
+			return response, response.Status.toError()
+		}
+		defer func() { targets.observeRoster(response.GetProof().GetRoster()) }()
+	}
 	err = c.callLeader(ctx, request.Key, func(ctx context.Context, leader *routing.Leader) (err error) {
 		sendTime := c.leases.clock.Now()
 		if request.NeedsQuorum = needsQuorum || c.leases.needsQuorum(leader.Node, sendTime); !request.NeedsQuorum {

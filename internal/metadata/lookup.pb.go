@@ -33,9 +33,10 @@ type LookupRequest struct {
 	Session *coherence.SessionState `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
 	Items   []*LookupItem           `protobuf:"bytes,4,rep,name=items,proto3" json:"items,omitempty"`
 	// The gateway cannot verify a lease of this node.
-	NeedsQuorum   bool `protobuf:"varint,5,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsQuorum    bool `protobuf:"varint,5,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
+	AllowsFollower bool `protobuf:"varint,6,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -103,16 +104,28 @@ func (x *LookupRequest) GetNeedsQuorum() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
+	}
+	return false
+}
+
 type LookupItem struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	BucketId         uint64                 `protobuf:"fixed64,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	BucketGeneration uint64                 `protobuf:"varint,2,opt,name=bucket_generation,json=bucketGeneration,proto3" json:"bucket_generation,omitempty"`
 	Key              string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// The stamp of the gateway's cached record, if it has one.
-	StampEpoch    uint64 `protobuf:"fixed64,4,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
-	StampTime     uint64 `protobuf:"fixed64,5,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
-	NeedsLease    bool   `protobuf:"varint,6,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
-	NeedsBody     bool   `protobuf:"varint,7,opt,name=needs_body,json=needsBody,proto3" json:"needs_body,omitempty"`
+	StampEpoch uint64 `protobuf:"fixed64,4,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
+	StampTime  uint64 `protobuf:"fixed64,5,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
+	NeedsLease bool   `protobuf:"varint,6,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
+	NeedsBody  bool   `protobuf:"varint,7,opt,name=needs_body,json=needsBody,proto3" json:"needs_body,omitempty"`
+	// If range_length is not 0, the gateway will read these bytes. A negative start counts from the end.
+	RangeStart  int64 `protobuf:"zigzag64,8,opt,name=range_start,json=rangeStart,proto3" json:"range_start,omitempty"`
+	RangeLength int64 `protobuf:"varint,9,opt,name=range_length,json=rangeLength,proto3" json:"range_length,omitempty"`
+	// The version hint of the gateway's cached record, whose bytes it needs no more.
+	CachedVersion uint64 `protobuf:"fixed64,10,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +207,27 @@ func (x *LookupItem) GetNeedsBody() bool {
 		return x.NeedsBody
 	}
 	return false
+}
+
+func (x *LookupItem) GetRangeStart() int64 {
+	if x != nil {
+		return x.RangeStart
+	}
+	return 0
+}
+
+func (x *LookupItem) GetRangeLength() int64 {
+	if x != nil {
+		return x.RangeLength
+	}
+	return 0
+}
+
+func (x *LookupItem) GetCachedVersion() uint64 {
+	if x != nil {
+		return x.CachedVersion
+	}
+	return 0
 }
 
 type LookupResponse struct {
@@ -291,7 +325,10 @@ type LookupResult struct {
 	Record   []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	IsLeased bool   `protobuf:"varint,3,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
 	// The unverified bytes of the object, if the leader has them.
-	Body          []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	Body []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// The verified block that holds the whole range, if there is one and the server could read it.
+	Block         []byte `protobuf:"bytes,5,opt,name=block,proto3" json:"block,omitempty"`
+	BlockIndex    int64  `protobuf:"varint,6,opt,name=block_index,json=blockIndex,proto3" json:"block_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +389,20 @@ func (x *LookupResult) GetBody() []byte {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *LookupResult) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *LookupResult) GetBlockIndex() int64 {
+	if x != nil {
+		return x.BlockIndex
+	}
+	return 0
 }
 
 type InvalidateRequest struct {
@@ -463,13 +514,14 @@ var File_internal_metadata_lookup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a'internal/metadata/routing/routing.proto\"\xd3\x01\n" +
+	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a'internal/metadata/routing/routing.proto\"\xfc\x01\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\troute_key\x18\x02 \x01(\fR\brouteKey\x126\n" +
 	"\asession\x18\x03 \x01(\v2\x1c.tyto.coherence.SessionStateR\asession\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.tyto.metadata.LookupItemR\x05items\x12!\n" +
-	"\fneeds_quorum\x18\x05 \x01(\bR\vneedsQuorum\"\xe8\x01\n" +
+	"\fneeds_quorum\x18\x05 \x01(\bR\vneedsQuorum\x12'\n" +
+	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollower\"\xd3\x02\n" +
 	"\n" +
 	"LookupItem\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12+\n" +
@@ -482,7 +534,12 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\vneeds_lease\x18\x06 \x01(\bR\n" +
 	"needsLease\x12\x1d\n" +
 	"\n" +
-	"needs_body\x18\a \x01(\bR\tneedsBody\"\xa2\x02\n" +
+	"needs_body\x18\a \x01(\bR\tneedsBody\x12\x1f\n" +
+	"\vrange_start\x18\b \x01(\x12R\n" +
+	"rangeStart\x12!\n" +
+	"\frange_length\x18\t \x01(\x03R\vrangeLength\x12%\n" +
+	"\x0ecached_version\x18\n" +
+	" \x01(\x06R\rcachedVersion\"\xa2\x02\n" +
 	"\x0eLookupResponse\x12/\n" +
 	"\x04hint\x18\x01 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x125\n" +
 	"\aresults\x18\x02 \x03(\v2\x1b.tyto.metadata.LookupResultR\aresults\x12\x1f\n" +
@@ -491,12 +548,15 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\n" +
 	"stamp_time\x18\x04 \x01(\x06R\tstampTime\x127\n" +
 	"\asession\x18\x05 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\asession\x12/\n" +
-	"\x05proof\x18\x06 \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"\x86\x01\n" +
+	"\x05proof\x18\x06 \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"\xbd\x01\n" +
 	"\fLookupResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1b\n" +
 	"\tis_leased\x18\x03 \x01(\bR\bisLeased\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\"e\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12\x14\n" +
+	"\x05block\x18\x05 \x01(\fR\x05block\x12\x1f\n" +
+	"\vblock_index\x18\x06 \x01(\x03R\n" +
+	"blockIndex\"e\n" +
 	"\x11InvalidateRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x125\n" +
 	"\x06update\x18\x02 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\x06update\":\n" +

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tyto-store/tyto/internal/blockcache"
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
@@ -69,15 +70,21 @@ func (c *lookupClient) getHolder(shard topology.ShardID) *coherence.Holder {
 
 // GetObject returns the current version of key, which is shared and must not be modified. Under a key
 // lease it waits only for a clock probe, which it shares with other reads.
-func (c *Client) GetObject(ctx context.Context, bucketName, key string) (object *Object, err error) {
+func (c *Client) GetObject(ctx context.Context, bucketName, key string) (*Object, error) {
+	return c.GetObjectForRange(ctx, bucketName, key, coherence.Range{})
+}
+
+// GetObjectForRange is GetObject for a caller that will read byteRange. If that lies in one block, the block
+// may arrive with the record, and is then in the block cache.
+func (c *Client) GetObjectForRange(ctx context.Context, bucketName, key string, byteRange coherence.Range) (object *Object, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *Bucket) (err error) {
-		object, err = c.lookups.getObject(ctx, coherence.Key{BucketID: bucket.Id, BucketGeneration: bucket.Generation, Name: key})
+		object, err = c.lookups.getObject(ctx, coherence.Key{BucketID: bucket.Id, BucketGeneration: bucket.Generation, Name: key}, byteRange)
 		return err
 	})
 	return object, err
 }
 
-func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Object, error) {
+func (c *lookupClient) getObject(ctx context.Context, key coherence.Key, byteRange coherence.Range) (*Object, error) {
 	hash := coherence.HashKey(key.BucketID, key.Name)
 	leases := c.client.leases
 	entry, now := c.records.Find(hash, key), leases.clock.Now()
@@ -86,7 +93,7 @@ func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Objec
 		entry.CountRead()
 		if isValid, isRenewalDue := entry.Lease.Check(now); isValid {
 			if isRenewalDue {
-				lane := c.findLane(key)
+				lane := c.findKeyTargets(key).leaderLane
 				lane.perform(lane.queue.AddRenewal(now))
 			}
 			if expiry := entry.Lease.GetExpiry(); leases.confirmTime(&read) < expiry {
@@ -95,12 +102,14 @@ func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Objec
 			}
 		}
 	}
-	lane := c.findLane(key)
+	validation := recordValidation{Key: key, Hash: hash, Cached: entry, Range: byteRange}
+	lane := c.findLane(&validation, now)
 	if lane.leader.Route.IsRefusingCalls() {
 		return nil, errShardOutage
 	}
 	c.validationCount.Inc()
-	for validation := (recordValidation{Key: key, Hash: hash, Cached: entry}); ; lane = c.findLane(key) {
+	// A second attempt goes to the leader.
+	for ; ; lane = c.findKeyTargets(key).leaderLane {
 		object, err := lane.validate(ctx, validation, &read, now)
 		switch {
 		case errors.Is(err, errLeaseUnverified):
@@ -110,15 +119,25 @@ func (c *lookupClient) getObject(ctx context.Context, key coherence.Key) (*Objec
 		case c.client.router.IsClosed():
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, routing.ErrClosed)
 		case ctx.Err() != nil:
-			return nil, fmt.Errorf("%w: node %d: %w: %w", ErrUnavailable, lane.leader.Node, err, ctx.Err())
+			return nil, fmt.Errorf("%w: node %d: %w: %w", ErrUnavailable, lane.node, err, ctx.Err())
 		}
 		now = leases.clock.Now()
 	}
 }
 
-// findLane returns the lane to the presumed leader of key.
-func (c *lookupClient) findLane(key coherence.Key) *lookupLane {
+// findLane returns the lane for the first attempt of validation.
+func (c *lookupClient) findLane(validation *recordValidation, now clock.Instant) *lookupLane {
+	targets := c.findKeyTargets(validation.Key)
+	switch {
+	case validation.Cached.IsHot(now):
+		return targets.chooseLane(c.gatewayID, now) // One node in each zone could not answer all gateways.
+	case c.usesLeases && validation.Cached.NeedsLease():
+		return targets.leaderLane
+	}
+	return targets.chooseLane(validation.Hash, now)
+}
+
+func (c *lookupClient) findKeyTargets(key coherence.Key) *readTargets {
 	var buffer [256]byte
-	leader := c.client.router.Find(keys.AppendObject(buffer[:0], key.BucketID, key.Name))
-	return leader.GetAttachment(func() any { return &lookupLane{lookupClient: c, leader: leader} }).(*lookupLane)
+	return c.findTargets(keys.AppendObject(buffer[:0], key.BucketID, key.Name))
 }

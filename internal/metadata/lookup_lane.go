@@ -11,6 +11,7 @@ import (
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // A failed request stays in flight for a backoff before its reads try again. Retries join ordinary
@@ -26,23 +27,31 @@ type (
 	recordBatch      = coherence.Batch[*Object]
 )
 
-// lookupLane sends validations to one presumed leader. It has no goroutine: a reader sends the first
+// lookupLane sends validations to one replica of a shard. It has no goroutine: a reader sends the first
 // request, and the callback of each reply sends the next.
 type lookupLane struct {
-	*lookupClient
-	leader *routing.Leader
-	queue  coherence.Queue[*Object]
+	*readTargets
+	node  topology.NodeID
+	queue coherence.Queue[*Object]
 	// failureCount counts the requests that have failed since the last success.
 	failureCount atomic.Int64
+	// avoidedUntil is a clock.Instant.
+	avoidedUntil atomic.Int64
 }
+
+func (l *lookupLane) isLeader() bool { return l == l.leaderLane }
+
+func (l *lookupLane) avoid(now clock.Instant) { l.avoidedUntil.Store(int64(now.Add(avoidancePeriod))) }
 
 func (l *lookupLane) validate(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*Object, error) {
 	// Each read counts against the route's limit in an outage. Only its batch reports success.
-	l.leader.Route.BeginCall()
-	defer l.leader.Route.EndCall(false)
+	if l.isLeader() {
+		l.leader.Route.BeginCall()
+		defer l.leader.Route.EndCall(false)
+	}
 	batch, index, action := l.queue.Add(validation, now)
 	l.perform(action)
-	l.client.leases.prepare(read, l.leader.Node)
+	l.client.leases.prepare(read, l.node)
 	select {
 	case <-batch.Done:
 	case <-l.leader.Replaced():
@@ -73,8 +82,12 @@ func (l *lookupLane) send(batch *recordBatch) {
 	route := l.leader.Route
 	request := l.buildRequest(batch)
 	shard := request.ShardId
-	route.BeginCall()
-	lookupMethod.Go(l.client.transport, l.leader.GetAddress(), request, routing.AttemptTimeout, func(response *LookupResponse, err error) {
+	timeout := followerTimeout
+	if l.isLeader() {
+		timeout = routing.AttemptTimeout
+		route.BeginCall()
+	}
+	lookupMethod.Go(l.client.transport, l.client.view.GetAddress(l.node), request, timeout, func(response *LookupResponse, err error) {
 		now := l.client.leases.clock.Now()
 		switch {
 		case err != nil:
@@ -86,13 +99,20 @@ func (l *lookupLane) send(batch *recordBatch) {
 		default:
 			l.applyResponse(batch, response, shard, now)
 			l.failureCount.Store(0)
-			route.EndCall(true)
+			if l.isLeader() {
+				route.EndCall(true)
+			}
 			l.finish(batch, now)
 			return
 		}
 		err = fmt.Errorf("%w: shard %d: %w", errLookupFailed, shard, err)
 		for index := range batch.Validations {
 			batch.Validations[index].Err = err
+		}
+		if !l.isLeader() {
+			l.avoid(now)
+			l.finish(batch, now)
+			return
 		}
 		backoff := minLookupBackoff + time.Duration(l.failureCount.Add(1)-1)*lookupBackoffStep
 		time.AfterFunc(min(backoff, maxLookupBackoff), func() {
@@ -111,16 +131,24 @@ func (l *lookupLane) finish(batch *recordBatch, now clock.Instant) {
 func (l *lookupLane) buildRequest(batch *recordBatch) *LookupRequest {
 	route := l.leader.Route
 	request := &LookupRequest{ShardId: route.Shard().Id, RouteKey: route.Span.Start, Items: make([]*LookupItem, len(batch.Validations))}
-	request.NeedsQuorum = batch.NeedsQuorum || l.client.leases.needsQuorum(l.leader.Node, batch.SendTime)
-	if l.usesLeases {
+	request.AllowsFollower = !l.isLeader()
+	request.NeedsQuorum = l.isLeader() && (batch.NeedsQuorum || l.client.leases.needsQuorum(l.node, batch.SendTime))
+	if l.usesLeases && l.isLeader() {
 		request.Session = l.getHolder(request.ShardId).GetState()
 	}
+	// Bytes stay inside the zone if it has a replica.
+	needsBlocks := l.blocks != nil && l.node != l.client.view.SelfID() && experiment != "no-blocks" &&
+		(experiment != "" || !l.client.leases.isInOtherZone(l.node))
 	items := make([]LookupItem, len(batch.Validations))
 	for index := range items {
 		item, validation := &items[index], &batch.Validations[index]
 		request.Items[index] = item
 		item.BucketId, item.BucketGeneration, item.Key = validation.Key.BucketID, validation.Key.BucketGeneration, validation.Key.Name
+		if needsBlocks {
+			item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
+		}
 		if cached := validation.Cached; cached != nil {
+			item.CachedVersion = getVersionHint(cached.Record)
 			item.StampEpoch, item.StampTime = cached.Stamp.Epoch, uint64(cached.Stamp.Time)
 			item.NeedsLease = l.usesLeases && cached.NeedsLease()
 			item.NeedsBody = l.blocks != nil && cached.IsHot(batch.SendTime)
@@ -132,6 +160,7 @@ func (l *lookupLane) buildRequest(batch *recordBatch) *LookupRequest {
 func (l *lookupLane) applyResponse(batch *recordBatch, response *LookupResponse, shard uint64, now clock.Instant) {
 	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
 	batch.Lease = l.client.leases.convertProof(response.Proof, batch.SendTime)
+	l.observeRoster(response.Proof.GetRoster())
 	var granted []*coherence.Lease
 	for index, result := range response.Results {
 		validation := &batch.Validations[index]
@@ -151,6 +180,9 @@ func (l *lookupLane) applyResponse(batch *recordBatch, response *LookupResponse,
 		}
 		if result.IsLeased {
 			granted = append(granted, &validation.Result.Lease)
+		}
+		if len(result.Block) > 0 {
+			l.cacheBlock(validation.Result.Record, result)
 		}
 		if len(result.Body) > 0 {
 			l.cacheBody(validation.Result.Record, result.Body)

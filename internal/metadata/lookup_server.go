@@ -3,6 +3,8 @@ package metadata
 import (
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -18,6 +20,9 @@ import (
 // maxBlockingLookups bounds the requests that wait for storage or for a proof of leadership.
 const maxBlockingLookups = 8192
 
+// maxReleaseWait is how long a read on a follower waits for a write. The leader can answer with the previous version.
+const maxReleaseWait = 50 * time.Millisecond
+
 var lookupMethod = rpc.NewMethod[LookupRequest, LookupResponse](0x0380, rpc.ClassMetadata)
 
 // lookupServer validates cached records and grants key leases for the shards that the node leads.
@@ -26,19 +31,21 @@ type lookupServer struct {
 	grantsLeases  bool
 	bodies        bodyTable
 	records       recordTable
+	blocks        atomic.Pointer[BlockSource]
 	blockingSlots *semaphore.Weighted
 	ctx           context.Context
 	cancel        context.CancelFunc
 
-	requestCount, keyCount, storageReadCount, grantCount prometheus.Counter
+	requestCount, keyCount, followerKeyCount, storageReadCount, grantCount prometheus.Counter
 }
 
 // lookup is one request in progress.
 type lookup struct {
 	*lookupServer
-	peer      rpc.Peer
-	request   *LookupRequest
-	state     *shardState
+	peer    rpc.Peer
+	request *LookupRequest
+	state   *shardState
+	// term is nil on a follower.
 	term      *leaderTerm
 	questions []coherence.Question
 	// stamp was taken before the request's first read from records or from storage.
@@ -56,6 +63,7 @@ func newLookupServer(server *Server, config ServerConfig) *lookupServer {
 		blockingSlots:    semaphore.NewWeighted(maxBlockingLookups),
 		requestCount:     newCoherenceCounter(config.Registerer, "requests_total", "Validation and renewal messages that this node received."),
 		keyCount:         newCoherenceCounter(config.Registerer, "validated_keys_total", "Keys in those messages."),
+		followerKeyCount: newCoherenceCounter(config.Registerer, "follower_keys_total", "Keys that this node was asked for as a follower."),
 		storageReadCount: newCoherenceCounter(config.Registerer, "storage_reads_total", "Validated keys that this node read from storage."),
 		grantCount:       newCoherenceCounter(config.Registerer, "grants_total", "Key leases that this node granted."),
 	}
@@ -80,31 +88,61 @@ func (s *lookupServer) serve(peer rpc.Peer, request *LookupRequest, reply func(*
 	s.keyCount.Add(float64(len(request.Items)))
 	call := &lookup{lookupServer: s, peer: peer, request: request, state: s.server.findShard(request.RouteKey)}
 	call.mode, call.proof.Arrival = s.server.getReadMode(request.NeedsQuorum), s.server.clockSource.TakeReading()
-	if call.state != nil && call.state.replica.ShardID() == request.ShardId {
-		call.term = s.server.gate.findTerm(call.state.replica)
-	}
-	if call.term == nil {
+	if call.state == nil || call.state.replica.ShardID() != request.ShardId {
 		reply(call.finish(&journal.NotLeaderError{}))
 		return
 	}
-	if call.validate() && call.mode == journal.ReadLease {
-		if err := call.state.replica.TryRead(call.read); !errors.Is(err, journal.ErrWouldBlock) {
-			reply(call.finish(err))
-			return
-		}
+	call.prepareItems()
+	if call.term = s.server.gate.findTerm(call.state.replica); call.term == nil {
+		call.finishBlocking(reply, call.readAsFollower)
+		return
 	}
-	if !s.blockingSlots.TryAcquire(1) {
+	if len(request.Items) > 0 {
+		call.state.replica.CountSharedRead()
+	}
+	err := journal.ErrWouldBlock
+	if call.validate() && call.mode == journal.ReadLease {
+		err = call.state.replica.TryRead(call.read)
+	}
+	switch {
+	case errors.Is(err, journal.ErrWouldBlock):
+		call.finishBlocking(reply, call.readBlocking)
+	case err == nil && len(call.attachCachedBlocks()) > 0:
+		call.finishBlocking(reply, call.readBlocking)
+	default:
+		reply(call.finish(err))
+	}
+}
+
+// finishBlocking runs read, fetches the missing blocks and replies, on another goroutine.
+func (l *lookup) finishBlocking(reply func(*LookupResponse, error), read func() error) {
+	if !l.blockingSlots.TryAcquire(1) {
 		reply(nil, rpc.ErrOverloaded)
 		return
 	}
 	go func() {
-		defer s.blockingSlots.Release(1)
-		reply(call.finish(call.readBlocking()))
+		defer l.blockingSlots.Release(1)
+		response, err := l.finish(read())
+		if len(response.GetResults()) > 0 {
+			l.runFetches(l.attachCachedBlocks())
+		}
+		reply(response, err)
 	}()
 }
 
-// validate reports whether the request needs no read from storage.
-func (l *lookup) validate() bool {
+func (l *lookup) readAsFollower() error {
+	if !l.request.AllowsFollower {
+		return &journal.NotLeaderError{}
+	}
+	hashes := make([]uint64, len(l.questions))
+	for index := range hashes {
+		hashes[index] = l.questions[index].Hash
+	}
+	l.followerKeyCount.Add(float64(len(hashes)))
+	return l.state.replica.ReadAsFollower(hashes, maxReleaseWait, l.read)
+}
+
+func (l *lookup) prepareItems() {
 	l.questions = make([]coherence.Question, len(l.request.Items))
 	l.results = make([]LookupResult, len(l.request.Items))
 	for index, item := range l.request.Items {
@@ -114,6 +152,10 @@ func (l *lookup) validate() bool {
 			IsLeaseRequested: item.NeedsLease,
 		}
 	}
+}
+
+// validate reports whether the request needs no read from storage.
+func (l *lookup) validate() bool {
 	if l.term.Validate(l.questions) {
 		return true
 	}
@@ -153,11 +195,11 @@ func (l *lookup) readBlocking() error {
 
 // read fetches the records whose cached copies are not known to be current.
 func (l *lookup) read(view journal.ReadView) error {
-	if view.Term != l.term.Term() {
+	if l.term != nil && view.Term != l.term.Term() {
 		return &journal.NotLeaderError{}
 	}
 	l.leaseExpiry = view.LeaseExpiry
-	l.proof.describeLease(view)
+	l.proof.describeLease(l.state.replica, view)
 	var key []byte
 	for index, item := range l.request.Items {
 		// A current stamp also shows that the key is in the range, because a split ends all stamps.
@@ -197,7 +239,7 @@ func (l *lookup) finish(err error) (*LookupResponse, error) {
 		return nil, err
 	}
 	response := &LookupResponse{Results: make([]*LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time), Proof: &l.proof}
-	if l.grantsLeases && l.request.Session != nil {
+	if l.term != nil && l.grantsLeases && l.request.Session != nil {
 		var evictions []coherence.Invalidation
 		if response.Session, evictions = l.term.Renew(l.peer.Address, l.request.Session, l.questions, l.leaseExpiry); len(evictions) > 0 {
 			l.term.sendInvalidations(evictions)
@@ -211,7 +253,7 @@ func (l *lookup) finish(err error) (*LookupResponse, error) {
 			l.grantCount.Inc()
 		}
 		// Only here is a read from storage known to be proven.
-		if question := &l.questions[index]; !question.IsCurrent && len(result.Record) > 0 {
+		if question := &l.questions[index]; l.term != nil && !question.IsCurrent && len(result.Record) > 0 {
 			l.records.add(question.Hash, item, result.Record, l.stamp)
 		}
 		if item.NeedsBody && len(result.Record) > 0 {

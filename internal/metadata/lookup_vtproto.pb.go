@@ -30,6 +30,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r := new(LookupRequest)
 	r.ShardId = m.ShardId
 	r.NeedsQuorum = m.NeedsQuorum
+	r.AllowsFollower = m.AllowsFollower
 	if rhs := m.RouteKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -74,6 +75,9 @@ func (m *LookupItem) CloneVT() *LookupItem {
 	r.StampTime = m.StampTime
 	r.NeedsLease = m.NeedsLease
 	r.NeedsBody = m.NeedsBody
+	r.RangeStart = m.RangeStart
+	r.RangeLength = m.RangeLength
+	r.CachedVersion = m.CachedVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -134,6 +138,7 @@ func (m *LookupResult) CloneVT() *LookupResult {
 	r := new(LookupResult)
 	r.Status = m.Status
 	r.IsLeased = m.IsLeased
+	r.BlockIndex = m.BlockIndex
 	if rhs := m.Record; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -143,6 +148,11 @@ func (m *LookupResult) CloneVT() *LookupResult {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Body = tmpBytes
+	}
+	if rhs := m.Block; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Block = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -248,6 +258,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.NeedsQuorum != that.NeedsQuorum {
 		return false
 	}
+	if this.AllowsFollower != that.AllowsFollower {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -283,6 +296,15 @@ func (this *LookupItem) EqualVT(that *LookupItem) bool {
 		return false
 	}
 	if this.NeedsBody != that.NeedsBody {
+		return false
+	}
+	if this.RangeStart != that.RangeStart {
+		return false
+	}
+	if this.RangeLength != that.RangeLength {
+		return false
+	}
+	if this.CachedVersion != that.CachedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -369,6 +391,12 @@ func (this *LookupResult) EqualVT(that *LookupResult) bool {
 		return false
 	}
 	if string(this.Body) != string(that.Body) {
+		return false
+	}
+	if string(this.Block) != string(that.Block) {
+		return false
+	}
+	if this.BlockIndex != that.BlockIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -461,6 +489,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsFollower {
+		i--
+		if m.AllowsFollower {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.NeedsQuorum {
 		i--
 		if m.NeedsQuorum {
@@ -549,6 +587,22 @@ func (m *LookupItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CachedVersion != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CachedVersion))
+		i--
+		dAtA[i] = 0x51
+	}
+	if m.RangeLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RangeLength))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RangeStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.RangeStart)<<1)^uint64((m.RangeStart>>63))))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.NeedsBody {
 		i--
@@ -744,6 +798,18 @@ func (m *LookupResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BlockIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlockIndex))
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Block) > 0 {
+		i -= len(m.Block)
+		copy(dAtA[i:], m.Block)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Block)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Body) > 0 {
 		i -= len(m.Body)
 		copy(dAtA[i:], m.Body)
@@ -915,6 +981,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.NeedsQuorum {
 		n += 2
 	}
+	if m.AllowsFollower {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -946,6 +1015,15 @@ func (m *LookupItem) SizeVT() (n int) {
 	}
 	if m.NeedsBody {
 		n += 2
+	}
+	if m.RangeStart != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.RangeStart))
+	}
+	if m.RangeLength != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RangeLength))
+	}
+	if m.CachedVersion != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1016,6 +1094,13 @@ func (m *LookupResult) SizeVT() (n int) {
 	l = len(m.Body)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Block)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BlockIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlockIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1242,6 +1327,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsQuorum = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1414,6 +1519,56 @@ func (m *LookupItem) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsBody = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeStart", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.RangeStart = int64(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeLength", wireType)
+			}
+			m.RangeLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RangeLength |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedVersion", wireType)
+			}
+			m.CachedVersion = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CachedVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1801,6 +1956,59 @@ func (m *LookupResult) UnmarshalVT(dAtA []byte) error {
 				m.Body = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Block", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Block = append(m.Block[:0], dAtA[iNdEx:postIndex]...)
+			if m.Block == nil {
+				m.Block = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockIndex", wireType)
+			}
+			m.BlockIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockIndex |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2233,6 +2441,26 @@ func (m *LookupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsQuorum = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2409,6 +2637,56 @@ func (m *LookupItem) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsBody = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeStart", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.RangeStart = int64(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RangeLength", wireType)
+			}
+			m.RangeLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RangeLength |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedVersion", wireType)
+			}
+			m.CachedVersion = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CachedVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2790,6 +3068,56 @@ func (m *LookupResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Body = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Block", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Block = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BlockIndex", wireType)
+			}
+			m.BlockIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BlockIndex |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

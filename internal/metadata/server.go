@@ -162,20 +162,15 @@ func hashObjectKey(objectKey []byte) (uint64, bool) {
 // inspectBatch returns the first key of an encoded CommandBatch, the hashes of the objects that it
 // may change, and its number of commands.
 func inspectBatch(encoded []byte) (firstKey []byte, keyHashes []uint64, commandCount int, err error) {
-	batch, err := decodeCommandBatch(encoded)
-	if err != nil {
-		return nil, nil, 0, err
-	}
-	command, keyHashes := &Command{}, make([]uint64, 0, len(batch.Commands))
-	for _, encodedCommand := range slices.Backward(batch.Commands) {
-		if err := command.decode(encodedCommand); err != nil {
-			return nil, nil, 0, err
+	err = visitCommands(encoded, func(command *Command) {
+		if commandCount++; commandCount == 1 {
+			firstKey = command.Key
 		}
 		if hash, isObjectKey := hashObjectKey(command.Key); isObjectKey && command.mayChangeObject() {
 			keyHashes = append(keyHashes, hash)
 		}
-	}
-	return command.Key, keyHashes, len(batch.Commands), nil
+	})
+	return firstKey, keyHashes, commandCount, err
 }
 
 // serveCommit decodes the batch before it proposes the same bytes, because a batch that Apply
@@ -224,9 +219,9 @@ func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
 	return s.readMode
 }
 
-func (p *LeaseProof) describeLease(view journal.ReadView) *LeaseProof {
+func (p *LeaseProof) describeLease(replica *journal.Replica, view journal.ReadView) *LeaseProof {
 	p.Start, p.DurationNanoseconds = int64(view.LeaseStart), int64(view.LeaseExpiry.Sub(view.LeaseStart))
-	p.IsQuorum = view.Mode == journal.ReadQuorum
+	p.IsQuorum, p.Roster = view.Mode == journal.ReadQuorum, replica.GetRoster()
 	return p
 }
 
@@ -236,12 +231,18 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *ReadRequest
 	var err error = &journal.NotLeaderError{}
 	if state := s.findShard(request.Key); state != nil {
 		proof := &LeaseProof{Arrival: s.clockSource.TakeReading()}
-		err = state.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), func(view journal.ReadView) (err error) {
+		read := func(view journal.ReadView) (err error) {
 			if response, err = state.read(view.Reader, request); err == nil {
-				response.Proof = proof.describeLease(view)
+				response.Proof = proof.describeLease(state.replica, view)
 			}
 			return err
-		})
+		}
+		isShared := request.Query == Query_QUERY_OBJECT_PAGE
+		if isShared && request.AllowsFollower && state.replica.LeaderTerm() == 0 {
+			err = state.replica.ReadAsFollower([]uint64{journal.AllKeys}, maxReleaseWait, read)
+		} else if err = state.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), read); isShared && err == nil {
+			state.replica.CountSharedRead()
+		}
 	}
 	if err != nil && classifyJournalError(err) == Status_STATUS_NOT_LEADER {
 		return &ReadResponse{Status: Status_STATUS_NOT_LEADER, Hint: s.getHint(request.Key)}, nil

@@ -242,9 +242,11 @@ type ReadRequest struct {
 	// Sorted by key.
 	Frames []*FrameQuery `protobuf:"bytes,16,rep,name=frames,proto3" json:"frames,omitempty"`
 	// The gateway cannot verify a lease of this node.
-	NeedsQuorum   bool `protobuf:"varint,20,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsQuorum bool `protobuf:"varint,20,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
+	// A follower may answer. Only for QUERY_OBJECT_PAGE.
+	AllowsFollower bool `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -392,6 +394,13 @@ func (x *ReadRequest) GetFrames() []*FrameQuery {
 func (x *ReadRequest) GetNeedsQuorum() bool {
 	if x != nil {
 		return x.NeedsQuorum
+	}
+	return false
+}
+
+func (x *ReadRequest) GetAllowsFollower() bool {
+	if x != nil {
+		return x.AllowsFollower
 	}
 	return false
 }
@@ -639,7 +648,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
-	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\"\x9d\x04\n" +
+	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\"\xc6\x04\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -660,7 +669,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\textent_id\x18\x0e \x01(\x06R\bextentId\x12%\n" +
 	"\x0erequires_fence\x18\x0f \x01(\bR\rrequiresFence\x121\n" +
 	"\x06frames\x18\x10 \x03(\v2\x19.tyto.metadata.FrameQueryR\x06frames\x12!\n" +
-	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\"6\n" +
+	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
+	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\"6\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +

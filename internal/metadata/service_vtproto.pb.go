@@ -87,6 +87,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.ExtentId = m.ExtentId
 	r.RequiresFence = m.RequiresFence
 	r.NeedsQuorum = m.NeedsQuorum
+	r.AllowsFollower = m.AllowsFollower
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -358,6 +359,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		}
 	}
 	if this.NeedsQuorum != that.NeedsQuorum {
+		return false
+	}
+	if this.AllowsFollower != that.AllowsFollower {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -651,6 +655,18 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowsFollower {
+		i--
+		if m.AllowsFollower {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.NeedsQuorum {
 		i--
@@ -1117,6 +1133,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 		}
 	}
 	if m.NeedsQuorum {
+		n += 3
+	}
+	if m.AllowsFollower {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1922,6 +1941,26 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsQuorum = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3299,6 +3338,26 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsQuorum = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsFollower", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsFollower = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

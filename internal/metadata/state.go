@@ -190,6 +190,33 @@ func (s *shardState) execute(batch journal.Batch, command *Command) (Status, err
 	return Status_STATUS_INVALID_REQUEST, nil
 }
 
+// VisitWrittenKeys implements journal.StateMachine.
+func (s *shardState) VisitWrittenKeys(encoded []byte, visit func(hash uint64)) error {
+	return visitCommands(encoded, func(command *Command) {
+		if command.Operation == Operation_OPERATION_CLOSE_BUCKET && !failpoint.IsEnabled("follower-ignores-closed-bucket") {
+			visit(journal.AllKeys)
+		} else if hash, isObjectKey := hashObjectKey(command.Key); isObjectKey && command.mayChangeObject() {
+			visit(hash)
+		}
+	})
+}
+
+// visitCommands visits the commands of an encoded CommandBatch. Each is valid only during its visit.
+func visitCommands(encoded []byte, visit func(*Command)) error {
+	batch, err := decodeCommandBatch(encoded)
+	if err != nil {
+		return err
+	}
+	command := &Command{}
+	for _, encodedCommand := range batch.Commands {
+		if err := command.decode(encodedCommand); err != nil {
+			return err
+		}
+		visit(command)
+	}
+	return nil
+}
+
 // isMaintenance reports whether the command comes from background work, which knows a bucket only
 // by its ID and also runs in closed buckets.
 func (c *Command) isMaintenance() bool {

@@ -60,8 +60,10 @@ type Config struct {
 	// Descriptors defaults to the budget of descriptors.DefaultLimit.
 	Descriptors descriptors.Budget
 
-	CacheBytes       int64
-	Coherence        coherence.Mode
+	CacheBytes int64
+	Coherence  coherence.Mode
+	// RosterReadRate is journal.Config.RosterReadRate.
+	RosterReadRate   float64
 	TrustsClocks     bool
 	JournalTiming    journal.Timing
 	ShardResizing    control.ResizeConfig

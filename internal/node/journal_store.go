@@ -114,7 +114,7 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 	store, err := journal.Open(tune(s.node, journal.Config{
 		StoreID: storeID, Disk: directory.disk.Disk, Directory: directory.getName(),
 		Transport: s.node.transport, View: s.view, Clock: config.Clock, Application: s.metadataServer,
-		Timing: config.JournalTiming, CacheBytes: config.CacheBytes / journalCacheDivisor, MaxOpenFiles: config.Descriptors.JournalFiles,
+		Timing: config.JournalTiming, RosterReadRate: config.RosterReadRate, CacheBytes: config.CacheBytes / journalCacheDivisor, MaxOpenFiles: config.Descriptors.JournalFiles,
 		Logger: s.node.logger, Registerer: config.Registerer,
 	}))
 	if err != nil {

@@ -96,6 +96,7 @@ func (s *services) startStorage() {
 		RecentAppends: s.extentStore.GetRecentAppends(), OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	n.startLoop(s.extentReader.RefreshLocations)
+	s.metadataServer.SetBlockSource(s.extentReader)
 	if len(n.disks) > 0 {
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,

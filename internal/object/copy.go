@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -44,7 +45,7 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (outp
 	if !input.ReplaceHeaders && !input.ReplaceTags {
 		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags or checksum.")
 	}
-	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(ctx context.Context, record *metadata.Object) error {
+	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
 		source := toInfo(record)
 		if err := input.Source.Conditions.checkCopySource(&source); err != nil {
 			return err

@@ -5,20 +5,20 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
 // GetObject returns the selected bytes of the current version.
 func (s *Service) GetObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
-	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(stepContext context.Context, record *metadata.Object) error {
+	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, input.predictRange(), func(stepContext context.Context, record *metadata.Object) error {
 		if err := s.selectBytes(stepContext, &input, record, &output); err != nil || output.Length == 0 {
 			return err
 		}
 		var err error
-		if len(record.Parts) == 1 && reader.IsInOneBlock(output.Offset, output.Length) {
+		if len(record.Parts) == 1 && extent.IsInOneBlock(output.Offset, output.Length) {
 			// Only a body can follow bytes that have moved.
 			if output.Data, err = s.readBlock(stepContext, record, output.Offset, output.Length); !errors.Is(err, extent.ErrLocationGone) {
 				return err
@@ -28,6 +28,22 @@ func (s *Service) GetObject(ctx context.Context, input GetInput) (output GetOutp
 		return err
 	})
 	return output, err
+}
+
+// predictRange returns the bytes that the request will probably read, whatever the object's size.
+func (input *GetInput) predictRange() coherence.Range {
+	// Any length beyond one block has the same effect.
+	const unbounded = extent.BlockSize + 1
+	switch requested := input.Range; {
+	case input.PartNumber != 0 || input.Conditions.IfNoneMatch != "" || !input.Conditions.IfModifiedSince.IsZero():
+		return coherence.Range{}
+	case requested.Kind == RangeBounded:
+		return coherence.Range{Start: requested.First, Length: min(requested.Last-requested.First, unbounded) + 1}
+	case requested.Kind == RangeSuffix:
+		return coherence.Range{Start: -requested.SuffixLength, Length: requested.SuffixLength}
+	default:
+		return coherence.Range{Start: requested.First, Length: unbounded}
+	}
 }
 
 // readBlock returns a range inside one block of the record's only part.
@@ -49,7 +65,7 @@ var previousHead atomic.Pointer[GetOutput]
 
 // HeadObject is GetObject without the body.
 func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
-	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, func(ctx context.Context, record *metadata.Object) error {
+	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
 		return s.selectBytes(ctx, &input, record, &output)
 	})
 	if failpoint.IsEnabled("repeat-previous-head") && err == nil {
@@ -63,7 +79,7 @@ func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOut
 // GetObjectAttributes describes the current version and one page of its parts. As in GetInput, the parts
 // are numbered from 1 without gaps, whatever their numbers in the upload were.
 func (s *Service) GetObjectAttributes(ctx context.Context, bucket, key string, conditions Conditions, page PartPage) (output AttributesOutput, err error) {
-	err = s.readCurrentVersion(ctx, bucket, key, func(ctx context.Context, record *metadata.Object) error {
+	err = s.readCurrentVersion(ctx, bucket, key, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
 		output = AttributesOutput{Info: toInfo(record)}
 		first := max(page.PartNumberMarker, 0)
 		count := min(clampPageSize(page.MaxParts), output.ETag.PartCount-first)
@@ -86,14 +102,14 @@ func (s *Service) GetObjectAttributes(ctx context.Context, bucket, key string, c
 
 // readCurrentVersion calls read with the key's record, and again with the newer record if read returns
 // metadata.ErrObjectReplaced.
-func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, read func(context.Context, *metadata.Object) error) error {
+func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, byteRange coherence.Range, read func(context.Context, *metadata.Object) error) error {
 	if err := validateKey(key); err != nil {
 		return err
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	for attempt := 1; ; attempt++ {
-		record, err := s.metadata.GetObject(ctx, bucket, key)
+		record, err := s.metadata.GetObjectForRange(ctx, bucket, key, byteRange)
 		if err == nil {
 			err = read(ctx, record)
 		}

@@ -124,7 +124,7 @@ func TestPromises(t *testing.T) {
 func newScenario(t *testing.T, seed uint64) *scenario {
 	// A small cache sends most reads of the main load to the disks. Shards split under that load,
 	// and merge when a later round has moved to other keys.
-	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
+	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --roster-read-rate 5 --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
 	nodeCount := cmp.Or(*clustertest.NodeCountFlag, []int{2 * voterCount, voterCount}[seed%2])
 	s := &scenario{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, states: map[string]*nodeState{},

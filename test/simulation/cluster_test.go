@@ -48,6 +48,8 @@ type settings struct {
 	// RetainedLogBytes is sometimes so small that every lagging replica needs a snapshot.
 	RetainedLogBytes int64
 	EpochInterval    time.Duration
+	// RosterReadRate is mostly so low that every shard with a reader has a roster.
+	RosterReadRate float64
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -64,6 +66,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 		CompactionInterval: pick(random, time.Second, 4*time.Second),
 		RetainedLogBytes:   pick[int64](random, 256<<10, 64<<20),
 		EpochInterval:      plan.epochInterval,
+		RosterReadRate:     []float64{1, 1, 30}[seed%3],
 	}
 }
 
@@ -72,7 +75,7 @@ func (s settings) tune(componentConfig any) {
 	switch config := componentConfig.(type) {
 	case *journal.Config:
 		config.MemtableBytes, config.SegmentBytes, config.RetainedLogBytes = 256<<10, 128<<10, s.RetainedLogBytes
-		config.Timing.ScrubInterval = 10 * time.Second
+		config.Timing.ScrubInterval, config.RosterReadRate = 10*time.Second, s.RosterReadRate
 	case *writer.Config:
 		config.MaxExtentSize, config.MaxExtentAge = s.ExtentBytes, 5*time.Second
 	case *compaction.Config:

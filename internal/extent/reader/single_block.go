@@ -11,16 +11,11 @@ import (
 // asyncReplicaLag is the age below which a write is usually missing from the fifth copy.
 const asyncReplicaLag = 2 * extent.AsyncReplicaDelay
 
-// IsInOneBlock reports whether a range of a byte sequence lies inside one block. Such a range needs no Stream.
-func IsInOneBlock(offset, length int64) bool {
-	return offset >= 0 && length >= 0 && length <= extent.BlockSize-offset%extent.BlockSize
-}
-
 // ReadCached returns a range of a byte sequence if it lies inside one cached block. The result must
 // not be modified. It neither blocks nor allocates.
 func (r *Reader) ReadCached(writeID extent.WriteID, offset, length int64) ([]byte, bool) {
 	block, found := r.config.Cache.Get(writeID, offset/extent.BlockSize)
-	if start := offset % extent.BlockSize; found && IsInOneBlock(offset, length) && start+length <= int64(len(block)) {
+	if start := offset % extent.BlockSize; found && extent.IsInOneBlock(offset, length) && start+length <= int64(len(block)) {
 		return block[start : start+length], true
 	}
 	return nil, false

@@ -1,0 +1,232 @@
+package journal
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// The roster is the set of followers to which a busy leader grants read leases, so that they answer reads too
+// (I15). This file is the leader's side, and read_lease.go the follower's.
+//
+// The leader applies a committed entry only when every member has received it, and tells followers of
+// a commit only after it has applied the entry (I16). So applied state is released state on every replica.
+
+const (
+	// DefaultRosterReadRate is the default of Config.RosterReadRate.
+	DefaultRosterReadRate = 200
+	// rosterIdleTimeout is how long a roster outlasts the reads that called for it.
+	rosterIdleTimeout = 10 * time.Second
+	// exclusionPeriod keeps a member that has fallen behind from delaying writes again at once.
+	exclusionPeriod = 2 * time.Second
+	// maxWaitingLeaseRequests exceeds the rounds in one lease duration.
+	maxWaitingLeaseRequests = 16
+)
+
+// roster is the part of leadership that concerns read leases.
+type roster struct {
+	// Leases are granted until demandEnd.
+	demandEnd clock.Instant
+	// meanReadRate is a moving average of the shared reads a second, over all members.
+	meanReadRate float64
+	// nodes lists the members and the leader, or nothing. It is replaced, and never modified.
+	nodes []topology.NodeID
+}
+
+// rosterMember is the leader's record of one follower's read lease.
+type rosterMember struct {
+	// requests wait for a majority to acknowledge a later round. qualified is the newest one that has had that.
+	requests  []leaseRequest
+	qualified leaseRequest
+	// leaseEnd is when every lease of the follower has surely ended, and grantRound the last round that granted one.
+	leaseEnd, grantRound clock.Instant
+	// grantedNonce identifies the replica that got that lease.
+	grantedNonce int64
+	// The follower applies floorIndex before it reads, so no entry up to there waits for it.
+	floorIndex    uint64
+	receivedIndex uint64
+	excludedUntil clock.Instant
+	// A read on the follower waits for awaitedIndex. It has been told of releases up to announcedIndex.
+	awaitedIndex, announcedIndex uint64
+}
+
+type leaseRequest struct {
+	// The lease starts at sendTime on the clock of the replica with this nonce.
+	nonce    int64
+	sendTime clock.Instant
+	// The request arrived at arrivalTime, after the round lastRound was sent.
+	arrivalTime, lastRound clock.Instant
+}
+
+// tickRoster measures the demand for a roster.
+func (g *group) tickRoster() {
+	if g.replica == nil {
+		return
+	}
+	r := &g.leadership.roster
+	readCount := g.replica.sharedReadCount.Swap(0) * uint64(max(1, len(r.nodes)))
+	r.meanReadRate += (float64(readCount)/g.getTiming().HeartbeatInterval.Seconds() - r.meanReadRate) / 4
+	if threshold := g.store.config.RosterReadRate; threshold > 0 && r.meanReadRate >= threshold {
+		r.demandEnd = g.store.now.Add(rosterIdleTimeout)
+	}
+}
+
+// grantReadLeases decides which heartbeats of the round sentRound carry a lease.
+func (g *group) grantReadLeases() {
+	l, now := g.leadership, g.store.now
+	var nodes []topology.NodeID
+	if now < l.roster.demandEnd && g.isEstablished() && l.suspension == nil {
+		for _, status := range g.listFollowers() {
+			f := l.getFollower(status.Store)
+			if !status.IsCaughtUp || status.IsSlow || f.isStalled || !slices.Contains(g.state.Shard.Voters, status.Store) {
+				if now < f.leaseEnd {
+					f.excludedUntil = now.Add(exclusionPeriod)
+				}
+			} else if now >= f.excludedUntil && g.grantReadLease(&f.rosterMember) {
+				nodes = append(nodes, topology.GetStoreNode(status.Store))
+			}
+		}
+	}
+	if len(nodes) > 0 {
+		nodes = append(nodes, topology.GetStoreNode(g.store.ID()))
+	}
+	l.roster.nodes = nodes
+	if g.replica != nil {
+		g.replica.setRoster(l.roster.nodes)
+	}
+}
+
+func (g *group) grantReadLease(member *rosterMember) bool {
+	request := member.qualified
+	end := request.arrivalTime.Add(clock.Lengthen(g.getTiming().LeaseDuration))
+	isHeld := g.store.now < member.leaseEnd
+	// A request with another nonce may be a delayed one, while the holder of the lease still runs.
+	if request.sendTime == 0 || end <= g.store.now || isHeld && member.grantedNonce != request.nonce {
+		return false
+	}
+	if !isHeld {
+		member.floorIndex = g.log.getLast().index
+	}
+	member.leaseEnd, member.grantRound, member.grantedNonce = end, g.leadership.sentRound, request.nonce
+	return true
+}
+
+// getReadGrant returns the lease for a heartbeat of the round sentRound, or nil.
+func (l *leadership) getReadGrant(to topology.StoreID) *ReadGrant {
+	member := l.getFollower(to)
+	if member.grantRound != l.sentRound {
+		return nil
+	}
+	return &ReadGrant{Nonce: member.grantedNonce, Start: int64(member.qualified.sendTime), FloorIndex: member.floorIndex, Roster: l.roster.nodes}
+}
+
+// noteLeaseRequest processes a heartbeat response, which asks for a lease unless the follower declines one.
+func (g *group) noteLeaseRequest(member *rosterMember, response *Message) {
+	// The follower has seen a round without a grant, which ended its lease.
+	if clock.Instant(response.Round) > member.grantRound && member.leaseEnd != 0 && response.LeaseNonce == member.grantedNonce {
+		member.leaseEnd = 0
+		g.wakeForRelease()
+	}
+	request := leaseRequest{response.LeaseNonce, clock.Instant(response.LeaseRequestTime), g.store.now, g.leadership.sentRound}
+	switch count := len(member.requests); {
+	case request.sendTime == 0:
+		member.requests, member.qualified = nil, leaseRequest{}
+	case failpoint.IsEnabled("grant-without-majority"):
+		member.qualified = request
+	case count > 0 && member.requests[count-1].lastRound == request.lastRound:
+		member.requests[count-1] = request
+	case count < maxWaitingLeaseRequests:
+		member.requests = append(member.requests, request)
+	}
+}
+
+// qualifyLeaseRequests accepts the requests that preceded a confirmed round. No later leader serves until
+// one lease duration after that round (I4), whatever this store's clock does.
+func (l *leadership) qualifyLeaseRequests() {
+	for _, member := range l.followers {
+		count := 0
+		for ; count < len(member.requests) && member.requests[count].lastRound < l.confirmedRound; count++ {
+			member.qualified = member.requests[count]
+		}
+		member.requests = slices.Delete(member.requests, 0, count)
+	}
+}
+
+// hasReadLease reports whether store may hold a lease, or any store if it is 0.
+func (g *group) hasReadLease(store topology.StoreID) bool {
+	for id, member := range g.leadership.followers {
+		if g.store.now < member.leaseEnd && (store == 0 || store == id) {
+			return true
+		}
+	}
+	return false
+}
+
+// endReadLease stops the grants to a voter that is about to be removed, and reports whether its lease has ended.
+// After its removal it would receive no entries, and they would wait for its lease to expire.
+func (g *group) endReadLease(store topology.StoreID) bool {
+	if store == 0 {
+		return true
+	}
+	l := g.leadership
+	member := l.getFollower(store)
+	if member.excludedUntil = g.store.now.Add(exclusionPeriod); member.grantRound == l.sentRound {
+		g.sendRound()
+	}
+	return !g.hasReadLease(store)
+}
+
+// countReleasedEntries returns how many entries of applyQueue may be applied (I16).
+func (g *group) countReleasedEntries() int {
+	count := uint64(len(g.applyQueue))
+	if count == 0 || g.leadership == nil || failpoint.IsEnabled("release-without-receipt") {
+		return int(count)
+	}
+	previousIndex := g.applyQueue[0].GetIndex() - 1
+	for _, member := range g.leadership.followers {
+		if g.store.now < member.leaseEnd {
+			count = min(count, max(member.receivedIndex, member.floorIndex, previousIndex)-previousIndex)
+		}
+	}
+	return int(count)
+}
+
+func (g *group) wakeForRelease() {
+	if g.countReleasedEntries() > 0 {
+		signal(g.wake)
+	}
+}
+
+// getAnnouncedCommit returns the commit index for a message to a follower. A follower that applied an entry
+// before the leader could show a write that a later read on the leader lacks.
+func (g *group) getAnnouncedCommit(to topology.StoreID, commit uint64) uint64 {
+	if !failpoint.IsEnabled("announce-unreleased-commit") {
+		commit = min(commit, g.state.AppliedIndex)
+	}
+	if g.leadership != nil {
+		member := g.leadership.getFollower(to)
+		member.announcedIndex = max(member.announcedIndex, commit)
+	}
+	return commit
+}
+
+func (g *group) handleReleaseRequest(from topology.StoreID, request *Message) {
+	if l := g.leadership; l != nil && request.Term == l.term && g.state.isMember(from) {
+		member := l.getFollower(from)
+		member.awaitedIndex = max(member.awaitedIndex, request.Index)
+		g.announceReleases()
+	}
+}
+
+// announceReleases informs the followers on which a read waits. The others learn of a release from the
+// next append or heartbeat.
+func (g *group) announceReleases() {
+	for store, member := range g.leadership.followers {
+		if member.announcedIndex < min(member.awaitedIndex, g.state.AppliedIndex) {
+			g.store.send(store, &Message{ShardId: g.id, Kind: Kind_KIND_RELEASE, Term: g.log.term, Commit: g.getAnnouncedCommit(store, g.state.AppliedIndex)})
+		}
+	}
+}

@@ -46,7 +46,17 @@ stopped_clocks expected_version==0 SAME_ZONE WITHOUT_I14_OTHER_ZONE
 stopped_clocks expected_version==0 SAME_ZONE WITHOUT_I14_LATER_PROBE
 stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_STRICT_ORDER
 stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_SESSION_BOUND
-stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_GATEWAY_CHECK"
+stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_GATEWAY_CHECK
+roster - DEFAULT
+roster expected_version==0 EXPECT_NO_HIT
+roster voter_applied WITHOUT_I15_ROUND_ORDER
+roster voter_applied WITHOUT_I15_MAJORITY_ROUND
+roster voter_applied WITHOUT_I15_HANDOVER_WAIT
+roster voter_applied WITHOUT_I15_FLOOR
+roster voter_applied WITHOUT_I15_APPLY_WAIT
+roster voter_applied WITHOUT_I16_RECEIPT
+roster voter_applied WITHOUT_I16_REVOCATION_WAIT
+roster applied_index WITHOUT_I16_LEADER_FIRST"
 
 run_check() {
 	local model=$1 assertion=$2 macros=("${@:3}") directory optimization=0

@@ -17,8 +17,9 @@ const (
 	// pipelineInterval is the least time between two requests while the first is unanswered. Over a
 	// short round trip it lets batches form, and over a long one it spares reads a second round trip.
 	pipelineInterval = 500 * time.Microsecond
-	// HotKeyInterval is the least time between requests that only hot keys need. It makes the leader's
-	// load from such a key depend on the number of gateways, and not on the number of readers.
+	// HotKeyInterval is the least time between requests that only hot keys need. It makes the
+	// load from such a key depend on the number of gateways, and not on the number of readers. Each request in
+	// flight doubles it.
 	HotKeyInterval = 2 * time.Millisecond
 )
 
@@ -155,7 +156,7 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 	case q.inFlightCount >= maximumInFlightCount:
 		return Action[Record]{}
 	case !batch.isUrgent:
-		interval = HotKeyInterval
+		interval = HotKeyInterval << q.inFlightCount
 	case q.inFlightCount > 0:
 		interval = pipelineInterval
 	}

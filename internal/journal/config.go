@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,9 +75,6 @@ func (c *Config) applyDefaults() error {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
 	c.RosterReadRate = cmp.Or(c.RosterReadRate, DefaultRosterReadRate)
-	if os.Getenv("TYTO_READ_DESIGN") == "leader" {
-		c.RosterReadRate = -1
-	}
 	timing := &c.Timing
 	timing.HeartbeatInterval = cmp.Or(timing.HeartbeatInterval, 100*time.Millisecond)
 	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)

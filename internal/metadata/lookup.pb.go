@@ -120,11 +120,10 @@ type LookupItem struct {
 	StampEpoch uint64 `protobuf:"fixed64,4,opt,name=stamp_epoch,json=stampEpoch,proto3" json:"stamp_epoch,omitempty"`
 	StampTime  uint64 `protobuf:"fixed64,5,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
 	NeedsLease bool   `protobuf:"varint,6,opt,name=needs_lease,json=needsLease,proto3" json:"needs_lease,omitempty"`
-	NeedsBody  bool   `protobuf:"varint,7,opt,name=needs_body,json=needsBody,proto3" json:"needs_body,omitempty"`
 	// If range_length is not 0, the gateway will read these bytes. A negative start counts from the end.
 	RangeStart  int64 `protobuf:"zigzag64,8,opt,name=range_start,json=rangeStart,proto3" json:"range_start,omitempty"`
 	RangeLength int64 `protobuf:"varint,9,opt,name=range_length,json=rangeLength,proto3" json:"range_length,omitempty"`
-	// The version hint of the gateway's cached record, whose bytes it needs no more.
+	// The version hint of a record whose block the gateway has cached.
 	CachedVersion uint64 `protobuf:"fixed64,10,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -198,13 +197,6 @@ func (x *LookupItem) GetStampTime() uint64 {
 func (x *LookupItem) GetNeedsLease() bool {
 	if x != nil {
 		return x.NeedsLease
-	}
-	return false
-}
-
-func (x *LookupItem) GetNeedsBody() bool {
-	if x != nil {
-		return x.NeedsBody
 	}
 	return false
 }
@@ -324,8 +316,6 @@ type LookupResult struct {
 	// The stored Object. With STATUS_OK, it is empty if the cached record is current.
 	Record   []byte `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
 	IsLeased bool   `protobuf:"varint,3,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
-	// The unverified bytes of the object, if the leader has them.
-	Body []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	// The verified block that holds the whole range, if there is one and the server could read it.
 	Block         []byte `protobuf:"bytes,5,opt,name=block,proto3" json:"block,omitempty"`
 	BlockIndex    int64  `protobuf:"varint,6,opt,name=block_index,json=blockIndex,proto3" json:"block_index,omitempty"`
@@ -382,13 +372,6 @@ func (x *LookupResult) GetIsLeased() bool {
 		return x.IsLeased
 	}
 	return false
-}
-
-func (x *LookupResult) GetBody() []byte {
-	if x != nil {
-		return x.Body
-	}
-	return nil
 }
 
 func (x *LookupResult) GetBlock() []byte {
@@ -457,59 +440,6 @@ func (x *InvalidateRequest) GetUpdate() *coherence.SessionUpdate {
 	return nil
 }
 
-// BodyOffer gives a leader the bytes of a version that is about to be committed.
-type BodyOffer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	WriteId       []byte                 `protobuf:"bytes,1,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	Body          []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BodyOffer) Reset() {
-	*x = BodyOffer{}
-	mi := &file_internal_metadata_lookup_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BodyOffer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BodyOffer) ProtoMessage() {}
-
-func (x *BodyOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_lookup_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BodyOffer.ProtoReflect.Descriptor instead.
-func (*BodyOffer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *BodyOffer) GetWriteId() []byte {
-	if x != nil {
-		return x.WriteId
-	}
-	return nil
-}
-
-func (x *BodyOffer) GetBody() []byte {
-	if x != nil {
-		return x.Body
-	}
-	return nil
-}
-
 var File_internal_metadata_lookup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_lookup_proto_rawDesc = "" +
@@ -521,7 +451,7 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\asession\x18\x03 \x01(\v2\x1c.tyto.coherence.SessionStateR\asession\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.tyto.metadata.LookupItemR\x05items\x12!\n" +
 	"\fneeds_quorum\x18\x05 \x01(\bR\vneedsQuorum\x12'\n" +
-	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollower\"\xd3\x02\n" +
+	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollower\"\xba\x02\n" +
 	"\n" +
 	"LookupItem\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12+\n" +
@@ -532,14 +462,12 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\n" +
 	"stamp_time\x18\x05 \x01(\x06R\tstampTime\x12\x1f\n" +
 	"\vneeds_lease\x18\x06 \x01(\bR\n" +
-	"needsLease\x12\x1d\n" +
-	"\n" +
-	"needs_body\x18\a \x01(\bR\tneedsBody\x12\x1f\n" +
+	"needsLease\x12\x1f\n" +
 	"\vrange_start\x18\b \x01(\x12R\n" +
 	"rangeStart\x12!\n" +
 	"\frange_length\x18\t \x01(\x03R\vrangeLength\x12%\n" +
 	"\x0ecached_version\x18\n" +
-	" \x01(\x06R\rcachedVersion\"\xa2\x02\n" +
+	" \x01(\x06R\rcachedVersionJ\x04\b\a\x10\b\"\xa2\x02\n" +
 	"\x0eLookupResponse\x12/\n" +
 	"\x04hint\x18\x01 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x125\n" +
 	"\aresults\x18\x02 \x03(\v2\x1b.tyto.metadata.LookupResultR\aresults\x12\x1f\n" +
@@ -548,21 +476,17 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\n" +
 	"stamp_time\x18\x04 \x01(\x06R\tstampTime\x127\n" +
 	"\asession\x18\x05 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\asession\x12/\n" +
-	"\x05proof\x18\x06 \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"\xbd\x01\n" +
+	"\x05proof\x18\x06 \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"\xaf\x01\n" +
 	"\fLookupResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1b\n" +
-	"\tis_leased\x18\x03 \x01(\bR\bisLeased\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\x12\x14\n" +
+	"\tis_leased\x18\x03 \x01(\bR\bisLeased\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\fR\x05block\x12\x1f\n" +
 	"\vblock_index\x18\x06 \x01(\x03R\n" +
-	"blockIndex\"e\n" +
+	"blockIndexJ\x04\b\x04\x10\x05\"e\n" +
 	"\x11InvalidateRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x125\n" +
-	"\x06update\x18\x02 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\x06update\":\n" +
-	"\tBodyOffer\x12\x19\n" +
-	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x12\n" +
-	"\x04body\x18\x02 \x01(\fR\x04bodyB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x06update\x18\x02 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\x06updateB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_lookup_proto_rawDescOnce sync.Once
@@ -576,34 +500,33 @@ func file_internal_metadata_lookup_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_lookup_proto_rawDescData
 }
 
-var file_internal_metadata_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_metadata_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_metadata_lookup_proto_goTypes = []any{
 	(*LookupRequest)(nil),           // 0: tyto.metadata.LookupRequest
 	(*LookupItem)(nil),              // 1: tyto.metadata.LookupItem
 	(*LookupResponse)(nil),          // 2: tyto.metadata.LookupResponse
 	(*LookupResult)(nil),            // 3: tyto.metadata.LookupResult
 	(*InvalidateRequest)(nil),       // 4: tyto.metadata.InvalidateRequest
-	(*BodyOffer)(nil),               // 5: tyto.metadata.BodyOffer
-	(*coherence.SessionState)(nil),  // 6: tyto.coherence.SessionState
-	(*routing.Hint)(nil),            // 7: tyto.metadata.routing.Hint
-	(*coherence.SessionUpdate)(nil), // 8: tyto.coherence.SessionUpdate
-	(*LeaseProof)(nil),              // 9: tyto.metadata.LeaseProof
-	(Status)(0),                     // 10: tyto.metadata.Status
+	(*coherence.SessionState)(nil),  // 5: tyto.coherence.SessionState
+	(*routing.Hint)(nil),            // 6: tyto.metadata.routing.Hint
+	(*coherence.SessionUpdate)(nil), // 7: tyto.coherence.SessionUpdate
+	(*LeaseProof)(nil),              // 8: tyto.metadata.LeaseProof
+	(Status)(0),                     // 9: tyto.metadata.Status
 }
 var file_internal_metadata_lookup_proto_depIdxs = []int32{
-	6,  // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
-	1,  // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
-	7,  // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
-	3,  // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
-	8,  // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
-	9,  // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
-	10, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
-	8,  // 7: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5, // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
+	1, // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
+	6, // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
+	3, // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
+	7, // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
+	8, // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
+	9, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
+	7, // 7: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_lookup_proto_init() }
@@ -619,7 +542,7 @@ func file_internal_metadata_lookup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_lookup_proto_rawDesc), len(file_internal_metadata_lookup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -48,7 +48,7 @@ func (l *lookup) attachCachedBlocks() (fetches []func(context.Context)) {
 	source := l.blocks.Load()
 	for index, item := range l.request.Items {
 		result := &l.results[index]
-		if source == nil || item.RangeLength == 0 || len(result.Record) == 0 || len(result.Body) > 0 {
+		if source == nil || item.RangeLength == 0 || len(result.Record) == 0 {
 			continue
 		}
 		var object Object
@@ -59,7 +59,8 @@ func (l *lookup) attachCachedBlocks() (fetches []func(context.Context)) {
 		if !isFound {
 			continue
 		}
-		part, isCached := object.Parts[0], false
+		var isCached bool
+		part := object.Parts[0]
 		result.BlockIndex = offset / extent.BlockSize
 		if result.Block, isCached = (*source).ReadCached(extent.WriteID(part.WriteId), offset, length); !isCached {
 			age := l.server.gate.clock.Wall().Sub(time.UnixMilli(object.ModifiedTime))
@@ -83,6 +84,15 @@ func (l *lookup) runFetches(fetches []func(context.Context)) {
 	}
 	fetches[0](ctx)
 	group.Wait()
+}
+
+// hasBlock reports whether the gateway has cached the block of object that item selects.
+func (c *lookupClient) hasBlock(item *LookupItem, object *Object) bool {
+	offset, _, isFound := findBlock(item, object)
+	if isFound {
+		_, isFound = c.blocks.Get(extent.WriteID(object.Parts[0].WriteId), offset/extent.BlockSize)
+	}
+	return isFound
 }
 
 // cacheBlock takes a block that the sender has verified (I11).

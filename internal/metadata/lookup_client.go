@@ -23,12 +23,11 @@ const defaultRecordCacheBytes = 64 << 20
 
 // lookupClient is a gateway's record cache and its proofs.
 type lookupClient struct {
-	client       *Client
-	usesLeases   bool
-	gatewayID    uint64
-	records      *coherence.Cache[*Object]
-	blocks       *blockcache.Cache
-	recentWrites recentWrites
+	client     *Client
+	usesLeases bool
+	gatewayID  uint64
+	records    *coherence.Cache[*Object]
+	blocks     *blockcache.Cache
 	// holders maps a topology.ShardID to its *coherence.Holder. Entries are never removed, because a
 	// Holder remembers which sessions have ended.
 	holders sync.Map
@@ -48,7 +47,7 @@ func newLookupClient(client *Client, config ClientConfig) *lookupClient {
 		blocks:          config.BlockCache,
 		hitCount:        newCoherenceCounter(config.Registerer, "lease_hits_total", "Reads that this gateway answered under a key lease."),
 		validationCount: newCoherenceCounter(config.Registerer, "validated_reads_total", "Reads that waited for a validation."),
-		bodyCount:       newCoherenceCounter(config.Registerer, "delivered_bodies_total", "Object bodies that arrived with a validation."),
+		bodyCount:       newCoherenceCounter(config.Registerer, "delivered_bodies_total", "Blocks that arrived with a validation."),
 	}
 	invalidateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *InvalidateRequest, reply func(*coherence.SessionState, error)) {
 		holder := c.getHolder(request.ShardId)
@@ -130,11 +129,12 @@ func (c *lookupClient) findLane(validation *recordValidation, now clock.Instant)
 	targets := c.findKeyTargets(validation.Key)
 	switch {
 	case validation.Cached.IsHot(now):
-		return targets.chooseLane(c.gatewayID, now) // One node in each zone could not answer all gateways.
+		// One node in each zone could not answer all gateways, and the leader is busy with the writes.
+		return targets.chooseLane(c.gatewayID, now, true)
 	case c.usesLeases && validation.Cached.NeedsLease():
 		return targets.leaderLane
 	}
-	return targets.chooseLane(validation.Hash, now)
+	return targets.chooseLane(validation.Hash, now, false)
 }
 
 func (c *lookupClient) findKeyTargets(key coherence.Key) *readTargets {

@@ -136,9 +136,8 @@ func (l *lookupLane) buildRequest(batch *recordBatch) *LookupRequest {
 	if l.usesLeases && l.isLeader() {
 		request.Session = l.getHolder(request.ShardId).GetState()
 	}
-	// Bytes stay inside the zone if it has a replica.
-	needsBlocks := l.blocks != nil && l.node != l.client.view.SelfID() && experiment != "no-blocks" &&
-		(experiment != "" || !l.client.leases.isInOtherZone(l.node))
+	// From another zone, the gateway can get the bytes more cheaply at a replica in its own.
+	needsBlocks := l.blocks != nil && l.node != l.client.view.SelfID() && !l.client.leases.isInOtherZone(l.node)
 	items := make([]LookupItem, len(batch.Validations))
 	for index := range items {
 		item, validation := &items[index], &batch.Validations[index]
@@ -148,10 +147,11 @@ func (l *lookupLane) buildRequest(batch *recordBatch) *LookupRequest {
 			item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
 		}
 		if cached := validation.Cached; cached != nil {
-			item.CachedVersion = getVersionHint(cached.Record)
+			if needsBlocks && l.hasBlock(item, cached.Record) {
+				item.CachedVersion = getVersionHint(cached.Record)
+			}
 			item.StampEpoch, item.StampTime = cached.Stamp.Epoch, uint64(cached.Stamp.Time)
 			item.NeedsLease = l.usesLeases && cached.NeedsLease()
-			item.NeedsBody = l.blocks != nil && cached.IsHot(batch.SendTime)
 		}
 	}
 	return request
@@ -183,9 +183,6 @@ func (l *lookupLane) applyResponse(batch *recordBatch, response *LookupResponse,
 		}
 		if len(result.Block) > 0 {
 			l.cacheBlock(validation.Result.Record, result)
-		}
-		if len(result.Body) > 0 {
-			l.cacheBody(validation.Result.Record, result.Body)
 		}
 	}
 	if failpoint.IsEnabled("count-lease-from-reply") {

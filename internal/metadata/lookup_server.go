@@ -29,7 +29,6 @@ var lookupMethod = rpc.NewMethod[LookupRequest, LookupResponse](0x0380, rpc.Clas
 type lookupServer struct {
 	server        *Server
 	grantsLeases  bool
-	bodies        bodyTable
 	records       recordTable
 	blocks        atomic.Pointer[BlockSource]
 	blockingSlots *semaphore.Weighted
@@ -69,13 +68,11 @@ func newLookupServer(server *Server, config ServerConfig) *lookupServer {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	lookupMethod.HandleInline(config.Transport, s.serve)
-	offerBodyMethod.HandleInline(config.Transport, func(_ rpc.Peer, offer *BodyOffer, _ func(*rpc.Empty, error)) { s.bodies.add(offer) })
 	return s
 }
 
 func (s *lookupServer) close() {
 	lookupMethod.RemoveHandler(s.server.transport)
-	offerBodyMethod.RemoveHandler(s.server.transport)
 	s.cancel()
 }
 
@@ -98,7 +95,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *LookupRequest, reply func(*
 		return
 	}
 	if len(request.Items) > 0 {
-		call.state.replica.CountSharedRead()
+		s.server.countSharedRead(call.state)
 	}
 	err := journal.ErrWouldBlock
 	if call.validate() && call.mode == journal.ReadLease {
@@ -255,9 +252,6 @@ func (l *lookup) finish(err error) (*LookupResponse, error) {
 		// Only here is a read from storage known to be proven.
 		if question := &l.questions[index]; l.term != nil && !question.IsCurrent && len(result.Record) > 0 {
 			l.records.add(question.Hash, item, result.Record, l.stamp)
-		}
-		if item.NeedsBody && len(result.Record) > 0 {
-			result.Body = l.bodies.find(result.Record)
 		}
 	}
 	return response, nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/bits"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,8 +20,6 @@ const (
 	// A follower that has refused or failed a read gets none for avoidancePeriod.
 	avoidancePeriod = 250 * time.Millisecond
 )
-
-var experiment = os.Getenv("TYTO_READ_DESIGN")
 
 // readTargets chooses the node that answers each shared read of one route. It lasts as long as the route's
 // presumed leader. The choice affects only speed.
@@ -70,7 +67,7 @@ func (t *readTargets) observeRoster(nodes []topology.NodeID) {
 	defer t.mutex.Unlock()
 	roster, self := &knownRoster{nodes: nodes}, t.client.view.SelfID()
 	for _, node := range nodes {
-		if node == self || !slices.Contains(nodes, self) && (experiment == "any" || !t.client.leases.isInOtherZone(node)) {
+		if node == self || !slices.Contains(nodes, self) && !t.client.leases.isInOtherZone(node) {
 			roster.nearest = append(roster.nearest, t.getLaneLocked(node))
 		}
 	}
@@ -79,11 +76,14 @@ func (t *readTargets) observeRoster(nodes []topology.NodeID) {
 
 // chooseLane uses rendezvous hashing, so a key keeps its node, and that node's cache, through splits and
 // changes of other voters.
-func (t *readTargets) chooseLane(hash uint64, now clock.Instant) *lookupLane {
+func (t *readTargets) chooseLane(hash uint64, now clock.Instant, prefersFollower bool) *lookupLane {
 	best, bestScore := t.leaderLane, uint64(0)
 	for _, lane := range t.roster.Load().nearest {
+		if int64(now) < lane.avoidedUntil.Load() || prefersFollower && lane.isLeader() {
+			continue
+		}
 		high, low := bits.Mul64(hash^uint64(lane.node)*0x9e3779b97f4a7c15, 0xd6e8feb86659fd93)
-		if score := (high ^ low) * 0x9e3779b97f4a7c15; score > bestScore && int64(now) >= lane.avoidedUntil.Load() {
+		if score := (high ^ low) * 0x9e3779b97f4a7c15; score > bestScore {
 			best, bestScore = lane, score
 		}
 	}
@@ -92,7 +92,7 @@ func (t *readTargets) chooseLane(hash uint64, now clock.Instant) *lookupLane {
 
 // readAtFollower returns nil if the leader must answer request.
 func (t *readTargets) readAtFollower(ctx context.Context, request *ReadRequest, read *arrival) *ReadResponse {
-	client, lane := t.client, t.chooseLane(rand.Uint64(), read.time)
+	client, lane := t.client, t.chooseLane(rand.Uint64(), read.time, false)
 	if lane == t.leaderLane {
 		return nil
 	}

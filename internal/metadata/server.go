@@ -212,6 +212,13 @@ func classifyJournalError(err error) Status {
 	return Status_STATUS_OUTCOME_UNKNOWN
 }
 
+// countSharedRead creates the demand for a roster, unless no read may rely on a lease.
+func (s *Server) countSharedRead(state *shardState) {
+	if s.readMode == journal.ReadLease {
+		state.replica.CountSharedRead()
+	}
+}
+
 func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
 	if needsQuorum {
 		return journal.ReadQuorum
@@ -241,7 +248,7 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *ReadRequest
 		if isShared && request.AllowsFollower && state.replica.LeaderTerm() == 0 {
 			err = state.replica.ReadAsFollower([]uint64{journal.AllKeys}, maxReleaseWait, read)
 		} else if err = state.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), read); isShared && err == nil {
-			state.replica.CountSharedRead()
+			s.countSharedRead(state)
 		}
 	}
 	if err != nil && classifyJournalError(err) == Status_STATUS_NOT_LEADER {

@@ -89,9 +89,6 @@ func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadat
 		}
 		defer written.Release()
 		part.Segments = written.Segments
-		if target.uploadID == nil {
-			s.metadata.OfferBody(bucket, target.key, part.WriteId, data)
-		}
 	}
 	return s.commit(ctx, bucket, part, target)
 }

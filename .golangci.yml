@@ -85,6 +85,17 @@ linters:
             - github.com/tyto-store/tyto/internal/coherence
             - github.com/tyto-store/tyto/internal/witness
             - github.com/tyto-store/tyto/internal/metadata
+        metadata-state:
+          list-mode: lax
+          files: ["**/internal/metadata/*.go", "**/internal/metadata/state/**", "**/internal/metadata/client/**", "!$test"]
+          deny:
+            - {pkg: github.com/tyto-store/tyto/internal/metadata/state, desc: only the server runs the state machine}
+        metadata-roles:
+          list-mode: lax
+          files: ["**/internal/metadata/**", "!$test", "!**/*test/**"]
+          deny:
+            - {pkg: github.com/tyto-store/tyto/internal/metadata/client, desc: clients and servers share only package metadata}
+            - {pkg: github.com/tyto-store/tyto/internal/metadata/server, desc: clients and servers share only package metadata}
         services:
           list-mode: lax
           files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test", "!**/*test/**"]
@@ -101,7 +112,10 @@ linters:
             - github.com/tyto-store/tyto/internal/extent
             - github.com/tyto-store/tyto/internal/blockcache
             - github.com/tyto-store/tyto/internal/coherence
-            - github.com/tyto-store/tyto/internal/metadata
+            - github.com/tyto-store/tyto/internal/metadata$
+            - github.com/tyto-store/tyto/internal/metadata/client
+            - github.com/tyto-store/tyto/internal/metadata/keys
+            - github.com/tyto-store/tyto/internal/metadata/routing
         s3:
           list-mode: lax
           files: ["**/internal/s3/**", "!$test", "!**/*test/**"]

@@ -14,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -53,7 +54,7 @@ type InspectedReplica struct {
 // Inspector reads every replica of an object.
 type Inspector struct {
 	View     *topology.View
-	Metadata *metadata.Client
+	Metadata *metadataclient.Client
 	Extents  *extent.Client
 }
 

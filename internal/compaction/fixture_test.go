@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -41,7 +42,7 @@ type fixture struct {
 
 // interceptedMetadata uses the extent table of the extent stores, and reports the steps of compaction.
 type interceptedMetadata struct {
-	*metadata.Client
+	*metadataclient.Client
 	table  *extenttest.Table
 	onStep atomic.Pointer[func(ctx context.Context, step string) error]
 }

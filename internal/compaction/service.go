@@ -5,7 +5,7 @@
 // copies the live frames and moves their records. Then the leader deletes the row and the replicas.
 //
 // No step keeps state of its own, and each is safe to repeat, to abandon, and to run on two nodes at
-// once. I12 rests on the shards alone: see metadata.Client.FenceAndFindLiveFrames and MoveFrames.
+// once. I12 rests on the shards alone: see metadataclient.Client.FenceAndFindLiveFrames and MoveFrames.
 package compaction
 
 import (
@@ -50,7 +50,7 @@ const (
 	sweepTimeout = 10 * time.Minute
 )
 
-// Metadata is the part of *metadata.Client that compaction uses.
+// Metadata is the part of *metadataclient.Client that compaction uses.
 type Metadata interface {
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
 	GetExtent(ctx context.Context, id extent.ID) (*extent.Row, error)

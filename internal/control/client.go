@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -29,11 +30,11 @@ const operatorTimeout = 6 * time.Second
 type Client struct {
 	transport *rpc.Transport
 	view      *topology.View
-	metadata  *metadata.Client
+	metadata  *metadataclient.Client
 }
 
 // NewClient returns a client that finds the controller through metadataClient.
-func NewClient(transport *rpc.Transport, view *topology.View, metadataClient *metadata.Client) *Client {
+func NewClient(transport *rpc.Transport, view *topology.View, metadataClient *metadataclient.Client) *Client {
 	return &Client{transport: transport, view: view, metadata: metadataClient}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -37,7 +38,7 @@ const (
 type Config struct {
 	Transport *rpc.Transport
 	View      *topology.View
-	Metadata  *metadata.Client
+	Metadata  *metadataclient.Client
 	Clock     clock.Clock
 	Logger    *slog.Logger
 	// GetStore returns the node's journal store, or nil while it has none.

@@ -20,7 +20,7 @@ const (
 	maxSingleRowBytes = journal.MaxCommandBytes - 64<<10
 )
 
-// rootTable is the part of metadata.Client that stores the map.
+// rootTable is the part of metadataclient.Client that stores the map.
 type rootTable interface {
 	GetRootRow(ctx context.Context, name string) (value []byte, version uint64, err error)
 	SwapRootRow(ctx context.Context, name string, expectedVersion uint64, value []byte) (uint64, error)

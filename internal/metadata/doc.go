@@ -1,6 +1,6 @@
-// Package metadata stores buckets, object records, multipart uploads and system rows in the
-// journal's shards. Server is the state machine of every shard and answers for the shards that its
-// node leads. Client routes requests to the leaders and retries them through failovers and splits.
+// Package metadata defines buckets, object records, multipart uploads and system rows: their stored
+// formats, the commands that change them, and the calls that carry those commands. Package state applies
+// commands to a shard, package server handles the calls, and package client sends them.
 //
 // Every write is applied exactly once (I2), and every read is linearizable. docs/metadata.md
 // describes the formats.

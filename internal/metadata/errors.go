@@ -37,13 +37,13 @@ var ErrNotLeader = errors.New("node does not lead the shard")
 
 var errInvalidRequest = errors.New("request is malformed")
 
-// errBucketClosed makes the client resolve the bucket's name at the root shard again.
-var errBucketClosed = errors.New("shard is closed for this bucket generation")
+// ErrBucketClosed makes the client resolve the bucket's name at the root shard again.
+var ErrBucketClosed = errors.New("shard is closed for this bucket generation")
 
-var errExtentNotFenced = errors.New("extent is not fenced")
+var ErrExtentNotFenced = errors.New("extent is not fenced")
 
 var statusErrors = map[Status]error{
-	Status_STATUS_BUCKET_CLOSED:       errBucketClosed,
+	Status_STATUS_BUCKET_CLOSED:       ErrBucketClosed,
 	Status_STATUS_BUCKET_NOT_EMPTY:    ErrBucketNotEmpty,
 	Status_STATUS_NO_SUCH_KEY:         ErrNoSuchKey,
 	Status_STATUS_PRECONDITION_FAILED: ErrPreconditionFailed,
@@ -51,14 +51,14 @@ var statusErrors = map[Status]error{
 	Status_STATUS_PART_CHANGED:        ErrPartChanged,
 	Status_STATUS_CONFLICT:            ErrConflict,
 	Status_STATUS_EXTENT_FENCED:       ErrExtentFenced,
-	Status_STATUS_EXTENT_NOT_FENCED:   errExtentNotFenced,
+	Status_STATUS_EXTENT_NOT_FENCED:   ErrExtentNotFenced,
 	Status_STATUS_OBJECT_REPLACED:     ErrObjectReplaced,
 	Status_STATUS_OVERLOADED:          ErrOverloaded,
 	Status_STATUS_INVALID_REQUEST:     errInvalidRequest,
 }
 
-// toError returns the error of a final status, or nil for STATUS_OK.
-func (s Status) toError() error {
+// ToError returns the error of a final status, or nil for STATUS_OK.
+func (s Status) ToError() error {
 	if s == Status_STATUS_OK {
 		return nil
 	}
@@ -68,7 +68,7 @@ func (s Status) toError() error {
 	return fmt.Errorf("%w: status %v", ErrOutcomeUnknown, s)
 }
 
-// needsOtherLeader reports whether the request must be sent again after the route is corrected.
-func (s Status) needsOtherLeader() bool {
+// NeedsOtherLeader reports whether the request must be sent again after the route is corrected.
+func (s Status) NeedsOtherLeader() bool {
 	return s == Status_STATUS_NOT_LEADER || s == Status_STATUS_WRONG_SHARD || s == Status_STATUS_OUTCOME_UNKNOWN
 }

@@ -8,59 +8,40 @@ import (
 	"github.com/tyto-store/tyto/internal/journal"
 )
 
-// formatVersion is the first byte of every stored value, and the version of CommandBatch.
-const formatVersion = 1
+// FormatVersion is the first byte of every stored value, and the version of CommandBatch.
+const FormatVersion = 1
 
-// The journal's tables. A listing reads only mainTable, so it never steps over the rows or the
+// The journal's tables. A listing reads only MainTable, so it never steps over the rows or the
 // tombstones of uploads and long layouts.
 const (
-	// mainTable holds objects and versioned rows.
-	mainTable journal.Table = iota
-	uploadTable
-	partTable
-	layoutTable
-	// attachmentTable holds the rarely read part of a versioned row, under the same key.
-	attachmentTable
-)
-
-// The first bytes of the shard-local keys. Each is followed by a 64-bit ID.
-const (
-	sessionPrefix      = 's'
-	closedBucketPrefix = 'b'
-	fencePrefix        = 'f'
-	counterPrefix      = 'c'
-	tombstonePrefix    = 't'
-)
-
-// The IDs under counterPrefix.
-const (
-	sessionFloorCounter = iota
-	fenceWatermarkCounter
-	bucketFloorCounter
-	tombstoneFloorCounter
-	timeBoundCounter
+	// MainTable holds objects and versioned rows.
+	MainTable journal.Table = iota
+	UploadTable
+	PartTable
+	LayoutTable
+	// AttachmentTable holds the rarely read part of a versioned row, under the same key.
+	AttachmentTable
 )
 
 const (
 	// MaxUploadIDSize is the longest ID of an upload.
 	MaxUploadIDSize = 64
-	// maxInlineLayoutSize bounds the encoded parts in an object record, which a listing steps over.
-	maxInlineLayoutSize = 1024
-	// maxPageSize ends a page of rows or parts, in bytes.
-	maxPageSize = 1 << 20
+	// MaxInlineLayoutSize bounds the encoded parts in an object record, which a listing steps over.
+	MaxInlineLayoutSize = 1024
 )
 
-// viewAsString does not copy data, which must not change while the result is in use.
-func viewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+// ViewAsString does not copy data, which must not change while the result is in use.
+func ViewAsString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
-type message interface {
+// Message is a protobuf message with generated codecs.
+type Message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVTUnsafe([]byte) error
 }
 
-// appendMessage appends the encoding of m, whose SizeVT is size.
-func appendMessage(buffer []byte, m message, size int) []byte {
+// AppendMessage appends the encoding of m, whose SizeVT is size.
+func AppendMessage(buffer []byte, m Message, size int) []byte {
 	buffer = append(buffer, make([]byte, size)...)
 	if _, err := m.MarshalToSizedBufferVT(buffer); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", m, err)) // The generated encoders return no error.
@@ -68,29 +49,32 @@ func appendMessage(buffer []byte, m message, size int) []byte {
 	return buffer
 }
 
-func encodeMessage(m message) []byte { return appendMessage(nil, m, m.SizeVT()) }
+// EncodeMessage returns the encoding of m.
+func EncodeMessage(m Message) []byte { return AppendMessage(nil, m, m.SizeVT()) }
 
-func encodeRecord(record message) []byte {
+// EncodeRecord returns the stored form of record.
+func EncodeRecord(record Message) []byte {
 	size := record.SizeVT()
-	return appendMessage(append(make([]byte, 0, 1+size), formatVersion), record, size)
+	return AppendMessage(append(make([]byte, 0, 1+size), FormatVersion), record, size)
 }
 
-// encodeExtendedRecord encodes record with the fields that are set in extension, a message of the
+// EncodeExtendedRecord encodes record with the fields that are set in extension, a message of the
 // same type. Protobuf merges concatenated messages, so record is neither modified nor cloned.
-func encodeExtendedRecord(record, extension message) []byte {
-	return appendMessage(encodeRecord(record), extension, extension.SizeVT())
+func EncodeExtendedRecord(record, extension Message) []byte {
+	return AppendMessage(EncodeRecord(record), extension, extension.SizeVT())
 }
 
-func stripFormatVersion(value []byte) ([]byte, error) {
-	if len(value) == 0 || value[0] != formatVersion {
-		return nil, fmt.Errorf("value starts with %x, expected format version %d", value[:min(len(value), 1)], formatVersion)
+// StripFormatVersion checks the first byte of a stored value, and returns the rest.
+func StripFormatVersion(value []byte) ([]byte, error) {
+	if len(value) == 0 || value[0] != FormatVersion {
+		return nil, fmt.Errorf("value starts with %x, expected format version %d", value[:min(len(value), 1)], FormatVersion)
 	}
 	return value[1:], nil
 }
 
-// decodeRecord fills record, which then aliases value.
-func decodeRecord(value []byte, record message) error {
-	payload, err := stripFormatVersion(value)
+// DecodeRecord fills record, which then aliases value.
+func DecodeRecord(value []byte, record Message) error {
+	payload, err := StripFormatVersion(value)
 	if err == nil {
 		err = record.UnmarshalVTUnsafe(payload)
 	}
@@ -100,17 +84,17 @@ func decodeRecord(value []byte, record message) error {
 	return nil
 }
 
-// encodeNumbered encodes a number and a payload: a versioned row, or with no payload a counter.
-func encodeNumbered(number uint64, payload []byte) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte{formatVersion}, number), payload...)
+// EncodeNumbered encodes a number and a payload: a versioned row, or with no payload a counter.
+func EncodeNumbered(number uint64, payload []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte{FormatVersion}, number), payload...)
 }
 
-// decodeNumbered returns 0 for the empty value of an absent row.
-func decodeNumbered(value []byte) (number uint64, payload []byte, err error) {
+// DecodeNumbered returns 0 for the empty value of an absent row.
+func DecodeNumbered(value []byte) (number uint64, payload []byte, err error) {
 	if len(value) == 0 {
 		return 0, nil, nil
 	}
-	if payload, err = stripFormatVersion(value); err != nil {
+	if payload, err = StripFormatVersion(value); err != nil {
 		return 0, nil, err
 	}
 	if len(payload) < 8 {
@@ -119,15 +103,11 @@ func decodeNumbered(value []byte) (number uint64, payload []byte, err error) {
 	return binary.BigEndian.Uint64(payload), payload[8:], nil
 }
 
-func encodeLocalKey(prefix byte, id uint64) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), id)
-}
-
-// isLayoutInline reports whether parts belong in their object's record.
-func isLayoutInline(parts []*Part) bool {
+// IsLayoutInline reports whether parts belong in their object's record.
+func IsLayoutInline(parts []*Part) bool {
 	size := 0
 	for _, part := range parts {
-		if size += part.SizeVT(); size > maxInlineLayoutSize {
+		if size += part.SizeVT(); size > MaxInlineLayoutSize {
 			return false
 		}
 	}

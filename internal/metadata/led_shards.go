@@ -28,3 +28,6 @@ func getLedShards(store *journal.Store, span keys.Span) (shards []*topology.Shar
 	}
 	return shards
 }
+
+// InitialSplitKeys returns the boundaries between the shards of a new cluster.
+func InitialSplitKeys() [][]byte { return keys.GetInitialSplits() }

@@ -1,9 +1,12 @@
 package metadata
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
 // ListQuery selects one page of a listing.
@@ -50,36 +53,8 @@ type PartPage struct {
 	Completed *Object
 }
 
-// A page crosses the network as a sequence of length-prefixed (key, summary) pairs. A summary is
-// the leading fields of the stored record, so neither side decodes the rest. It is empty for a
-// common prefix.
-const (
-	objectSummaryFields = 4
-	uploadSummaryFields = 2
-)
-
-func appendListEntry(page, key, summary []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendBytes(page, key), summary)
-}
-
-// cutSummary returns the format version and the first fieldCount fields of a stored record.
-func cutSummary(value []byte, fieldCount int) ([]byte, error) {
-	rest, err := stripFormatVersion(value)
-	if err != nil {
-		return nil, err
-	}
-	for len(rest) > 0 && int(rest[0]>>3) <= fieldCount {
-		size := protowire.ConsumeFieldValue(protowire.Number(rest[0]>>3), protowire.Type(rest[0]&7), rest[1:])
-		if size < 0 {
-			return nil, fmt.Errorf("decode record summary: %w", protowire.ParseError(size))
-		}
-		rest = rest[1+size:]
-	}
-	return value[:len(value)-len(rest)], nil
-}
-
-// decodeListEntries appends the entries of page, whose keys then alias it.
-func decodeListEntries(entries []ListEntry, page []byte, query Query) ([]ListEntry, error) {
+// DecodeListEntries appends the entries of page, whose keys then alias it.
+func DecodeListEntries(entries []ListEntry, page []byte, query Query) ([]ListEntry, error) {
 	var object Object
 	for len(page) > 0 {
 		key, keySize := protowire.ConsumeBytes(page)
@@ -88,16 +63,16 @@ func decodeListEntries(entries []ListEntry, page []byte, query Query) ([]ListEnt
 			return nil, fmt.Errorf("decode listing: %w", protowire.ParseError(min(keySize, summarySize)))
 		}
 		page = page[keySize+summarySize:]
-		entry := ListEntry{Key: viewAsString(key), IsPrefix: len(summary) == 0}
+		entry := ListEntry{Key: ViewAsString(key), IsPrefix: len(summary) == 0}
 		var err error
 		switch {
 		case entry.IsPrefix:
 		case query == Query_QUERY_UPLOAD_PAGE:
 			entry.Upload = &Upload{}
-			err = decodeRecord(summary, entry.Upload)
+			err = DecodeRecord(summary, entry.Upload)
 		default:
 			object.Size, object.Md5, object.PartCount, object.ModifiedTime = 0, nil, 0, 0
-			err = decodeRecord(summary, &object)
+			err = DecodeRecord(summary, &object)
 			entry.Size, entry.PartCount, entry.ModifiedTime = object.Size, object.PartCount, object.ModifiedTime
 			copy(entry.MD5[:], object.Md5)
 		}
@@ -107,4 +82,24 @@ func decodeListEntries(entries []ListEntry, page []byte, query Query) ([]ListEnt
 		entries = append(entries, entry)
 	}
 	return entries, nil
+}
+
+// GetSpan returns the routing keys that the request covers.
+func (r *ReadRequest) GetSpan() keys.Span { return keys.Span{Start: r.Key, End: r.EndKey} }
+
+// FindCommonPrefix returns the common prefix that key belongs to, or nil.
+func FindCommonPrefix(key []byte, prefixSize int, delimiter []byte) []byte {
+	if len(delimiter) == 0 || len(key) < prefixSize {
+		return nil
+	}
+	index := bytes.Index(key[prefixSize:], delimiter)
+	if index < 0 {
+		return nil
+	}
+	return key[:prefixSize+index+len(delimiter)]
+}
+
+// EncodePrefixEnd overwrites buffer with the first routing key after all that start with prefix.
+func EncodePrefixEnd(buffer []byte, bucketID uint64, prefix []byte) []byte {
+	return keys.AdvancePastPrefix(keys.AppendObject(buffer[:0], bucketID, ViewAsString(prefix)))
 }

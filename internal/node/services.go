@@ -16,6 +16,8 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
+	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/s3"
@@ -29,8 +31,8 @@ type services struct {
 	// store is nil while no journal store is open.
 	store atomic.Pointer[journal.Store]
 
-	metadataServer *metadata.Server
-	metadataClient *metadata.Client
+	metadataServer *metadataserver.Server
+	metadataClient *metadataclient.Client
 	extentStore    *store.Store
 	extentWriter   *writer.Writer
 	extentReader   *reader.Reader
@@ -62,10 +64,10 @@ func (s *services) startStorage() {
 	n, view := s.node, s.view
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
 	byteCache := blockcache.New(config.CacheBytes - config.CacheBytes/journalCacheDivisor - config.CacheBytes/recordCacheDivisor)
-	s.metadataServer = metadata.NewServer(metadata.ServerConfig{
+	s.metadataServer = metadataserver.New(metadataserver.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, Logger: logger, Registerer: registerer,
 	})
-	s.metadataClient = metadata.NewClient(metadata.ClientConfig{
+	s.metadataClient = metadataclient.New(metadataclient.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
 		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache,
 		Logger: logger, Registerer: registerer,

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 )
 
 // DeleteObject deletes a key. Deleting an absent key succeeds, with or without a condition.
@@ -24,10 +25,10 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, deletions []
 		return nil, ErrInvalidRequest.withMessage("One request can delete at most %d keys.", MaxPageSize)
 	}
 	results := make([]error, len(deletions))
-	valid := make([]metadata.Deletion, 0, len(deletions))
+	valid := make([]metadataclient.Deletion, 0, len(deletions))
 	for index, deletion := range deletions {
 		if results[index] = validateKey(deletion.Key); results[index] == nil {
-			valid = append(valid, metadata.Deletion{Key: deletion.Key, Conditions: deletion.toRecordConditions()})
+			valid = append(valid, metadataclient.Deletion{Key: deletion.Key, Conditions: deletion.toRecordConditions()})
 		}
 	}
 

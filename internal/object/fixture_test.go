@@ -17,6 +17,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -46,7 +47,7 @@ func runInCluster(t *testing.T, test func(*fixture)) {
 		f := &fixture{T: t}
 		f.cluster = metadatatest.Start(t, metadatatest.Config{
 			SplitKeys:       metadata.InitialSplitKeys()[:1],
-			ConfigureClient: func(config *metadata.ClientConfig) { config.TrustsClocks = f.trustsClocks },
+			ConfigureClient: func(config *metadataclient.Config) { config.TrustsClocks = f.trustsClocks },
 		})
 		clusterMap := f.cluster.Map.CloneVT()
 		clusterMap.Version++

@@ -10,6 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 )
 
 // maxAttempts bounds how often a request starts again because a concurrent change, such as compaction,
@@ -18,7 +19,7 @@ const maxAttempts = 8
 
 // Config holds the dependencies of a Service, which does not close them.
 type Config struct {
-	Metadata *metadata.Client
+	Metadata *metadataclient.Client
 	Writer   *writer.Writer
 	Reader   *reader.Reader
 	Clock    clock.Clock
@@ -28,7 +29,7 @@ type Config struct {
 
 // Service implements Operations. It starts no goroutine.
 type Service struct {
-	metadata  *metadata.Client
+	metadata  *metadataclient.Client
 	writer    *writer.Writer
 	reader    *reader.Reader
 	clock     clock.Clock

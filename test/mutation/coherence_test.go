@@ -14,16 +14,16 @@ func TestCoherenceRules(t *testing.T) {
 		{failpoint: "lease-during-write", directory: "internal/coherence"},
 		{failpoint: "renew-after-gap", directory: "internal/coherence"},
 		{failpoint: "accept-overtaken-grant", directory: "internal/coherence"},
-		{failpoint: "count-lease-from-reply", directory: "internal/metadata"},
+		{failpoint: "count-lease-from-reply", directory: "internal/metadata/client"},
 	})
 }
 
 // I14
 func TestStoppedClockRules(t *testing.T) {
 	checkMutants(t, []mutant{
-		{failpoint: "trust-local-clock", directory: "internal/metadata", run: "StoppedClock"},
-		{failpoint: "trust-leader-clock", directory: "internal/metadata", run: "StoppedClock"},
-		{failpoint: "session-outlasts-verified-lease", directory: "internal/metadata", run: "StoppedClock"},
+		{failpoint: "trust-local-clock", directory: "internal/metadata/client", run: "StoppedClock"},
+		{failpoint: "trust-leader-clock", directory: "internal/metadata/client", run: "StoppedClock"},
+		{failpoint: "session-outlasts-verified-lease", directory: "internal/metadata/client", run: "StoppedClock"},
 		{failpoint: "witness-in-own-zone", directory: "internal/witness"},
 		{failpoint: "join-sent-probe", directory: "internal/witness"},
 		{failpoint: "trust-new-witness", directory: "internal/witness"},

@@ -15,6 +15,6 @@ func TestRosterRules(t *testing.T) {
 		{failpoint: "ignore-read-lease-floor", directory: "internal/journal", run: "JoinsTheRoster"},
 		{failpoint: "read-before-received-write", directory: "internal/journal", run: "FollowerReadsEach"},
 		{failpoint: "hand-over-with-read-leases", directory: "internal/journal", run: "TransferOutwaitsTheReadLease"},
-		{failpoint: "follower-ignores-closed-bucket", directory: "internal/metadata", run: "FollowerGivesNoAnswer"},
+		{failpoint: "follower-ignores-closed-bucket", directory: "internal/metadata/client", run: "FollowerGivesNoAnswer"},
 	})
 }

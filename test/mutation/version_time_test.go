@@ -9,6 +9,6 @@ func TestVersionTimeRules(t *testing.T) {
 		{failpoint: "version-time-from-gateway", directory: "internal/object", run: "TestDateConditions"},
 		{failpoint: "delete-without-tombstone", directory: "internal/object", run: "TestDateConditions"},
 		{failpoint: "shared-date-is-unmodified", directory: "internal/object", run: "TestDateConditions"},
-		{failpoint: "time-bound-omits-old-records", directory: "internal/metadata", run: "TestVersionsFollowRecords"},
+		{failpoint: "time-bound-omits-old-records", directory: "internal/metadata/state", run: "TestVersionsFollowRecords"},
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 )
 
 // scheduleRowLoss deletes, for a few seconds, the rows of extents that records reference. A rebuild of an
@@ -32,7 +32,7 @@ func (s *simulation) scheduleRowLoss(start time.Duration) {
 }
 
 // listReferencedExtents returns nothing if the key is absent or its shard does not answer.
-func listReferencedExtents(ctx context.Context, client *metadata.Client, historyKey string) (ids []extent.ID) {
+func listReferencedExtents(ctx context.Context, client *metadataclient.Client, historyKey string) (ids []extent.ID) {
 	bucket, key, _ := strings.Cut(historyKey, "/")
 	record, err := client.ReadObject(ctx, bucket, key)
 	if err != nil {

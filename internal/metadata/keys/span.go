@@ -45,3 +45,6 @@ func (s Span) Intersect(other Span) Span {
 	}
 	return s
 }
+
+// GetBucketContentSpan returns the routing keys of the objects in the bucket with id.
+func GetBucketContentSpan(id uint64) Span { return GetPrefixSpan(EncodeObject(id, "")) }

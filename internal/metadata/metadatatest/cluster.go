@@ -10,6 +10,8 @@ import (
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
+	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -21,8 +23,8 @@ type Config struct {
 	Coherence      coherence.Mode
 	// These functions, if not nil, may change each configuration.
 	ConfigureStore  func(*journaltest.Node, *journal.Config)
-	ConfigureServer func(*journaltest.Node, *metadata.ServerConfig)
-	ConfigureClient func(*metadata.ClientConfig)
+	ConfigureServer func(*journaltest.Node, *metadataserver.Config)
+	ConfigureClient func(*metadataclient.Config)
 }
 
 // Cluster is used by one goroutine. It stops when the test ends.
@@ -35,7 +37,7 @@ type Cluster struct {
 
 // Gateway is a client on a host of its own. Name is the host and its address.
 type Gateway struct {
-	*metadata.Client
+	*metadataclient.Client
 	Name      string
 	Transport *rpc.Transport
 	View      *topology.View
@@ -47,17 +49,17 @@ func Start(test testing.TB, config Config) *Cluster {
 	if config.SplitKeys == nil {
 		config.SplitKeys = metadata.InitialSplitKeys()
 	}
-	servers := make(map[*journaltest.Node]*metadata.Server)
+	servers := make(map[*journaltest.Node]*metadataserver.Server)
 	return &Cluster{test: test, config: config, Cluster: journaltest.Start(test, journaltest.Config{
 		SplitKeys:      config.SplitKeys,
 		SpareNodeCount: config.SpareNodeCount,
 		Configure:      config.ConfigureStore,
 		NewApplication: func(node *journaltest.Node) journal.Application {
-			serverConfig := metadata.ServerConfig{Transport: node.Transport, View: node.View, Clock: node.Clock, Coherence: config.Coherence}
+			serverConfig := metadataserver.Config{Transport: node.Transport, View: node.View, Clock: node.Clock, Coherence: config.Coherence}
 			if config.ConfigureServer != nil {
 				config.ConfigureServer(node, &serverConfig)
 			}
-			servers[node] = metadata.NewServer(serverConfig)
+			servers[node] = metadataserver.New(serverConfig)
 			return servers[node]
 		},
 		OnOpen: func(node *journaltest.Node) { servers[node].SetStore(node.Store) },
@@ -70,11 +72,11 @@ func (c *Cluster) AddGateway() *Gateway {
 	c.gatewayCount++
 	gateway := &Gateway{Name: fmt.Sprint("gateway", c.gatewayCount), View: topology.NewView(c.Nodes[0].ID, c.Map), Clock: clock.NewSimulated()}
 	gateway.Transport = c.NewTransport(gateway.Name)
-	config := metadata.ClientConfig{Transport: gateway.Transport, View: gateway.View, Clock: gateway.Clock, Coherence: c.config.Coherence}
+	config := metadataclient.Config{Transport: gateway.Transport, View: gateway.View, Clock: gateway.Clock, Coherence: c.config.Coherence}
 	if c.config.ConfigureClient != nil {
 		c.config.ConfigureClient(&config)
 	}
-	gateway.Client = metadata.NewClient(config)
+	gateway.Client = metadataclient.New(config)
 	c.test.Cleanup(gateway.Close)
 	return gateway
 }

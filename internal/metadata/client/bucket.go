@@ -1,0 +1,289 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+const (
+	maxCachedBuckets = 4096
+	// A request that finds its bucket being deleted polls this often and this many times. Then it
+	// cancels the attempt, whose gateway may have died.
+	deletionPollInterval = 20 * time.Millisecond
+	deletionPollCount    = 25
+	// A reopened bucket gets at least the epoch times this as its generation, which passes the floor of
+	// any shard in one step, or a few.
+	generationsPerEpoch = 1 << 16
+	// markerPruningVersion is the first protocol version that has Command.may_prune_markers.
+	markerPruningVersion = 1
+)
+
+// bucketCache needs no coherence: a shard refuses an entry that is out of date (I13).
+type bucketCache struct {
+	// mutex serializes replacements of byName, an immutable map.
+	mutex  sync.Mutex
+	byName atomic.Pointer[map[string]*metadata.Bucket]
+}
+
+func (c *bucketCache) find(name string) *metadata.Bucket {
+	if byName := c.byName.Load(); byName != nil {
+		return (*byName)[name]
+	}
+	return nil
+}
+
+// set removes the entry if bucket is nil.
+func (c *bucketCache) set(name string, bucket *metadata.Bucket) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.find(name).EqualVT(bucket) {
+		return
+	}
+	byName := make(map[string]*metadata.Bucket)
+	if previous := c.byName.Load(); previous != nil {
+		maps.Copy(byName, *previous)
+	}
+	delete(byName, name)
+	for other := range byName {
+		if len(byName) < maxCachedBuckets {
+			break
+		}
+		delete(byName, other)
+	}
+	if bucket != nil {
+		byName[bucket.Name] = bucket
+	}
+	c.byName.Store(&byName)
+}
+
+// ForgetBuckets empties the cache of buckets.
+func (c *Client) ForgetBuckets() {
+	c.buckets.mutex.Lock()
+	defer c.buckets.mutex.Unlock()
+	c.buckets.byName.Store(nil)
+}
+
+func isBeingDeleted(bucket *metadata.Bucket) bool { return bucket.Generation%2 == 1 }
+
+// CreateBucket returns ErrBucketExists if the name is taken. Like every *Bucket that the client
+// returns, the result must not be modified.
+func (c *Client) CreateBucket(ctx context.Context, name string) (*metadata.Bucket, error) {
+	return c.createBucket(ctx, name, rand.Uint64())
+}
+
+func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*metadata.Bucket, error) {
+	bucket := &metadata.Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli()}
+	switch err := c.commit(ctx, newRowSwap(keys.EncodeBucket(name), 0, bucket)); {
+	case errors.Is(err, metadata.ErrConflict):
+		return nil, metadata.ErrBucketExists
+	case err != nil:
+		return nil, err
+	}
+	c.buckets.set(name, bucket)
+	return bucket, nil
+}
+
+// ListBuckets returns all buckets in the order of their names.
+func (c *Client) ListBuckets(ctx context.Context) (buckets []*metadata.Bucket, err error) {
+	err = c.scanVersionedRows(ctx, keys.GetPrefixSpan(keys.EncodeBucket("")), func(payload []byte, _ uint64) error {
+		bucket := &metadata.Bucket{}
+		buckets = append(buckets, bucket)
+		return bucket.UnmarshalVT(payload)
+	})
+	return buckets, err
+}
+
+// ResolveBucket returns the cached bucket if there is one. That bucket may have been deleted, in
+// which case the shards refuse it.
+func (c *Client) ResolveBucket(ctx context.Context, name string) (*metadata.Bucket, error) {
+	if bucket := c.buckets.find(name); bucket != nil {
+		return bucket, nil
+	}
+	return c.refreshBucket(ctx, name)
+}
+
+// GetBucket returns the current bucket. For a cached one it does not need the root shard.
+func (c *Client) GetBucket(ctx context.Context, name string) (current *metadata.Bucket, err error) {
+	if c.buckets.find(name) == nil {
+		return c.refreshBucket(ctx, name)
+	}
+	err = c.runInBucket(ctx, name, func(bucket *metadata.Bucket) error {
+		_, err := c.read(ctx, newRead(bucket, metadata.Query_QUERY_BUCKET_IS_OPEN, ""))
+		if err == nil {
+			current = bucket
+		}
+		return err
+	})
+	return current, err
+}
+
+func newRead(bucket *metadata.Bucket, query metadata.Query, key string) *metadata.ReadRequest {
+	return &metadata.ReadRequest{Query: query, Key: keys.EncodeObject(bucket.Id, key), BucketGeneration: bucket.Generation}
+}
+
+func newCommand(bucket *metadata.Bucket, operation metadata.Operation, key string) *metadata.Command {
+	return &metadata.Command{Operation: operation, Key: keys.EncodeObject(bucket.Id, key), BucketGeneration: bucket.Generation}
+}
+
+func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Bucket, uint64, error) {
+	payload, version, err := c.getRow(ctx, metadata.MainTable, keys.EncodeBucket(name))
+	if err != nil {
+		return nil, 0, err
+	}
+	if version == 0 {
+		c.buckets.set(name, nil)
+		return nil, 0, metadata.ErrNoSuchBucket
+	}
+	bucket := &metadata.Bucket{}
+	return bucket, version, bucket.UnmarshalVT(payload)
+}
+
+// advanceGeneration starts or cancels an attempt to delete bucket, and updates it.
+func (c *Client) advanceGeneration(ctx context.Context, bucket *metadata.Bucket, version uint64) (newVersion uint64, err error) {
+	bucket.Generation++
+	command := newRowSwap(keys.EncodeBucket(bucket.Name), version, bucket)
+	return command.NewVersion, c.commit(ctx, command)
+}
+
+// refreshBucket reads the bucket from the root shard, once no attempt to delete it is in progress.
+func (c *Client) refreshBucket(ctx context.Context, name string) (*metadata.Bucket, error) {
+	for pollCount := 0; ; pollCount++ {
+		bucket, version, err := c.readBucketRow(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		if !isBeingDeleted(bucket) {
+			c.buckets.set(name, bucket)
+			return bucket, nil
+		}
+		if pollCount < deletionPollCount {
+			clock.Sleep(ctx, deletionPollInterval)
+		} else if _, err := c.advanceGeneration(ctx, bucket, version); err != nil && !errors.Is(err, metadata.ErrConflict) {
+			return nil, fmt.Errorf("%w: cancel the deletion of bucket %q: %s", metadata.ErrUnavailable, name, err.Error())
+		}
+	}
+}
+
+// reopenBucket is like refreshBucket, after a shard has refused the given bucket. If the root shard still
+// has that generation, the cause is the shard's floor, or a deletion attempt that a rebuild of the root
+// shard has lost. Then it raises the generation.
+func (c *Client) reopenBucket(ctx context.Context, refused *metadata.Bucket) (*metadata.Bucket, error) {
+	bucket, version, err := c.readBucketRow(ctx, refused.Name)
+	if err != nil {
+		return nil, err
+	}
+	if bucket.EqualVT(refused) {
+		bucket.Generation = max(bucket.Generation+2, uint64(c.view.Snapshot().Epoch)*generationsPerEpoch)
+		if err := c.commit(ctx, newRowSwap(keys.EncodeBucket(bucket.Name), version, bucket)); err != nil && !errors.Is(err, metadata.ErrConflict) {
+			return nil, fmt.Errorf("%w: reopen bucket %q: %s", metadata.ErrUnavailable, bucket.Name, err.Error())
+		}
+	}
+	return c.refreshBucket(ctx, refused.Name)
+}
+
+// runInBucket runs operation with the cached bucket, and again with a fresh one while a shard
+// refuses it.
+func (c *Client) runInBucket(ctx context.Context, name string, operation func(*metadata.Bucket) error) error {
+	bucket, err := c.ResolveBucket(ctx, name)
+	for err == nil {
+		if err = operation(bucket); !errors.Is(err, metadata.ErrBucketClosed) {
+			break
+		}
+		bucket, err = c.reopenBucket(ctx, bucket)
+	}
+	return err
+}
+
+// commitInBucket commits a command whose frames name bucket.Id as their owner.
+func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) error {
+	for {
+		if err := c.commit(ctx, command); !errors.Is(err, metadata.ErrBucketClosed) {
+			return err
+		}
+		current, err := c.reopenBucket(ctx, bucket)
+		if err != nil {
+			return err
+		}
+		if current.Id != bucket.Id {
+			return metadata.ErrBucketReplaced
+		}
+		bucket, command.BucketGeneration = current, current.Generation
+	}
+}
+
+// DeleteBucket deletes a bucket that has no objects, whatever uploads it has.
+//
+// An attempt makes the generation odd, closes every shard of the bucket for it, and checks that each
+// is empty. Only a higher generation passes a closed shard, and none exists while the root row is
+// unchanged. So the compare-and-set that deletes the row loses no acknowledged object (I13).
+func (c *Client) DeleteBucket(ctx context.Context, name string) error {
+	for {
+		if err := c.tryDeleteBucket(ctx, name); !errors.Is(err, metadata.ErrConflict) && !errors.Is(err, metadata.ErrBucketClosed) {
+			return err
+		}
+	}
+}
+
+func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
+	bucket, version, err := c.readBucketRow(ctx, name)
+	if err != nil {
+		return err
+	}
+	if !isBeingDeleted(bucket) {
+		// Looking first keeps a mistaken request from interrupting the traffic of a bucket in use.
+		page, err := c.listBucket(ctx, bucket, metadata.Query_QUERY_OBJECT_PAGE, metadata.ListQuery{})
+		if errors.Is(err, metadata.ErrBucketClosed) {
+			_, err = c.reopenBucket(ctx, bucket)
+			return cmp.Or(err, metadata.ErrConflict)
+		}
+		if err != nil {
+			return err
+		}
+		if page.IsTruncated {
+			return metadata.ErrBucketNotEmpty
+		}
+		if version, err = c.advanceGeneration(ctx, bucket, version); err != nil {
+			return err
+		}
+	}
+	switch err := c.drainBucket(ctx, bucket); {
+	case errors.Is(err, metadata.ErrBucketNotEmpty):
+		// If this fails, the next request that a closed shard refuses cancels the attempt.
+		_, _ = c.advanceGeneration(ctx, bucket, version)
+		return err
+	case err != nil:
+		return err
+	}
+	c.buckets.set(name, nil)
+	return c.commit(ctx, newRowDeletion(keys.EncodeBucket(name), version))
+}
+
+func (c *Client) drainBucket(ctx context.Context, bucket *metadata.Bucket) error {
+	span := keys.GetBucketContentSpan(bucket.Id)
+	request := &metadata.ReadRequest{Query: metadata.Query_QUERY_BUCKET_IS_DRAINED, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation}
+	for {
+		err := c.readPages(ctx, request, func(*metadata.ReadResponse) error { return nil })
+		if !errors.Is(err, metadata.ErrConflict) {
+			return err
+		}
+		err = c.commit(ctx, &metadata.Command{
+			Operation: metadata.Operation_OPERATION_CLOSE_BUCKET, Key: request.Key, BucketGeneration: bucket.Generation,
+			MayPruneMarkers: c.view.Snapshot().HasProtocolVersion(markerPruningVersion),
+		})
+		if err != nil {
+			return err
+		}
+	}
+}

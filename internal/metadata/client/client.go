@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tyto-store/tyto/internal/blockcache"
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Config configures a Client. Logger and Registerer may be nil.
+type Config struct {
+	Transport *rpc.Transport
+	View      *topology.View
+	Clock     clock.Clock
+	Coherence coherence.Mode
+	// TrustsClocks turns I14 off, which saves a leased hit its wait for a clock probe. It is off by default,
+	// because a paused virtual machine then serves stale versions. Turn it on only if every node is a physical
+	// machine. journal/stopped-clocks.md has the figures.
+	TrustsClocks bool
+	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
+	RecordCacheBytes uint64
+	// BlockCache receives the bodies of hot objects that arrive with their records. It may be nil.
+	BlockCache *blockcache.Cache
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Client reads and writes metadata on any node. It is safe for concurrent use. Its methods retry
+// until their context ends, and then return ErrUnavailable or ErrOutcomeUnknown. They neither
+// modify nor retain their arguments.
+type Client struct {
+	transport *rpc.Transport
+	view      *topology.View
+	clock     clock.Clock
+	router    *routing.Router
+	buckets   bucketCache
+	lookups   *lookupClient
+	leases    *leaseVerifier
+	// sessionFloor is the highest floor that any shard has reported.
+	sessionFloor atomic.Uint64
+}
+
+// New returns a client that routes by the shard directory of config.View.
+func New(config Config) *Client {
+	client := &Client{
+		transport: config.Transport,
+		view:      config.View,
+		clock:     config.Clock,
+		router:    routing.New(config.Transport, config.View),
+		leases:    newLeaseVerifier(config),
+	}
+	client.lookups = newLookupClient(client, config)
+	return client
+}
+
+// Close ends the calls in progress.
+func (c *Client) Close() {
+	c.router.Close()
+	c.lookups.close()
+}
+
+// CallLeader runs call with the address of the presumed leader for key, until it returns nil or
+// ctx ends. Every error is retried, so call reports final outcomes through its closure. Its context
+// is cancelled when another leader becomes known, or when the attempt takes too long.
+func (c *Client) CallLeader(ctx context.Context, key []byte, call func(ctx context.Context, address string, shard topology.ShardID) error) error {
+	return c.callLeader(ctx, key, func(ctx context.Context, leader *routing.Leader) error {
+		return call(ctx, leader.GetAddress(), leader.Route.Shard().Id)
+	})
+}
+
+func (c *Client) callLeader(ctx context.Context, key []byte, call func(context.Context, *routing.Leader) error) error {
+	if err := c.router.Call(ctx, key, call); err != nil {
+		return fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
+	}
+	return nil
+}
+
+var errShardOutage = fmt.Errorf("%w: the shard does not answer, and too many requests wait for it", metadata.ErrUnavailable)
+
+// read returns a response with STATUS_OK, or the error of its status.
+func (c *Client) read(ctx context.Context, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	if c.router.Find(request.Key).Route.IsRefusingCalls() {
+		return nil, errShardOutage
+	}
+	read, needsQuorum := arrival{time: c.leases.clock.Now()}, false
+	if request.Query == metadata.Query_QUERY_OBJECT_PAGE {
+		targets := c.lookups.findTargets(request.Key)
+		if response = targets.readAtFollower(ctx, request, &read); response != nil {
+			return response, response.Status.ToError()
+		}
+		defer func() { targets.observeRoster(response.GetProof().GetRoster()) }()
+	}
+	err = c.callLeader(ctx, request.Key, func(ctx context.Context, leader *routing.Leader) (err error) {
+		sendTime := c.leases.clock.Now()
+		if request.NeedsQuorum = needsQuorum || c.leases.needsQuorum(leader.Node, sendTime); !request.NeedsQuorum {
+			c.leases.prepare(&read, leader.Node)
+		}
+		if response, err = metadata.ReadMethod.Call(ctx, c.transport, leader.GetAddress(), request); err != nil {
+			return err
+		}
+		if response.Status.NeedsOtherLeader() {
+			c.router.Observe(response.Hint)
+			return metadata.ErrNotLeader
+		}
+		if needsQuorum = !c.leases.isCurrent(c.leases.convertProof(response.Proof, sendTime), &read); needsQuorum {
+			return errLeaseUnverified
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, response.Status.ToError()
+}
+
+// readPages repeats request from each reply's resume key, and so crosses shards without a gap
+// whatever splits happen meanwhile. It advances request.Key.
+func (c *Client) readPages(ctx context.Context, request *metadata.ReadRequest, visit func(*metadata.ReadResponse) error) error {
+	for !request.GetSpan().IsEmpty() {
+		response, err := c.read(ctx, request)
+		if err != nil {
+			return err
+		}
+		if err := visit(response); err != nil || len(response.ResumeKey) == 0 {
+			return err
+		}
+		request.Key = response.ResumeKey
+	}
+	return nil
+}

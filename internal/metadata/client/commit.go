@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/metadata/session"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// routeState is the client's state for writes to one route. Each route has its own session, so an
+// unavailable shard does not hold back the watermark, and enlarge the session row, of the others.
+type routeState struct {
+	mutex   sync.Mutex
+	session *session.Session
+	queue   *commitQueue
+}
+
+func getRouteState(route *routing.Route) *routeState {
+	return route.GetAttachment(func() any { return &routeState{} }).(*routeState)
+}
+
+// write is one or more commands on their way to a final status.
+type write struct {
+	commands []*metadata.Command
+	// statuses is parallel to commands. Status.NeedsOtherLeader marks those that must be sent.
+	statuses []metadata.Status
+
+	session       *session.Session
+	firstSequence uint64
+	// mayBeApplied is set once an attempt has ended without a definite answer. From then on only
+	// the same session and sequence numbers are safe to send (I2).
+	mayBeApplied bool
+}
+
+// beginWrite numbers commands in the route's session, which it replaces if it is expired or full.
+func (c *Client) beginWrite(w *write, route *routing.Route, expired *session.Session) {
+	state := getRouteState(route)
+	state.mutex.Lock()
+	isReserved := false
+	if state.session != nil && state.session != expired {
+		w.firstSequence, isReserved = state.session.Begin(len(w.commands))
+	}
+	if !isReserved {
+		state.session = session.New(c.sessionFloor.Load())
+		w.firstSequence, _ = state.session.Begin(len(w.commands))
+	}
+	w.session = state.session
+	state.mutex.Unlock()
+	for index, command := range w.commands {
+		command.Sequence = w.firstSequence + uint64(index)
+	}
+}
+
+func (w *write) finish() { w.session.Finish(w.firstSequence, len(w.commands)) }
+
+// commit applies one command, in a batch with those of concurrent callers.
+func (c *Client) commit(ctx context.Context, command *metadata.Command) error {
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
+	}
+	leader := c.router.Find(command.Key)
+	if leader.Route.IsRefusingCalls() {
+		return errShardOutage
+	}
+	w := &write{commands: []*metadata.Command{command}, statuses: []metadata.Status{metadata.Status_STATUS_NOT_LEADER}}
+	c.beginWrite(w, leader.Route, nil)
+	defer w.finish()
+	c.sendBatched(ctx, leader, w)
+	return w.getError(0, c.sendUntilFinal(ctx, w))
+}
+
+// commitAll applies commands in any order, in one journal entry for each shard and each
+// maxBatchCommands, and returns the error of each.
+func (c *Client) commitAll(ctx context.Context, commands []*metadata.Command) []error {
+	indexesByRoute := make(map[*routing.Route][]int)
+	for index, command := range commands {
+		route := c.router.Find(command.Key).Route
+		indexesByRoute[route] = append(indexesByRoute[route], index)
+	}
+	errs := make([]error, len(commands))
+	var group sync.WaitGroup
+	for route, routeIndexes := range indexesByRoute {
+		if route.IsRefusingCalls() {
+			for _, index := range routeIndexes {
+				errs[index] = errShardOutage
+			}
+			continue
+		}
+		group.Go(func() {
+			for indexes := range slices.Chunk(routeIndexes, maxBatchCommands) {
+				w := &write{statuses: slices.Repeat([]metadata.Status{metadata.Status_STATUS_NOT_LEADER}, len(indexes))}
+				for _, index := range indexes {
+					w.commands = append(w.commands, commands[index])
+				}
+				c.beginWrite(w, route, nil)
+				err := c.sendUntilFinal(ctx, w)
+				w.finish()
+				for position, index := range indexes {
+					errs[index] = w.getError(position, err)
+				}
+			}
+		})
+	}
+	group.Wait()
+	return errs
+}
+
+// getError returns the outcome of one command, given the error that ended the attempts.
+func (w *write) getError(index int, attemptErr error) error {
+	status := w.statuses[index]
+	switch {
+	case status.NeedsOtherLeader() && w.mayBeApplied:
+		return fmt.Errorf("%w: %s", metadata.ErrOutcomeUnknown, attemptErr.Error())
+	case status.NeedsOtherLeader():
+		return attemptErr
+	case status == metadata.Status_STATUS_OVERLOADED && w.mayBeApplied:
+		return fmt.Errorf("%w: the retry was refused for overload", metadata.ErrOutcomeUnknown)
+	}
+	return status.ToError()
+}
+
+// sendUntilFinal sends the commands without a final status directly to their leaders.
+func (c *Client) sendUntilFinal(ctx context.Context, w *write) error {
+	for {
+		if !w.mayBeApplied && slices.Contains(w.statuses, metadata.Status_STATUS_SESSION_EXPIRED) {
+			c.renewSession(w)
+		}
+		first := slices.IndexFunc(w.statuses, metadata.Status.NeedsOtherLeader)
+		if first < 0 {
+			return nil
+		}
+		err := c.callLeader(ctx, w.commands[first].Key, func(ctx context.Context, leader *routing.Leader) error {
+			return c.sendDirectly(ctx, leader, w, first)
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) renewSession(w *write) {
+	w.finish()
+	c.beginWrite(w, c.router.Find(w.commands[0].Key).Route, w.session)
+	for index, status := range w.statuses {
+		if status == metadata.Status_STATUS_SESSION_EXPIRED {
+			w.statuses[index] = metadata.Status_STATUS_NOT_LEADER
+		}
+	}
+}
+
+// sendDirectly makes one attempt for the leader's part of w, and fails unless command first gets a
+// final status.
+func (c *Client) sendDirectly(ctx context.Context, leader *routing.Leader, w *write, first int) error {
+	batch := encodeBatchHeader(w.session, 0)
+	var indexes []int
+	for index, command := range w.commands {
+		if w.statuses[index].NeedsOtherLeader() && leader.Route.Span.Contains(command.Key) {
+			batch, indexes = metadata.AppendCommand(batch, command), append(indexes, index)
+		}
+	}
+	response, err := metadata.CommitMethod.Call(ctx, c.transport, leader.GetAddress(), &metadata.CommitRequest{Batch: batch})
+	for position, status := range c.getStatuses(response, err, len(indexes)) {
+		w.setStatus(indexes[position], status)
+	}
+	if err == nil && w.statuses[first].NeedsOtherLeader() {
+		return metadata.ErrNotLeader
+	}
+	return err
+}
+
+func (w *write) setStatus(index int, status metadata.Status) {
+	w.statuses[index] = status
+	w.mayBeApplied = w.mayBeApplied || status == metadata.Status_STATUS_OUTCOME_UNKNOWN
+}
+
+// getStatuses learns from the reply to a batch, and returns the status of each of its commands.
+func (c *Client) getStatuses(response *metadata.CommitResponse, err error, commandCount int) []metadata.Status {
+	if errors.Is(err, rpc.ErrNotSent) {
+		return slices.Repeat([]metadata.Status{metadata.Status_STATUS_NOT_LEADER}, commandCount)
+	}
+	if err != nil || len(response.Statuses) != commandCount {
+		return slices.Repeat([]metadata.Status{metadata.Status_STATUS_OUTCOME_UNKNOWN}, commandCount)
+	}
+	c.router.Observe(response.Hint)
+	for floor := c.sessionFloor.Load(); floor < response.SessionFloor; floor = c.sessionFloor.Load() {
+		c.sessionFloor.CompareAndSwap(floor, response.SessionFloor)
+	}
+	return response.Statuses
+}
+
+// encodeBatchHeader returns a CommandBatch without commands, with room for commandsSize more bytes.
+func encodeBatchHeader(s *session.Session, commandsSize int) []byte {
+	header := &metadata.CommandBatch{FormatVersion: metadata.FormatVersion, SessionId: s.ID, SessionFloor: s.Floor, Watermark: s.GetWatermark()}
+	size := header.SizeVT()
+	return metadata.AppendMessage(make([]byte, 0, size+commandsSize), header, size)
+}

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/state"
+)
+
+// MaxAcceptedCommands is the number of writes that a client takes one by one while a shard is silent.
+const MaxAcceptedCommands = maxBatchesInFlight + maxQueuedCommands
+
+// CreateBucketWithID lets a test place shard boundaries inside a bucket.
+func (c *Client) CreateBucketWithID(ctx context.Context, name string, id uint64) (*metadata.Bucket, error) {
+	return c.createBucket(ctx, name, id)
+}
+
+// StartBucketDeletion does all of DeleteBucket but its last step, as a gateway that dies would.
+func (c *Client) StartBucketDeletion(ctx context.Context, name string) error {
+	bucket, version, err := c.readBucketRow(ctx, name)
+	if err == nil {
+		_, err = c.advanceGeneration(ctx, bucket, version)
+	}
+	if err != nil {
+		return err
+	}
+	return c.drainBucket(ctx, bucket)
+}
+
+// FillBucketMarkers closes so many absent buckets that the shard of firstID prunes its markers.
+func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
+	var commands []*metadata.Command
+	for offset := range uint64(state.MaxBucketMarkers) {
+		bucket := &metadata.Bucket{Id: firstID + offset, Generation: 1}
+		commands = append(commands, newCommand(bucket, metadata.Operation_OPERATION_CLOSE_BUCKET, ""))
+	}
+	if err := getFirstError(c.commitAll(ctx, commands)); err != nil {
+		return err
+	}
+	return c.drainBucket(ctx, &metadata.Bucket{Id: firstID + state.MaxBucketMarkers, Generation: 1})
+}
+
+// ForgetSession makes the next write to the shard of key start a new session.
+func (c *Client) ForgetSession(bucket *metadata.Bucket, key string) {
+	state := getRouteState(c.router.Find(keys.EncodeObject(bucket.Id, key)).Route)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.session = nil
+}

@@ -1,0 +1,240 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Deletion is one key of DeleteObjects.
+type Deletion struct {
+	Key        string
+	Conditions *metadata.Conditions
+}
+
+// getGatewayTime returns the Command.gateway_time for a write at unixMilliseconds.
+func (c *Client) getGatewayTime(unixMilliseconds int64) int64 {
+	if !c.view.Snapshot().HasProtocolVersion(metadata.TimeOrderingVersion) {
+		return 0
+	}
+	return unixMilliseconds
+}
+
+func (c *Client) newDeleteCommand(conditions *metadata.Conditions) *metadata.Command {
+	return &metadata.Command{Operation: metadata.Operation_OPERATION_DELETE_OBJECT, Conditions: conditions, GatewayTime: c.getGatewayTime(c.clock.Wall().UnixMilli())}
+}
+
+// PutObject makes object the current version of key. Its frames must name bucket.Id as their owner.
+// conditions may be nil.
+func (c *Client) PutObject(ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions) error {
+	command := newCommand(bucket, metadata.Operation_OPERATION_PUT_OBJECT, key)
+	command.Conditions, command.ExtentIds = conditions, metadata.GetExtentIDs(object.Parts...)
+	if !metadata.IsLayoutInline(object.Parts) {
+		object = object.CloneVT()
+		command.Parts, object.Parts, object.ExternalPartCount = object.Parts, nil, uint32(len(object.Parts))
+	}
+	command.Value, command.GatewayTime = metadata.EncodeRecord(object), c.getGatewayTime(object.ModifiedTime)
+	if failpoint.IsEnabled("refuse-writes-with-node-down") &&
+		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
+		return metadata.ErrUnavailable
+	}
+	err := c.commitInBucket(ctx, bucket, command)
+	if failpoint.IsEnabled("acknowledge-failed-commit") && (ctx.Err() != nil || errors.Is(err, metadata.ErrOutcomeUnknown)) {
+		return nil
+	}
+	return err
+}
+
+// commitByName resolves the bucket and commits command for key.
+func (c *Client) commitByName(ctx context.Context, bucketName, key string, command *metadata.Command) error {
+	return c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) error {
+		command.Key, command.BucketGeneration = keys.EncodeObject(bucket.Id, key), bucket.Generation
+		return c.commit(ctx, command)
+	})
+}
+
+// readByName resolves the bucket and sends request for key.
+func (c *Client) readByName(ctx context.Context, bucketName, key string, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
+		request.Key, request.BucketGeneration = keys.EncodeObject(bucket.Id, key), bucket.Generation
+		response, err = c.read(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// DeleteObject succeeds for an absent key, unless an If-Match condition makes that ErrNoSuchKey.
+func (c *Client) DeleteObject(ctx context.Context, bucketName, key string, conditions *metadata.Conditions) error {
+	return c.commitByName(ctx, bucketName, key, c.newDeleteCommand(conditions))
+}
+
+// DeleteObjects returns the result of DeleteObject for each deletion, or one error for the bucket.
+func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions []Deletion) ([]error, error) {
+	results := slices.Repeat([]error{metadata.ErrBucketClosed}, len(deletions))
+	err := c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
+		var commands []*metadata.Command
+		var indexes []int
+		for index, deletion := range deletions {
+			if errors.Is(results[index], metadata.ErrBucketClosed) {
+				command := c.newDeleteCommand(deletion.Conditions)
+				command.Key, command.BucketGeneration = keys.EncodeObject(bucket.Id, deletion.Key), bucket.Generation
+				commands, indexes = append(commands, command), append(indexes, index)
+			}
+		}
+		for position, result := range c.commitAll(ctx, commands) {
+			if results[indexes[position]] = result; errors.Is(result, metadata.ErrBucketClosed) {
+				err = result
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// SetTags replaces the tags of the current version of key.
+func (c *Client) SetTags(ctx context.Context, bucketName, key string, tags []byte) error {
+	return c.commitByName(ctx, bucketName, key, &metadata.Command{Operation: metadata.Operation_OPERATION_SET_TAGS, Value: tags})
+}
+
+// SetAttributes stores the headers, tags and modification time of update in the record of key. It returns
+// ErrObjectReplaced unless that record has the write ID and revision of update.
+func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, update *metadata.Object, conditions *metadata.Conditions) error {
+	return c.commitByName(ctx, bucketName, key, &metadata.Command{
+		Operation: metadata.Operation_OPERATION_SET_ATTRIBUTES, Value: metadata.EncodeRecord(update), Conditions: conditions,
+		GatewayTime: c.getGatewayTime(update.ModifiedTime),
+	})
+}
+
+// ReadObject returns the current version of key from the shard's leader, bypassing every cache.
+func (c *Client) ReadObject(ctx context.Context, bucketName, key string) (*metadata.Object, error) {
+	response, err := c.readByName(ctx, bucketName, key, &metadata.ReadRequest{Query: metadata.Query_QUERY_OBJECT})
+	if err != nil {
+		return nil, err
+	}
+	object := &metadata.Object{}
+	return object, metadata.DecodeRecord(response.Value, object)
+}
+
+// ReadParts returns the parts of object that overlap length bytes at offset, with at least the
+// segments that do. The result must not be modified. If the parts are not in the record and object
+// is no longer current, it returns ErrObjectReplaced.
+func (c *Client) ReadParts(ctx context.Context, bucketName, key string, object *metadata.Object, offset, length uint64) ([]*metadata.Part, error) {
+	end := min(offset+length, object.Size)
+	if offset >= end {
+		return nil, nil
+	}
+	parts := object.Parts
+	if object.ExternalPartCount == 0 {
+		parts = parts[sort.Search(len(parts), func(index int) bool { return parts[index].Offset+parts[index].Size > offset }):]
+		return parts[:sort.Search(len(parts), func(index int) bool { return parts[index].Offset >= end })], nil
+	}
+	for offset < end {
+		page, err := c.readLayout(ctx, bucketName, key, object, &metadata.ReadRequest{Limit: object.ExternalPartCount, Offset: offset, Length: end - offset})
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, page...)
+		offset = page[len(page)-1].Offset + page[len(page)-1].Size
+	}
+	return parts, nil
+}
+
+// ReadPartsByIndex is like ReadParts, for up to count whole parts from index first.
+func (c *Client) ReadPartsByIndex(ctx context.Context, bucketName, key string, object *metadata.Object, first, count int) ([]*metadata.Part, error) {
+	end := min(first+count, len(object.Parts)+int(object.ExternalPartCount))
+	if object.ExternalPartCount == 0 {
+		return object.Parts[min(first, end):end], nil
+	}
+	var parts []*metadata.Part
+	for first < end {
+		page, err := c.readLayout(ctx, bucketName, key, object, &metadata.ReadRequest{FirstPart: uint32(first), Limit: uint32(end - first)})
+		if err != nil {
+			return nil, err
+		}
+		parts, first = append(parts, page...), first+len(page)
+	}
+	return parts, nil
+}
+
+// readLayout returns at least one part.
+func (c *Client) readLayout(ctx context.Context, bucketName, key string, object *metadata.Object, request *metadata.ReadRequest) ([]*metadata.Part, error) {
+	request.Query, request.WriteId = metadata.Query_QUERY_LAYOUT, object.WriteId
+	response, err := c.readByName(ctx, bucketName, key, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Parts) == 0 {
+		return nil, fmt.Errorf("layout of key %q has no part at index %d or offset %d", key, request.FirstPart, request.Offset)
+	}
+	return response.Parts, nil
+}
+
+// ListObjects returns one page. It is current for every key, and a snapshot only within a shard.
+func (c *Client) ListObjects(ctx context.Context, bucketName string, query metadata.ListQuery) (*metadata.ListPage, error) {
+	return c.listByName(ctx, bucketName, metadata.Query_QUERY_OBJECT_PAGE, query)
+}
+
+func (c *Client) listByName(ctx context.Context, bucketName string, kind metadata.Query, query metadata.ListQuery) (page *metadata.ListPage, err error) {
+	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
+		page, err = c.listBucket(ctx, bucket, kind, query)
+		return err
+	})
+	return page, err
+}
+
+// getListSpan returns the routing keys that can produce an entry after query.StartAfter.
+func getListSpan(bucketID uint64, query metadata.ListQuery) keys.Span {
+	span := keys.GetPrefixSpan(keys.EncodeObject(bucketID, query.Prefix))
+	if query.StartAfter == "" {
+		return span
+	}
+	var commonPrefix []byte
+	if strings.HasPrefix(query.StartAfter, query.Prefix) {
+		commonPrefix = metadata.FindCommonPrefix([]byte(query.StartAfter), len(query.Prefix), []byte(query.Delimiter))
+	}
+	start := keys.EncodeObject(bucketID, query.StartAfter)
+	switch {
+	case commonPrefix != nil:
+		start = metadata.EncodePrefixEnd(start, bucketID, commonPrefix)
+	case len(query.StartAfterUploadID) > 0:
+		start = keys.GetSuccessor(keys.EncodeUpload(start, query.StartAfterUploadID))
+	default:
+		start = keys.GetRowSpan(start).End
+	}
+	return span.Intersect(keys.Span{Start: start})
+}
+
+// listBucket reads one entry more than the limit, so that IsTruncated is exact.
+func (c *Client) listBucket(ctx context.Context, bucket *metadata.Bucket, kind metadata.Query, query metadata.ListQuery) (*metadata.ListPage, error) {
+	span := getListSpan(bucket.Id, query)
+	if span.IsEmpty() {
+		_, err := c.read(ctx, newRead(bucket, metadata.Query_QUERY_BUCKET_IS_OPEN, ""))
+		return &metadata.ListPage{}, err
+	}
+	request := &metadata.ReadRequest{
+		Query: kind, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation,
+		Limit: uint32(query.Limit + 1), PrefixSize: uint32(len(query.Prefix)), Delimiter: []byte(query.Delimiter),
+	}
+	page := &metadata.ListPage{}
+	err := c.readPages(ctx, request, func(response *metadata.ReadResponse) (err error) {
+		page.Entries = slices.Grow(page.Entries, int(response.EntryCount))
+		page.Entries, err = metadata.DecodeListEntries(page.Entries, response.Value, kind)
+		request.Limit -= response.EntryCount
+		return err
+	})
+	if len(page.Entries) > query.Limit {
+		page.Entries, page.IsTruncated = page.Entries[:query.Limit], true
+	}
+	return page, err
+}

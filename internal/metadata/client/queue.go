@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/metadata/session"
+)
+
+const (
+	// maxBatchesInFlight is per client and shard. Commands that arrive while that many batches
+	// await replies form the next batch, so batches grow with the load and need no timer. A
+	// lower limit adds latency and saves no CPU; see journal/metadata-costs.md.
+	maxBatchesInFlight = 32
+	maxBatchCommands   = 1000
+	maxBatchSize       = 512 << 10
+	// maxQueuedCommands sheds load at the client when a shard cannot keep up.
+	maxQueuedCommands = 8192
+)
+
+// commitQueue makes the first attempt of single commands to one presumed leader.
+type commitQueue struct {
+	client *Client
+	leader *routing.Leader
+
+	mutex         sync.Mutex
+	waiting       []*queuedCommand
+	inFlightCount int
+}
+
+type queuedCommand struct {
+	session *session.Session
+	encoded []byte
+	// status has capacity one.
+	status chan metadata.Status
+}
+
+func (c *Client) getQueue(leader *routing.Leader) *commitQueue {
+	state := getRouteState(leader.Route)
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.queue == nil || (state.queue.leader != leader && state.queue.leader.IsReplaced()) {
+		state.queue = &commitQueue{client: c, leader: leader}
+	}
+	return state.queue
+}
+
+// sendBatched makes one attempt for the only command of w.
+func (c *Client) sendBatched(ctx context.Context, leader *routing.Leader, w *write) {
+	queue := c.getQueue(leader)
+	command := &queuedCommand{w.session, metadata.AppendCommand(nil, w.commands[0]), make(chan metadata.Status, 1)}
+	leader.Route.BeginCall()
+	queue.add(command)
+	var status metadata.Status
+	select {
+	case status = <-command.status:
+	case <-ctx.Done():
+		status = queue.withdraw(command)
+	case <-queue.leader.Replaced():
+		status = queue.withdraw(command)
+	}
+	leader.Route.EndCall(!status.NeedsOtherLeader())
+	w.setStatus(0, status)
+}
+
+func (q *commitQueue) add(command *queuedCommand) {
+	q.mutex.Lock()
+	if len(q.waiting) < maxQueuedCommands {
+		q.waiting = append(q.waiting, command)
+	} else {
+		command.status <- metadata.Status_STATUS_OVERLOADED
+	}
+	commands := q.takeBatchLocked()
+	q.mutex.Unlock()
+	q.send(commands)
+}
+
+// withdraw returns the status of a command whose caller stops waiting.
+func (q *commitQueue) withdraw(command *queuedCommand) metadata.Status {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if index := slices.Index(q.waiting, command); index >= 0 {
+		q.waiting = slices.Delete(q.waiting, index, index+1)
+		return metadata.Status_STATUS_NOT_LEADER
+	}
+	select {
+	case status := <-command.status:
+		return status
+	default:
+		return metadata.Status_STATUS_OUTCOME_UNKNOWN
+	}
+}
+
+// takeBatchLocked returns nothing if no command waits or too many batches are in flight.
+func (q *commitQueue) takeBatchLocked() []*queuedCommand {
+	if len(q.waiting) == 0 || q.inFlightCount >= maxBatchesInFlight {
+		return nil
+	}
+	count, size := 0, 0
+	for count < min(len(q.waiting), maxBatchCommands) && size < maxBatchSize && q.waiting[count].session == q.waiting[0].session {
+		size += len(q.waiting[count].encoded)
+		count++
+	}
+	commands := slices.Clone(q.waiting[:count])
+	q.waiting = slices.Delete(q.waiting, 0, count)
+	q.inFlightCount++
+	return commands
+}
+
+func (q *commitQueue) send(commands []*queuedCommand) {
+	if len(commands) == 0 {
+		return
+	}
+	size := 0
+	for _, command := range commands {
+		size += len(command.encoded)
+	}
+	request := &metadata.CommitRequest{Batch: encodeBatchHeader(commands[0].session, size)}
+	for _, command := range commands {
+		request.Batch = append(request.Batch, command.encoded...)
+	}
+	metadata.CommitMethod.Go(q.client.transport, q.leader.GetAddress(), request, routing.AttemptTimeout, func(response *metadata.CommitResponse, err error) {
+		for index, status := range q.client.getStatuses(response, err, len(commands)) {
+			commands[index].status <- status
+		}
+		q.mutex.Lock()
+		q.inFlightCount--
+		next := q.takeBatchLocked()
+		q.mutex.Unlock()
+		q.send(next)
+	})
+}

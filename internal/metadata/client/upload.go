@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// CreateUpload starts a multipart upload of key. upload.Id must never have been used for that key.
+func (c *Client) CreateUpload(ctx context.Context, bucketName, key string, upload *metadata.Upload) error {
+	epoch := c.view.Snapshot().Epoch
+	command := &metadata.Command{Operation: metadata.Operation_OPERATION_CREATE_UPLOAD, UploadId: upload.Id, Value: metadata.EncodeExtendedRecord(upload, &metadata.Upload{Epoch: epoch})}
+	requireActiveEpoch(command, epoch)
+	return c.commitByName(ctx, bucketName, key, command)
+}
+
+// PutPart adds part to an upload, or replaces the part with its number. Its frames must name
+// bucket.Id as their owner.
+func (c *Client) PutPart(ctx context.Context, bucket *metadata.Bucket, key string, uploadID []byte, part *metadata.Part) error {
+	command := newCommand(bucket, metadata.Operation_OPERATION_PUT_PART, key)
+	command.UploadId, command.PartNumber, command.ExtentIds = uploadID, part.Number, metadata.GetExtentIDs(part)
+	epoch := c.view.Snapshot().Epoch
+	command.Value = metadata.EncodeExtendedRecord(part, &metadata.Part{Epoch: epoch})
+	requireActiveEpoch(command, epoch)
+	return c.commitInBucket(ctx, bucket, command)
+}
+
+// ListParts returns an upload and up to limit of its parts above afterNumber.
+func (c *Client) ListParts(ctx context.Context, bucketName, key string, uploadID []byte, afterNumber uint32, limit int) (*metadata.PartPage, error) {
+	response, err := c.readByName(ctx, bucketName, key, &metadata.ReadRequest{
+		Query: metadata.Query_QUERY_PART_PAGE, UploadId: uploadID, FirstPart: max(afterNumber, afterNumber+1), Limit: uint32(limit + 1),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &metadata.PartPage{
+		Upload: response.Upload, Completed: response.Completed,
+		Parts: response.Parts[:min(len(response.Parts), limit)], IsTruncated: len(response.Parts) > limit,
+	}, nil
+}
+
+// CompleteUpload replaces the upload by object, in one journal entry. parts come from ListParts and
+// ascend by number; the shard fills in object's parts and upload ID. Repeating a completion
+// succeeds, and changes nothing, for as long as its object is current.
+func (c *Client) CompleteUpload(ctx context.Context, bucketName, key string, uploadID []byte, object *metadata.Object, parts []*metadata.Part, conditions *metadata.Conditions) error {
+	command := &metadata.Command{Operation: metadata.Operation_OPERATION_COMPLETE_UPLOAD, UploadId: uploadID, Value: metadata.EncodeRecord(object), Conditions: conditions}
+	command.GatewayTime = c.getGatewayTime(object.ModifiedTime)
+	for _, part := range parts {
+		command.Parts = append(command.Parts, &metadata.Part{Number: part.Number, WriteId: part.WriteId})
+	}
+	return c.commitByName(ctx, bucketName, key, command)
+}
+
+// AbortUpload deletes an upload and its parts.
+func (c *Client) AbortUpload(ctx context.Context, bucketName, key string, uploadID []byte) error {
+	return c.commitByName(ctx, bucketName, key, &metadata.Command{Operation: metadata.Operation_OPERATION_ABORT_UPLOAD, UploadId: uploadID})
+}
+
+// ListUploads is like ListObjects, with one entry for each upload in progress.
+func (c *Client) ListUploads(ctx context.Context, bucketName string, query metadata.ListQuery) (*metadata.ListPage, error) {
+	return c.listByName(ctx, bucketName, metadata.Query_QUERY_UPLOAD_PAGE, query)
+}

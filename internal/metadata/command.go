@@ -1,0 +1,98 @@
+package metadata
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+// TimeOrderingVersion is the protocol version from which a command may have a gateway_time.
+const TimeOrderingVersion = 2
+
+// commandsField is the number of CommandBatch.commands.
+const commandsField = 5
+
+// AppendCommand adds command to an encoded CommandBatch.
+func AppendCommand(batch []byte, command *Command) []byte {
+	size := command.SizeVT()
+	batch = slices.Grow(batch, protowire.SizeTag(commandsField)+protowire.SizeBytes(size))
+	batch = protowire.AppendVarint(protowire.AppendTag(batch, commandsField, protowire.BytesType), uint64(size))
+	return AppendMessage(batch, command, size)
+}
+
+func DecodeCommandBatch(encoded []byte) (*CommandBatch, error) {
+	commands := &CommandBatch{}
+	if err := commands.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, fmt.Errorf("decode command batch: %w", err)
+	}
+	if commands.FormatVersion != FormatVersion || len(commands.Commands) == 0 {
+		return nil, fmt.Errorf("command batch has format version %d and %d commands, expected version %d and at least 1",
+			commands.FormatVersion, len(commands.Commands), FormatVersion)
+	}
+	return commands, nil
+}
+
+// Decode replaces the content of c, which then aliases encoded.
+func (c *Command) Decode(encoded []byte) error {
+	*c = Command{}
+	if err := c.UnmarshalVTUnsafe(encoded); err != nil {
+		return fmt.Errorf("decode command: %w", err)
+	}
+	return nil
+}
+
+// VisitCommands visits the commands of an encoded CommandBatch. Each is valid only during its visit.
+func VisitCommands(encoded []byte, visit func(*Command)) error {
+	batch, err := DecodeCommandBatch(encoded)
+	if err != nil {
+		return err
+	}
+	command := &Command{}
+	for _, encodedCommand := range batch.Commands {
+		if err := command.Decode(encodedCommand); err != nil {
+			return err
+		}
+		visit(command)
+	}
+	return nil
+}
+
+// MayChangeObject reports whether cached copies of the key's object must be invalidated first.
+func (c *Command) MayChangeObject() bool {
+	switch c.Operation {
+	case Operation_OPERATION_PUT_OBJECT, Operation_OPERATION_DELETE_OBJECT, Operation_OPERATION_SET_TAGS,
+		Operation_OPERATION_SET_ATTRIBUTES,
+		Operation_OPERATION_COMPLETE_UPLOAD, Operation_OPERATION_MOVE_SEGMENTS:
+		return true
+	}
+	return false
+}
+
+// HashObjectKey returns the identity of a routing key in the lease tables.
+func HashObjectKey(objectKey []byte) (uint64, bool) {
+	bucketID, isObjectKey := keys.GetBucketID(objectKey)
+	if !isObjectKey {
+		return 0, false
+	}
+	return coherence.HashKey(bucketID, ViewAsString(keys.DecodeObject(objectKey))), true
+}
+
+// IsBefore reports whether t precedes unixMilliseconds or epoch.
+func (t *ActivityTime) IsBefore(unixMilliseconds int64, epoch uint32) bool {
+	return t.UnixMilliseconds < unixMilliseconds || t.Epoch < epoch
+}
+
+// GetExtentIDs returns the Command.extent_ids for a write that references parts.
+func GetExtentIDs(parts ...*Part) (ids []uint64) {
+	for _, part := range parts {
+		for _, segment := range part.Segments {
+			ids = append(ids, segment.ExtentId)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// inspectBatch returns the first key of an encoded CommandBatch, the hashes of the objects that it
+// may change, and its number of commands.
+func inspectBatch(encoded []byte) (firstKey []byte, keyHashes []uint64, commandCount int, err error) {
+	err = metadata.VisitCommands(encoded, func(command *metadata.Command) {
+		if commandCount++; commandCount == 1 {
+			firstKey = command.Key
+		}
+		if hash, isObjectKey := metadata.HashObjectKey(command.Key); isObjectKey && command.MayChangeObject() {
+			keyHashes = append(keyHashes, hash)
+		}
+	})
+	return firstKey, keyHashes, commandCount, err
+}
+
+// serveCommit decodes the batch before it proposes the same bytes, because a batch that Apply
+// cannot decode would fail every replica.
+func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply func(*metadata.CommitResponse, error)) {
+	firstKey, keyHashes, commandCount, err := inspectBatch(request.Batch)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	s.batchCount.Inc()
+	s.commandCount.Add(float64(commandCount))
+	finish := func(result any, err error) {
+		response, _ := result.(*metadata.CommitResponse)
+		if err != nil {
+			response = &metadata.CommitResponse{Statuses: slices.Repeat([]metadata.Status{classifyJournalError(err)}, commandCount)}
+		}
+		if slices.ContainsFunc(response.Statuses, metadata.Status.NeedsOtherLeader) {
+			response.Hint = s.getHint(firstKey)
+		}
+		reply(response, nil)
+	}
+	shard := s.findShard(firstKey)
+	if shard == nil {
+		finish(nil, &journal.NotLeaderError{})
+		return
+	}
+	s.gate.propose(shard.replica, keyHashes, request.Batch, finish)
+}

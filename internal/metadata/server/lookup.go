@@ -1,0 +1,257 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// maxBlockingLookups bounds the requests that wait for storage or for a proof of leadership.
+const maxBlockingLookups = 8192
+
+// maxReleaseWait is how long a read on a follower waits for a write. The leader can answer with the previous version.
+const maxReleaseWait = 50 * time.Millisecond
+
+// lookupServer validates cached records and grants key leases for the shards that the node leads.
+type lookupServer struct {
+	server        *Server
+	grantsLeases  bool
+	records       recordTable
+	blocks        atomic.Pointer[BlockSource]
+	blockingSlots *semaphore.Weighted
+	ctx           context.Context
+	cancel        context.CancelFunc
+
+	requestCount, keyCount, followerKeyCount, storageReadCount, grantCount prometheus.Counter
+}
+
+// lookup is one request in progress.
+type lookup struct {
+	*lookupServer
+	peer    rpc.Peer
+	request *metadata.LookupRequest
+	shard   *localShard
+	// term is nil on a follower.
+	term      *leaderTerm
+	questions []coherence.Question
+	// stamp was taken before the request's first read from records or from storage.
+	stamp       coherence.Stamp
+	results     []metadata.LookupResult
+	leaseExpiry clock.Instant
+	mode        journal.ReadMode
+	proof       metadata.LeaseProof
+}
+
+func newLookupServer(server *Server, config Config) *lookupServer {
+	s := &lookupServer{
+		server:           server,
+		grantsLeases:     config.Coherence == coherence.ModeLease,
+		blockingSlots:    semaphore.NewWeighted(maxBlockingLookups),
+		requestCount:     metadata.NewCoherenceCounter(config.Registerer, "requests_total", "Validation and renewal messages that this node received."),
+		keyCount:         metadata.NewCoherenceCounter(config.Registerer, "validated_keys_total", "Keys in those messages."),
+		followerKeyCount: metadata.NewCoherenceCounter(config.Registerer, "follower_keys_total", "Keys that this node was asked for as a follower."),
+		storageReadCount: metadata.NewCoherenceCounter(config.Registerer, "storage_reads_total", "Validated keys that this node read from storage."),
+		grantCount:       metadata.NewCoherenceCounter(config.Registerer, "grants_total", "Key leases that this node granted."),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	metadata.LookupMethod.HandleInline(config.Transport, s.serve)
+	return s
+}
+
+func (s *lookupServer) close() {
+	metadata.LookupMethod.RemoveHandler(s.server.transport)
+	s.cancel()
+}
+
+// serve answers on the connection's reader if it needs neither storage nor a quorum.
+//
+// It compares the stamps before it proves its leadership. That is sufficient: a replica that leads
+// the term now has led it since the stamps were issued, so no other leader has served a write.
+func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, reply func(*metadata.LookupResponse, error)) {
+	s.requestCount.Inc()
+	s.keyCount.Add(float64(len(request.Items)))
+	call := &lookup{lookupServer: s, peer: peer, request: request, shard: s.server.findShard(request.RouteKey)}
+	call.mode, call.proof.Arrival = s.server.getReadMode(request.NeedsQuorum), s.server.clockSource.TakeReading()
+	if call.shard == nil || call.shard.replica.ShardID() != request.ShardId {
+		reply(call.finish(&journal.NotLeaderError{}))
+		return
+	}
+	call.prepareItems()
+	if call.term = s.server.gate.findTerm(call.shard.replica); call.term == nil {
+		call.finishBlocking(reply, call.readAsFollower)
+		return
+	}
+	if len(request.Items) > 0 {
+		s.server.countSharedRead(call.shard)
+	}
+	err := journal.ErrWouldBlock
+	if call.validate() && call.mode == journal.ReadLease {
+		err = call.shard.replica.TryRead(call.read)
+	}
+	switch {
+	case errors.Is(err, journal.ErrWouldBlock):
+		call.finishBlocking(reply, call.readBlocking)
+	case err == nil && len(call.attachCachedBlocks()) > 0:
+		call.finishBlocking(reply, call.readBlocking)
+	default:
+		reply(call.finish(err))
+	}
+}
+
+// finishBlocking runs read, fetches the missing blocks and replies, on another goroutine.
+func (l *lookup) finishBlocking(reply func(*metadata.LookupResponse, error), read func() error) {
+	if !l.blockingSlots.TryAcquire(1) {
+		reply(nil, rpc.ErrOverloaded)
+		return
+	}
+	go func() {
+		defer l.blockingSlots.Release(1)
+		response, err := l.finish(read())
+		if len(response.GetResults()) > 0 {
+			l.runFetches(l.attachCachedBlocks())
+		}
+		reply(response, err)
+	}()
+}
+
+func (l *lookup) readAsFollower() error {
+	if !l.request.AllowsFollower {
+		return &journal.NotLeaderError{}
+	}
+	hashes := make([]uint64, len(l.questions))
+	for index := range hashes {
+		hashes[index] = l.questions[index].Hash
+	}
+	l.followerKeyCount.Add(float64(len(hashes)))
+	return l.shard.replica.ReadAsFollower(hashes, maxReleaseWait, l.read)
+}
+
+func (l *lookup) prepareItems() {
+	l.questions = make([]coherence.Question, len(l.request.Items))
+	l.results = make([]metadata.LookupResult, len(l.request.Items))
+	for index, item := range l.request.Items {
+		l.questions[index] = coherence.Question{
+			Hash:             coherence.HashKey(item.BucketId, item.Key),
+			Stamp:            coherence.Stamp{Epoch: item.StampEpoch, Time: clock.Instant(item.StampTime)},
+			IsLeaseRequested: item.NeedsLease,
+		}
+	}
+}
+
+// validate reports whether the request needs no read from storage.
+func (l *lookup) validate() bool {
+	if l.term.Validate(l.questions) {
+		return true
+	}
+	l.stamp = l.term.GetStamp()
+	areAllCurrent := true
+	for index := range l.questions {
+		if !l.questions[index].IsCurrent && !l.readRecordTable(index) {
+			areAllCurrent = false
+		}
+	}
+	return areAllCurrent
+}
+
+// readRecordTable reports whether it could answer the item at index. The record is confirmed after
+// l.stamp was taken, so that stamp is valid for it too.
+func (l *lookup) readRecordTable(index int) bool {
+	question := &l.questions[index]
+	found := l.records.find(question.Hash, l.request.Items[index])
+	if found == nil || !l.term.Validate([]coherence.Question{{Hash: question.Hash, Stamp: found.stamp}}) {
+		return false
+	}
+	question.IsCurrent, question.Stamp, l.results[index].Record = true, l.stamp, found.record
+	return true
+}
+
+func (l *lookup) readBlocking() error {
+	if l.mode == journal.ReadLease {
+		// The usual case needs no timer.
+		if err := l.shard.replica.TryRead(l.read); !errors.Is(err, journal.ErrWouldBlock) {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(l.ctx, routing.AttemptTimeout)
+	defer cancel()
+	return l.shard.replica.Read(ctx, l.mode, l.read)
+}
+
+// read fetches the records whose cached copies are not known to be current.
+func (l *lookup) read(view journal.ReadView) error {
+	if l.term != nil && view.Term != l.term.Term() {
+		return &journal.NotLeaderError{}
+	}
+	l.leaseExpiry = view.LeaseExpiry
+	describeLease(&l.proof, l.shard.replica, view)
+	var key []byte
+	for index, item := range l.request.Items {
+		// A current stamp also shows that the key is in the range, because a split ends all stamps.
+		// And a bucket that has an object exists, so its ID is the current one (I13).
+		if l.questions[index].IsCurrent {
+			continue
+		}
+		if key = keys.AppendObject(key[:0], item.BucketId, item.Key); !view.Shard().Contains(key) {
+			return &journal.NotLeaderError{}
+		}
+		l.storageReadCount.Inc()
+		record, isFound, err := view.Get(metadata.MainTable, key)
+		if err != nil {
+			return err
+		}
+		status := metadata.Status_STATUS_OK
+		switch {
+		case isFound:
+		case l.shard.IsBucketOpen(item.BucketId, item.BucketGeneration):
+			status = metadata.Status_STATUS_NO_SUCH_KEY
+		default:
+			status = metadata.Status_STATUS_BUCKET_CLOSED
+		}
+		l.results[index].Status, l.results[index].Record = status, record
+		l.questions[index].Stamp = l.stamp
+		l.questions[index].IsLeaseRequested = item.NeedsLease && isFound
+	}
+	return nil
+}
+
+// finish builds the reply from the outcome of the proven read.
+func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
+	if err != nil {
+		if classifyJournalError(err) == metadata.Status_STATUS_NOT_LEADER {
+			return &metadata.LookupResponse{Hint: l.server.getHint(l.request.RouteKey)}, nil
+		}
+		return nil, err
+	}
+	response := &metadata.LookupResponse{Results: make([]*metadata.LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time), Proof: &l.proof}
+	if l.term != nil && l.grantsLeases && l.request.Session != nil {
+		var evictions []coherence.Invalidation
+		if response.Session, evictions = l.term.Renew(l.peer.Address, l.request.Session, l.questions, l.leaseExpiry); len(evictions) > 0 {
+			l.term.sendInvalidations(evictions)
+		}
+		l.term.resumeWaiters()
+	}
+	for index, item := range l.request.Items {
+		result := &l.results[index]
+		response.Results[index] = result
+		if result.IsLeased = l.questions[index].IsLeased; result.IsLeased {
+			l.grantCount.Inc()
+		}
+		// Only here is a read from storage known to be proven.
+		if question := &l.questions[index]; l.term != nil && !question.IsCurrent && len(result.Record) > 0 {
+			l.records.add(question.Hash, item, result.Record, l.stamp)
+		}
+	}
+	return response, nil
+}

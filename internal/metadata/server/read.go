@@ -1,0 +1,54 @@
+package server
+
+import (
+	"context"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// countSharedRead creates the demand for a roster, unless no read may rely on a lease.
+func (s *Server) countSharedRead(shard *localShard) {
+	if s.readMode == journal.ReadLease {
+		shard.replica.CountSharedRead()
+	}
+}
+
+func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
+	if needsQuorum {
+		return journal.ReadQuorum
+	}
+	return s.readMode
+}
+
+func describeLease(proof *metadata.LeaseProof, replica *journal.Replica, view journal.ReadView) *metadata.LeaseProof {
+	proof.Start, proof.DurationNanoseconds = int64(view.LeaseStart), int64(view.LeaseExpiry.Sub(view.LeaseStart))
+	proof.IsQuorum, proof.Roster = view.Mode == journal.ReadQuorum, replica.GetRoster()
+	return proof
+}
+
+func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	s.readCount.Inc()
+	var response *metadata.ReadResponse
+	var err error = &journal.NotLeaderError{}
+	if shard := s.findShard(request.Key); shard != nil {
+		proof := &metadata.LeaseProof{Arrival: s.clockSource.TakeReading()}
+		read := func(view journal.ReadView) (err error) {
+			if response, err = shard.Read(view.Reader, request); err == nil {
+				response.Proof = describeLease(proof, shard.replica, view)
+			}
+			return err
+		}
+		isShared := request.Query == metadata.Query_QUERY_OBJECT_PAGE
+		if isShared && request.AllowsFollower && shard.replica.LeaderTerm() == 0 {
+			err = shard.replica.ReadAsFollower([]uint64{journal.AllKeys}, maxReleaseWait, read)
+		} else if err = shard.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), read); isShared && err == nil {
+			s.countSharedRead(shard)
+		}
+	}
+	if err != nil && classifyJournalError(err) == metadata.Status_STATUS_NOT_LEADER {
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NOT_LEADER, Hint: s.getHint(request.Key)}, nil
+	}
+	return response, err
+}

@@ -1,0 +1,27 @@
+package state
+
+import (
+	"encoding/binary"
+)
+
+// The first bytes of the shard-local keys. Each is followed by a 64-bit ID.
+const (
+	sessionPrefix      = 's'
+	closedBucketPrefix = 'b'
+	fencePrefix        = 'f'
+	counterPrefix      = 'c'
+	tombstonePrefix    = 't'
+)
+
+// The IDs under counterPrefix.
+const (
+	sessionFloorCounter = iota
+	fenceWatermarkCounter
+	bucketFloorCounter
+	tombstoneFloorCounter
+	timeBoundCounter
+)
+
+func encodeLocalKey(prefix byte, id uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), id)
+}

@@ -1,0 +1,207 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"sync"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/metadata/session"
+)
+
+// MaxSessionsPerShard leaves room for two sessions from each of 1,000 nodes.
+const MaxSessionsPerShard = 2048
+
+// Machine is the state machine of one replica. Its fields mirror the shard-local rows, so that
+// applying a plain PUT rarely reads from storage.
+type Machine struct {
+	span keys.Span
+
+	// Only the applying goroutine uses these.
+	sessions           *session.Table
+	storedSessionFloor uint64
+	fences             fenceSet
+	uploads            uploadCache
+	timeBounds         timeBounds
+	tombstones         tombstoneSet
+
+	// The applying goroutine writes closedBuckets under closedBucketsMutex, and reads it without.
+	closedBucketsMutex sync.RWMutex
+	closedBuckets      closedBucketSet
+}
+
+// Span returns the routing keys that the shard owns.
+func (s *Machine) Span() keys.Span { return s.span }
+
+// Load returns the state machine for the rows of reader.
+func Load(reader journal.Reader) (*Machine, error) {
+	state := &Machine{span: routing.GetSpan(reader.Shard()), uploads: make(uploadCache)}
+	var err error
+	if state.sessions, err = loadSessions(reader); err != nil {
+		return nil, err
+	}
+	state.storedSessionFloor = state.sessions.Floor()
+	if state.fences, err = loadFences(reader); err != nil {
+		return nil, err
+	}
+	if state.timeBounds, err = loadTimeBounds(reader); err != nil {
+		return nil, err
+	}
+	if state.tombstones, err = loadTombstones(reader); err != nil {
+		return nil, err
+	}
+	if state.closedBuckets, err = loadClosedBuckets(reader, state.span); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
+func loadSessions(reader localReader) (*session.Table, error) {
+	floor, err := getLocalNumber(reader, counterPrefix, sessionFloorCounter)
+	if err != nil {
+		return nil, err
+	}
+	sessions := session.NewTable(MaxSessionsPerShard, floor)
+	return sessions, scanLocalRows(reader, sessionPrefix, func(id uint64, value []byte) error {
+		row := &session.Row{}
+		if err := metadata.DecodeRecord(bytes.Clone(value), row); err != nil {
+			return err
+		}
+		sessions.Load(id, row)
+		return nil
+	})
+}
+
+// Apply implements journal.StateMachine. The result is a *CommitResponse.
+func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
+	commands, err := metadata.DecodeCommandBatch(encoded)
+	if err != nil {
+		return nil, err
+	}
+	response := &metadata.CommitResponse{Statuses: make([]metadata.Status, len(commands.Commands))}
+	entry := s.sessions.Open(commands.SessionId, commands.SessionFloor, commands.Watermark)
+	command := &metadata.Command{}
+	for index, encodedCommand := range commands.Commands {
+		if err := command.Decode(encodedCommand); err != nil {
+			return nil, err
+		}
+		status := &response.Statuses[index]
+		switch {
+		case !s.span.Contains(command.Key):
+			*status = metadata.Status_STATUS_WRONG_SHARD
+		case entry == nil:
+			*status, response.SessionFloor = metadata.Status_STATUS_SESSION_EXPIRED, s.sessions.Floor()
+		case !entry.IsInWindow(command.Sequence):
+			*status = metadata.Status_STATUS_SEQUENCE_EXPIRED
+		default:
+			if *status, err = s.executeOnce(batch, entry, command); err != nil {
+				return nil, fmt.Errorf("%v of key %q: %w", command.Operation, command.Key, err)
+			}
+		}
+	}
+	return response, nil
+}
+
+// executeOnce records refusals too: a delayed copy of a command must not succeed after the client
+// has reported its refusal (I2).
+func (s *Machine) executeOnce(batch journal.Batch, entry *session.Entry, command *metadata.Command) (metadata.Status, error) {
+	if status, found := entry.Find(command.Sequence); found && !failpoint.IsEnabled("apply-retried-command") {
+		return metadata.Status(status), nil
+	}
+	status, err := s.execute(batch, command)
+	if status == metadata.Status_STATUS_OK || !failpoint.IsEnabled("forget-refusal") {
+		entry.Record(command.Sequence, int32(status))
+	}
+	return status, err
+}
+
+func (s *Machine) execute(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	if command.Operation == metadata.Operation_OPERATION_SWAP_ROW {
+		return swapRow(batch, command)
+	}
+	bucketID, isObjectKey := keys.GetBucketID(command.Key)
+	switch {
+	case !isObjectKey:
+		return metadata.Status_STATUS_INVALID_REQUEST, nil
+	case len(command.UploadId) > metadata.MaxUploadIDSize:
+		return metadata.Status_STATUS_NO_SUCH_UPLOAD, nil
+	case command.Operation == metadata.Operation_OPERATION_FENCE_EXTENTS:
+		return s.fences.add(batch, command)
+	case command.Operation == metadata.Operation_OPERATION_CLOSE_BUCKET:
+		mayPrune := command.MayPruneMarkers && !failpoint.IsEnabled("never-prune-markers") || failpoint.IsEnabled("always-prune-markers")
+		if mayPrune && len(s.closedBuckets.markers) >= MaxBucketMarkers {
+			if err := s.pruneBucketMarkers(batch); err != nil {
+				return 0, err
+			}
+		}
+		return metadata.Status_STATUS_OK, s.closeBucket(batch, bucketID, command.BucketGeneration)
+	case !isMaintenance(command) && s.closedBuckets.contains(bucketID, command.BucketGeneration):
+		return metadata.Status_STATUS_BUCKET_CLOSED, nil
+	case s.fences.containsAny(command.ExtentIds):
+		return metadata.Status_STATUS_EXTENT_FENCED, nil
+	}
+	switch command.Operation {
+	case metadata.Operation_OPERATION_PUT_OBJECT:
+		return s.putObject(batch, command)
+	case metadata.Operation_OPERATION_DELETE_OBJECT:
+		return s.deleteObject(batch, command)
+	case metadata.Operation_OPERATION_SET_TAGS:
+		return setTags(batch, command)
+	case metadata.Operation_OPERATION_SET_ATTRIBUTES:
+		return s.setAttributes(batch, command)
+	case metadata.Operation_OPERATION_CREATE_UPLOAD:
+		return metadata.Status_STATUS_OK, s.createUpload(batch, command)
+	case metadata.Operation_OPERATION_PUT_PART:
+		return s.putPart(batch, command)
+	case metadata.Operation_OPERATION_COMPLETE_UPLOAD:
+		return s.completeUpload(batch, command)
+	case metadata.Operation_OPERATION_ABORT_UPLOAD:
+		return s.abortUpload(batch, command)
+	case metadata.Operation_OPERATION_MOVE_SEGMENTS:
+		s.uploads.remove(command)
+		return metadata.Status_STATUS_OK, moveSegments(batch, command)
+	case metadata.Operation_OPERATION_DROP_LAYOUT:
+		return metadata.Status_STATUS_OK, dropUnusedLayout(batch, command.Key)
+	}
+	return metadata.Status_STATUS_INVALID_REQUEST, nil
+}
+
+// VisitWrittenKeys implements journal.StateMachine.
+func (s *Machine) VisitWrittenKeys(encoded []byte, visit func(hash uint64)) error {
+	return metadata.VisitCommands(encoded, func(command *metadata.Command) {
+		if command.Operation == metadata.Operation_OPERATION_CLOSE_BUCKET && !failpoint.IsEnabled("follower-ignores-closed-bucket") {
+			visit(journal.AllKeys)
+		} else if hash, isObjectKey := metadata.HashObjectKey(command.Key); isObjectKey && command.MayChangeObject() {
+			visit(hash)
+		}
+	})
+}
+
+// isMaintenance reports whether the command comes from background work, which knows a bucket only
+// by its ID and also runs in closed buckets.
+func isMaintenance(command *metadata.Command) bool {
+	return command.Operation == metadata.Operation_OPERATION_MOVE_SEGMENTS || command.Operation == metadata.Operation_OPERATION_DROP_LAYOUT || command.IdleSince != nil
+}
+
+// Flush implements journal.StateMachine. It writes one row for each session that the batch used.
+func (s *Machine) Flush(batch journal.Batch) error {
+	if floor := s.sessions.Floor(); floor != s.storedSessionFloor {
+		s.storedSessionFloor = floor
+		if err := setLocalNumber(batch, counterPrefix, sessionFloorCounter, floor); err != nil {
+			return err
+		}
+	}
+	return s.sessions.Flush(func(id uint64, row *session.Row) error {
+		if row == nil {
+			return batch.DeleteLocal(encodeLocalKey(sessionPrefix, id))
+		}
+		return batch.SetLocal(encodeLocalKey(sessionPrefix, id), metadata.EncodeRecord(row))
+	})
+}
+
+// Committed implements journal.StateMachine. No state waits for it.
+func (s *Machine) Committed() {}

@@ -1,0 +1,176 @@
+package state
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+// checkConditions reads the current object only if the command has a condition.
+func checkConditions(reader journal.Reader, command *metadata.Command) (metadata.Status, error) {
+	if command.Conditions.IsEmpty() {
+		return metadata.Status_STATUS_OK, nil
+	}
+	current, err := getRecord[metadata.Object](reader, metadata.MainTable, command.Key)
+	if err != nil {
+		return 0, err
+	}
+	return command.Conditions.Evaluate(current), nil
+}
+
+// putObject and deleteObject do not look for the previous version's layout rows. Those stay until
+// dropUnusedLayout, and nothing reads a layout row without the object that counts it.
+func (s *Machine) putObject(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	if status, err := checkConditions(batch, command); err != nil || status != metadata.Status_STATUS_OK {
+		return status, err
+	}
+	if err := writeLayout(batch, command.Key, command.Parts); err != nil {
+		return 0, err
+	}
+	return s.storeVersion(batch, command, command.Value)
+}
+
+func (s *Machine) deleteObject(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	if status, err := checkConditions(batch, command); err != nil || status != metadata.Status_STATUS_OK {
+		return status, err
+	}
+	if failpoint.IsEnabled("ignore-deletes") {
+		return metadata.Status_STATUS_OK, nil
+	}
+	return metadata.Status_STATUS_OK, s.deleteVersion(batch, command)
+}
+
+func setTags(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
+	if err != nil || object == nil {
+		return metadata.Status_STATUS_NO_SUCH_KEY, err
+	}
+	object.Tags = command.Value
+	object.Revision++
+	return metadata.Status_STATUS_OK, batch.Set(metadata.MainTable, command.Key, metadata.EncodeRecord(object))
+}
+
+func (s *Machine) setAttributes(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	update := &metadata.Object{}
+	if metadata.DecodeRecord(command.Value, update) != nil {
+		return metadata.Status_STATUS_INVALID_REQUEST, nil
+	}
+	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
+	if err != nil || object == nil || !bytes.Equal(object.WriteId, update.WriteId) || object.Revision != update.Revision {
+		return metadata.Status_STATUS_OBJECT_REPLACED, err
+	}
+	if status, err := checkConditions(batch, command); err != nil || status != metadata.Status_STATUS_OK {
+		return status, err
+	}
+	object.Headers, object.Tags, object.ModifiedTime = update.Headers, update.Tags, update.ModifiedTime
+	object.IsDateShared = false
+	object.Revision++
+	return s.storeVersion(batch, command, metadata.EncodeRecord(object))
+}
+
+// writeLayout replaces the key's layout rows, unless parts is empty.
+func writeLayout(batch journal.Batch, objectKey []byte, parts []*metadata.Part) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	for index, part := range parts {
+		if err := batch.Set(metadata.LayoutTable, keys.EncodeLayout(objectKey, uint32(index)), metadata.EncodeRecord(part)); err != nil {
+			return err
+		}
+	}
+	return truncateLayout(batch, objectKey, uint32(len(parts)))
+}
+
+func truncateLayout(batch journal.Batch, objectKey []byte, partCount uint32) error {
+	rows, err := loadPartRows(batch, metadata.LayoutTable, getLayoutSpan(objectKey, partCount))
+	if err != nil {
+		return err
+	}
+	return deletePartRows(batch, metadata.LayoutTable, rows)
+}
+
+func getLayoutSpan(objectKey []byte, firstIndex uint32) keys.Span {
+	return keys.Span{Start: keys.EncodeLayout(objectKey, firstIndex), End: keys.EncodeLayout(objectKey, math.MaxUint32)}
+}
+
+func dropUnusedLayout(batch journal.Batch, objectKey []byte) error {
+	object, err := getRecord[metadata.Object](batch, metadata.MainTable, objectKey)
+	if err != nil {
+		return err
+	}
+	return truncateLayout(batch, objectKey, object.GetExternalPartCount())
+}
+
+func readObject(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	value, found, err := reader.Get(metadata.MainTable, request.Key)
+	if !found {
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NO_SUCH_KEY}, err
+	}
+	return &metadata.ReadResponse{Value: value}, err
+}
+
+// readLayout checks the object's write ID after it has read the rows. The client saw that version
+// before it asked, and a version never returns, so the rows belong to it.
+func readLayout(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	firstIndex, err := findFirstPart(reader, request)
+	if err != nil {
+		return nil, err
+	}
+	response, pageSize := &metadata.ReadResponse{}, 0
+	err = scanRows(reader, metadata.LayoutTable, getLayoutSpan(request.Key, firstIndex), func(_, value []byte) error {
+		part := &metadata.Part{}
+		if err := metadata.DecodeRecord(bytes.Clone(value), part); err != nil {
+			return err
+		}
+		if request.Length > 0 {
+			if part.Offset >= request.Offset+request.Length {
+				return errStopScan
+			}
+			trimSegments(part, request.Offset, request.Length)
+		}
+		response.Parts = append(response.Parts, part)
+		if pageSize += len(value); pageSize >= maxPageSize || len(response.Parts) >= int(request.Limit) {
+			return errStopScan
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	object, err := getRecord[metadata.Object](reader, metadata.MainTable, request.Key)
+	if object == nil || !bytes.Equal(object.WriteId, request.WriteId) {
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_OBJECT_REPLACED}, err
+	}
+	return response, err
+}
+
+// findFirstPart bisects the first request.Limit layout rows for the one that holds request.Offset.
+func findFirstPart(reader journal.Reader, request *metadata.ReadRequest) (uint32, error) {
+	if request.Length == 0 {
+		return request.FirstPart, nil
+	}
+	var firstErr error
+	index := sort.Search(int(request.Limit), func(index int) bool {
+		part, err := getRecord[metadata.Part](reader, metadata.LayoutTable, keys.EncodeLayout(request.Key, uint32(index)))
+		if firstErr == nil {
+			firstErr = err
+		}
+		return part == nil || part.Offset+part.Size > request.Offset
+	})
+	return uint32(index), firstErr
+}
+
+// trimSegments removes the segments outside the given bytes of the object.
+func trimSegments(part *metadata.Part, offset, length uint64) {
+	part.Segments = slices.DeleteFunc(part.Segments, func(segment *extent.Segment) bool {
+		start := part.Offset + segment.Start
+		return start >= offset+length || start+uint64(segment.Length) <= offset
+	})
+}

@@ -1,0 +1,52 @@
+package state
+
+import (
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+// maxPageSize ends a page of rows or parts, in bytes.
+const maxPageSize = 1 << 20
+
+// Read answers a request whose key is in the shard's range.
+func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	if request.Table >= journal.TableCount {
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_INVALID_REQUEST}, nil
+	}
+	switch request.Query {
+	case metadata.Query_QUERY_ROW:
+		value, _, err := reader.Get(journal.Table(request.Table), request.Key)
+		return &metadata.ReadResponse{Value: value}, err
+	case metadata.Query_QUERY_ROW_PAGE:
+		return readRowPage(reader, request)
+	case metadata.Query_QUERY_LIVENESS:
+		return readLiveness(reader, request)
+	case metadata.Query_QUERY_UNUSED_LAYOUTS:
+		return readUnusedLayouts(reader, request)
+	case metadata.Query_QUERY_BUCKET_IS_DRAINED:
+		return readBucketIsDrained(reader, request)
+	}
+	bucketID, isObjectKey := keys.GetBucketID(request.Key)
+	if !isObjectKey {
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_INVALID_REQUEST}, nil
+	}
+	if !s.IsBucketOpen(bucketID, request.BucketGeneration) {
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_BUCKET_CLOSED}, nil
+	}
+	switch request.Query {
+	case metadata.Query_QUERY_BUCKET_IS_OPEN:
+		return &metadata.ReadResponse{}, nil
+	case metadata.Query_QUERY_OBJECT:
+		return readObject(reader, request)
+	case metadata.Query_QUERY_LAYOUT:
+		return readLayout(reader, request)
+	case metadata.Query_QUERY_OBJECT_PAGE:
+		return readListPage(reader, request, metadata.MainTable)
+	case metadata.Query_QUERY_UPLOAD_PAGE:
+		return readListPage(reader, request, metadata.UploadTable)
+	case metadata.Query_QUERY_PART_PAGE:
+		return readPartPage(reader, request)
+	}
+	return &metadata.ReadResponse{Status: metadata.Status_STATUS_INVALID_REQUEST}, nil
+}

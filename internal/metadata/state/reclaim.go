@@ -1,0 +1,179 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+)
+
+// livenessReader answers for keys in ascending order, from one iterator on each table.
+//
+// A completion moves segments from part rows to the object and its layout. The part table is
+// therefore opened first and the layout read last, so that a segment cannot be missed in all three.
+type livenessReader struct {
+	reader         journal.Reader
+	parts, objects journal.Iterator
+}
+
+// getParts returns the parts of the key's uploads and of its object.
+func (r *livenessReader) getParts(objectKey []byte) (parts []*metadata.Part, err error) {
+	span := keys.GetRowSpan(objectKey)
+	for isValid := r.parts.SeekGE(span.Start); isValid && span.IsBeforeEnd(r.parts.Key()); isValid = r.parts.Next() {
+		parts = append(parts, &metadata.Part{})
+		if err := decodeCurrentRow(r.parts, parts[len(parts)-1]); err != nil {
+			return nil, err
+		}
+	}
+	object := &metadata.Object{}
+	if r.objects.SeekGE(objectKey) && bytes.Equal(r.objects.Key(), objectKey) {
+		err = decodeCurrentRow(r.objects, object)
+	}
+	// A failed seek must not pass for an absent row, and the next seek would clear its error.
+	if err = errors.Join(err, r.parts.Error(), r.objects.Error()); err != nil {
+		return nil, err
+	}
+	layout, err := loadLayout(r.reader, objectKey, object)
+	for _, row := range layout {
+		parts = append(parts, row.part)
+	}
+	return append(parts, object.Parts...), err
+}
+
+func decodeCurrentRow(iterator journal.Iterator, record metadata.Message) error {
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return err
+	}
+	return metadata.DecodeRecord(bytes.Clone(value), record)
+}
+
+// loadLayout returns no rows if object, which may be nil, does not use the layout table.
+func loadLayout(reader journal.Reader, objectKey []byte, object *metadata.Object) ([]partRow, error) {
+	if object.GetExternalPartCount() == 0 {
+		return nil, nil
+	}
+	return loadPartRows(reader, metadata.LayoutTable, getLayoutSpan(objectKey, 0))
+}
+
+func findSegment(part *metadata.Part, extentID, offset uint64) int {
+	return slices.IndexFunc(part.Segments, func(segment *extent.Segment) bool {
+		return segment.ExtentId == extentID && segment.Offset == offset
+	})
+}
+
+func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	if request.RequiresFence {
+		if isFenced, err := isFenceStored(reader, request.ExtentId); err != nil || !isFenced {
+			return &metadata.ReadResponse{Status: metadata.Status_STATUS_EXTENT_NOT_FENCED}, err
+		}
+	}
+	rows := &livenessReader{reader: reader}
+	if rows.parts, err = reader.NewIterator(metadata.PartTable, request.Key, nil); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.parts.Close()) }()
+	if rows.objects, err = reader.NewIterator(metadata.MainTable, request.Key, nil); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.objects.Close()) }()
+
+	response = &metadata.ReadResponse{}
+	span := routing.GetSpan(reader.Shard()).Intersect(request.GetSpan())
+	var parts []*metadata.Part
+	for index, frame := range request.Frames {
+		if !span.Contains(frame.Key) {
+			break
+		}
+		if index == 0 || !bytes.Equal(frame.Key, request.Frames[index-1].Key) {
+			if parts, err = rows.getParts(frame.Key); err != nil {
+				return nil, err
+			}
+		}
+		response.IsLive = append(response.IsLive, slices.ContainsFunc(parts, func(part *metadata.Part) bool {
+			return findSegment(part, request.ExtentId, frame.Offset) >= 0
+		}))
+	}
+	return response, nil
+}
+
+// applyMoves returns the number of segments that it replaced.
+func applyMoves(part *metadata.Part, moves []*metadata.SegmentMove) (movedCount int) {
+	for _, move := range moves {
+		if index := findSegment(part, move.OldExtentId, move.OldOffset); index >= 0 && move.Segment != nil {
+			part.Segments[index] = move.Segment
+			movedCount++
+		}
+	}
+	return movedCount
+}
+
+func moveRowSegments(batch journal.Batch, table journal.Table, rows []partRow, moves []*metadata.SegmentMove) error {
+	for _, row := range rows {
+		if applyMoves(row.part, moves) > 0 {
+			if err := batch.Set(table, row.key, metadata.EncodeRecord(row.part)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// moveSegments is a compare-and-set on each location: a frame that is no longer referenced, or was
+// already moved, is left alone.
+func moveSegments(batch journal.Batch, command *metadata.Command) error {
+	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
+	if err != nil {
+		return err
+	}
+	movedCount := 0
+	for _, part := range object.GetParts() {
+		movedCount += applyMoves(part, command.Moves)
+	}
+	if movedCount > 0 {
+		object.Revision++
+		// A frame has one reference, so the other tables need no reading once all are found.
+		if err := batch.Set(metadata.MainTable, command.Key, metadata.EncodeRecord(object)); err != nil || movedCount == len(command.Moves) {
+			return err
+		}
+	}
+	layout, layoutErr := loadLayout(batch, command.Key, object)
+	uploadParts, err := loadPartRows(batch, metadata.PartTable, keys.GetRowSpan(command.Key))
+	if err = errors.Join(layoutErr, err); err != nil {
+		return err
+	}
+	return errors.Join(moveRowSegments(batch, metadata.LayoutTable, layout, command.Moves), moveRowSegments(batch, metadata.PartTable, uploadParts, command.Moves))
+}
+
+// readUnusedLayouts examines up to request.Limit keys that have layout rows.
+func readUnusedLayouts(reader journal.Reader, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	iterator, err := reader.NewIterator(metadata.LayoutTable, request.Key, request.EndKey)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	response = &metadata.ReadResponse{}
+	position := request.Key
+	for range request.Limit {
+		if !iterator.SeekGE(position) {
+			response.ResumeKey = getResumeKey(reader, request, nil)
+			return response, nil
+		}
+		objectKey := bytes.Clone(keys.TrimSuffix(iterator.Key()))
+		object, err := getRecord[metadata.Object](reader, metadata.MainTable, objectKey)
+		if err != nil {
+			return nil, err
+		}
+		if object.GetExternalPartCount() == 0 {
+			response.Rows = append(response.Rows, &metadata.KeyValue{Key: objectKey})
+		}
+		position = keys.GetRowSpan(objectKey).End
+	}
+	response.ResumeKey = position
+	return response, nil
+}

@@ -1,0 +1,149 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+func (s *Machine) createUpload(batch journal.Batch, command *metadata.Command) error {
+	s.uploads.add(command)
+	return batch.Set(metadata.UploadTable, keys.EncodeUpload(command.Key, command.UploadId), command.Value)
+}
+
+func (s *Machine) putPart(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	if found, err := s.uploads.hasUpload(batch, command); err != nil || !found {
+		return metadata.Status_STATUS_NO_SUCH_UPLOAD, err
+	}
+	s.uploads.recordPart(command)
+	return metadata.Status_STATUS_OK, batch.Set(metadata.PartTable, keys.EncodePart(command.Key, command.UploadId, command.PartNumber), command.Value)
+}
+
+func (s *Machine) deleteUpload(batch journal.Batch, command *metadata.Command, rows []partRow) error {
+	s.uploads.remove(command)
+	if err := deletePartRows(batch, metadata.PartTable, rows); err != nil {
+		return err
+	}
+	return batch.Delete(metadata.UploadTable, keys.EncodeUpload(command.Key, command.UploadId))
+}
+
+// getCompletedObject returns the key's object if completing uploadID created it, and otherwise nil.
+func getCompletedObject(reader journal.Reader, objectKey, uploadID []byte) (*metadata.Object, error) {
+	object, err := getRecord[metadata.Object](reader, metadata.MainTable, objectKey)
+	if err != nil || len(uploadID) == 0 || !bytes.Equal(object.GetUploadId(), uploadID) {
+		return nil, err
+	}
+	return object, nil
+}
+
+// completeUpload takes the locations from the part rows and not from the command, because
+// compaction may have moved them since the client listed the parts (I12).
+func (s *Machine) completeUpload(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	object := &metadata.Object{}
+	if metadata.DecodeRecord(command.Value, object) != nil {
+		return metadata.Status_STATUS_INVALID_REQUEST, nil
+	}
+	found, err := s.uploads.hasUpload(batch, command)
+	if err != nil {
+		return 0, err
+	}
+	if !found {
+		completed, err := getCompletedObject(batch, command.Key, command.UploadId)
+		if completed == nil || !bytes.Equal(completed.Md5, object.Md5) {
+			return metadata.Status_STATUS_NO_SUCH_UPLOAD, err
+		}
+		return metadata.Status_STATUS_OK, nil
+	}
+	rows, err := s.uploads.loadParts(batch, command)
+	if err != nil {
+		return 0, err
+	}
+	parts, isComplete := selectParts(rows, command.Parts)
+	if !isComplete {
+		return metadata.Status_STATUS_PART_CHANGED, nil
+	}
+	if status, err := checkConditions(batch, command); err != nil || status != metadata.Status_STATUS_OK {
+		return status, err
+	}
+	object.UploadId = command.UploadId
+	if metadata.IsLayoutInline(parts) {
+		object.Parts = parts
+	} else {
+		object.ExternalPartCount = uint32(len(parts))
+		if err := writeLayout(batch, command.Key, parts); err != nil {
+			return 0, err
+		}
+	}
+	if err := s.deleteUpload(batch, command, rows); err != nil {
+		return 0, err
+	}
+	return s.storeVersion(batch, command, metadata.EncodeRecord(object))
+}
+
+// selectParts returns the stored parts that selection names, as parts of an object. Both lists
+// ascend by number.
+func selectParts(rows []partRow, selection []*metadata.Part) (parts []*metadata.Part, isComplete bool) {
+	var offset uint64
+	for _, selected := range selection {
+		for len(rows) > 0 && rows[0].part.Number < selected.Number {
+			rows = rows[1:]
+		}
+		if len(rows) == 0 || rows[0].part.Number != selected.Number || !bytes.Equal(rows[0].part.WriteId, selected.WriteId) {
+			return nil, false
+		}
+		part := rows[0].part
+		part.Offset, part.Md5, part.ModifiedTime, part.Epoch = offset, nil, 0, 0
+		offset += part.Size
+		parts, rows = append(parts, part), rows[1:]
+	}
+	return parts, true
+}
+
+func (s *Machine) abortUpload(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	upload, err := getRecord[metadata.Upload](batch, metadata.UploadTable, keys.EncodeUpload(command.Key, command.UploadId))
+	if err != nil || upload == nil {
+		return metadata.Status_STATUS_NO_SUCH_UPLOAD, err
+	}
+	rows, err := s.uploads.loadParts(batch, command)
+	if err != nil {
+		return 0, err
+	}
+	isRecent := func(row partRow) bool { return command.IdleSince.IsBefore(row.part.ModifiedTime, row.part.Epoch) }
+	if command.IdleSince != nil && (command.IdleSince.IsBefore(upload.CreatedTime, upload.Epoch) || slices.ContainsFunc(rows, isRecent)) {
+		return metadata.Status_STATUS_CONFLICT, nil
+	}
+	return metadata.Status_STATUS_OK, s.deleteUpload(batch, command, rows)
+}
+
+// readPartPage reads the upload after its parts: if it still exists, no completion or abort has
+// removed a part during the scan.
+func readPartPage(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	response := &metadata.ReadResponse{}
+	span := keys.GetPrefixSpan(keys.EncodePartPrefix(request.Key, request.UploadId))
+	span.Start = keys.EncodePart(request.Key, request.UploadId, request.FirstPart)
+	err := scanRows(reader, metadata.PartTable, span, func(_, value []byte) error {
+		if len(response.Parts) >= int(request.Limit) {
+			return errStopScan
+		}
+		part := &metadata.Part{}
+		err := metadata.DecodeRecord(value, part)
+		part.Segments = nil
+		response.Parts = append(response.Parts, part.CloneVT())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.Upload, err = getRecord[metadata.Upload](reader, metadata.UploadTable, keys.EncodeUpload(request.Key, request.UploadId))
+	if err != nil || response.Upload != nil {
+		return response, err
+	}
+	completed, err := getCompletedObject(reader, request.Key, request.UploadId)
+	if completed == nil {
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NO_SUCH_UPLOAD}, err
+	}
+	return &metadata.ReadResponse{Completed: completed}, nil
+}

@@ -26,7 +26,7 @@ stamps the batch again for the standby. When the first extent won after all, its
 standby's checksums. Reads did not notice, because they verify blocks and not headers. The test of a
 zone and two disks on real processes did: an extent stayed at 0 intact copies, since its only
 reachable replica failed verification at the last batch. No unit test had let the first attempt win.
-`TestFifthCopyIsIntactWhenTheFirstExtentWinsAHedge` does now.
+`TestAsyncReplicaIsIntactWhenTheFirstExtentWinsAHedge` does now.
 
 **Standbys that differed only by node.** With a zone down, a failed disk and the extent table
 unavailable, a write failed in one of five runs of the unit tests: two of the three standbys of the

@@ -56,7 +56,7 @@ If a writer died before sending the fifth copy, and all four write replicas lost
 The lookup fences the shards first, so a paused writer cannot commit afterwards. It runs only when fewer than
 two write replicas end before the damage. What remains is inherent: if every committed frame of the tail has
 lost its header or its key on all four disks, nothing names an owner to ask.
-Test: `TestDamageWithoutAFifthCopyIsCutOffOnlyIfNoRecordReferencesWhatFollows`.
+Test: `TestDamageWithoutAnAsyncReplicaIsCutOffOnlyIfNoRecordReferencesWhatFollows`.
 
 ## Markers of deleted buckets were never pruned
 

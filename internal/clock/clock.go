@@ -25,12 +25,12 @@ type Clock interface {
 // MaxDrift is the largest relative rate error of any node's monotonic clock that leases tolerate.
 const MaxDrift = 0.02
 
-// Shorten returns how long the holder of a lease may use it, given its nominal duration.
-func Shorten(duration time.Duration) time.Duration {
+// SubtractDriftMargin returns how long the holder of a lease may use it, given its nominal duration.
+func SubtractDriftMargin(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) * (1 - MaxDrift))
 }
 
-// Lengthen returns how long another node must wait for a lease of the nominal duration to expire.
-func Lengthen(duration time.Duration) time.Duration {
+// AddDriftMargin returns how long another node must wait for a lease of the nominal duration to expire.
+func AddDriftMargin(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) * (1 + MaxDrift))
 }

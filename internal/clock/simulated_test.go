@@ -13,7 +13,7 @@ func TestLeaseEndsBeforeWaitAtWorstDrift(t *testing.T) {
 		holder, waiter := NewSimulated(), NewSimulated()
 		holder.SetDrift(-MaxDrift)
 		waiter.SetDrift(MaxDrift)
-		expiry, waitEnd := holder.Now().Add(Shorten(time.Second)), waiter.Now().Add(Lengthen(time.Second))
+		expiry, waitEnd := holder.Now().Add(SubtractDriftMargin(time.Second)), waiter.Now().Add(AddDriftMargin(time.Second))
 		for waiter.Now() <= waitEnd {
 			time.Sleep(time.Millisecond)
 		}

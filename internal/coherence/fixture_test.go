@@ -62,10 +62,10 @@ func formatAddress(holder *Holder) string { return fmt.Sprint("gateway-", holder
 
 // requestLease delivers a request to the leader and returns the reply without delivering it.
 func (f *fixture) requestLease(holder *Holder, hash uint64) *reply {
-	questions := []Question{{Hash: hash, Stamp: f.leader.GetStamp(), IsLeaseRequested: true}}
-	update, evictions := f.leader.Renew(formatAddress(holder), holder.GetState(), questions, f.clock.now.Add(testLeaseDuration))
+	items := []ValidationItem{{Hash: hash, Stamp: f.leader.GetStamp(), IsLeaseRequested: true}}
+	update, evictions := f.leader.Renew(formatAddress(holder), holder.GetState(), items, f.clock.now.Add(testLeaseDuration))
 	f.resumeWrites()
-	return &reply{holder, f.clock.now, update, &Lease{hash: hash}, questions[0].IsLeased, evictions}
+	return &reply{holder, f.clock.now, update, &Lease{hash: hash}, items[0].IsLeased, evictions}
 }
 
 func (r *reply) deliver() *Lease {

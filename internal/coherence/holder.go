@@ -71,7 +71,7 @@ func (h *Holder) Renew(update *SessionUpdate, sendTime, leaderExpiry clock.Insta
 		return
 	}
 	// I6: the leader's clock may run fast and this one slow, so the drift margin applies twice.
-	duration := clock.Shorten(clock.Shorten(time.Duration(update.LeaseNanoseconds)))
+	duration := clock.SubtractDriftMargin(clock.SubtractDriftMargin(time.Duration(update.LeaseNanoseconds)))
 	if failpoint.IsEnabled("omit-drift-margin") {
 		duration = time.Duration(update.LeaseNanoseconds)
 	}

@@ -14,8 +14,8 @@ func TestI6SessionEndsWithTheLeaderLease(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
 	gateway := f.addGateway()
 	const remaining = 100 * time.Millisecond
-	questions := []Question{{Hash: manifestHash, Stamp: f.leader.GetStamp(), IsLeaseRequested: true}}
-	update, _ := f.leader.Renew("gateway", gateway.GetState(), questions, f.clock.now.Add(remaining))
+	items := []ValidationItem{{Hash: manifestHash, Stamp: f.leader.GetStamp(), IsLeaseRequested: true}}
+	update, _ := f.leader.Renew("gateway", gateway.GetState(), items, f.clock.now.Add(remaining))
 	lease := &Lease{hash: manifestHash}
 	gateway.Renew(update, f.clock.now, math.MaxInt64, []*Lease{lease})
 	require.True(t, f.isValid(lease))

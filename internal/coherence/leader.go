@@ -34,8 +34,8 @@ type Invalidation struct {
 	Update  *SessionUpdate
 }
 
-// Question is one key of a gateway's request.
-type Question struct {
+// ValidationItem is one key of a gateway's request.
+type ValidationItem struct {
 	Hash uint64
 	// Stamp is that of the record which the gateway will hold: its cached one, or the one in the reply.
 	Stamp Stamp
@@ -64,29 +64,29 @@ func (l *Leader) GetStamp() Stamp {
 	return Stamp{Epoch: l.epoch, Time: l.writes.time}
 }
 
-// Validate sets IsCurrent in each question whose record is known to be the applied one, and reports
+// Validate sets IsCurrent in each item whose record is known to be the applied one, and reports
 // whether all are. The caller must hold a proof of leadership for the term.
-func (l *Leader) Validate(questions []Question) bool {
+func (l *Leader) Validate(items []ValidationItem) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	areAllCurrent := true
-	for index := range questions {
-		question := &questions[index]
-		question.IsCurrent = l.isCurrentLocked(question)
-		areAllCurrent = areAllCurrent && question.IsCurrent
+	for index := range items {
+		item := &items[index]
+		item.IsCurrent = l.isCurrentLocked(item)
+		areAllCurrent = areAllCurrent && item.IsCurrent
 	}
 	return areAllCurrent
 }
 
-func (l *Leader) isCurrentLocked(question *Question) bool {
-	return question.Stamp.Epoch == l.epoch && l.writes.isUnchangedSince(question.Hash, question.Stamp.Time)
+func (l *Leader) isCurrentLocked(item *ValidationItem) bool {
+	return item.Stamp.Epoch == l.epoch && l.writes.isUnchangedSince(item.Hash, item.Stamp.Time)
 }
 
 // Renew opens or renews the session of the gateway at address until leaseExpiry, which is the expiry
 // of the leader lease (I6), and grants the requested key leases that it can. It returns the update
 // for the reply (nil if the session table is full) and the invalidations to send: those of evicted
 // leases, or the probe of a slow gateway.
-func (l *Leader) Renew(address string, state *SessionState, questions []Question, leaseExpiry clock.Instant) (*SessionUpdate, []Invalidation) {
+func (l *Leader) Renew(address string, state *SessionState, items []ValidationItem, leaseExpiry clock.Instant) (*SessionUpdate, []Invalidation) {
 	now := l.clock.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -104,13 +104,13 @@ func (l *Leader) Renew(address string, state *SessionState, questions []Question
 	}
 	session.expiry = max(session.expiry, leaseExpiry)
 	l.holders.evictLeases(now)
-	for index := range questions {
-		question := &questions[index]
+	for index := range items {
+		item := &items[index]
 		// I7: isCurrentLocked is false from BeginWrite on.
-		question.IsLeased = question.IsLeaseRequested && l.isCurrentLocked(question) &&
-			l.isQuietLocked(question.Hash, now)
-		if question.IsLeased {
-			l.holders.addHolder(question.Hash, session)
+		item.IsLeased = item.IsLeaseRequested && l.isCurrentLocked(item) &&
+			l.isQuietLocked(item.Hash, now)
+		if item.IsLeased {
+			l.holders.addHolder(item.Hash, session)
 		}
 	}
 	update := l.holders.buildUpdate(session, 0)

@@ -9,27 +9,27 @@ import (
 
 func TestStampIsCurrentOnlyUntilAWriteBegins(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
-	before := []Question{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}
+	before := []ValidationItem{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}
 	require.True(t, f.leader.Validate(before))
 
 	pending := f.beginWrite(manifestHash)
-	during := []Question{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}
+	during := []ValidationItem{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}
 	require.False(t, f.leader.Validate(before))
-	require.True(t, f.leader.Validate([]Question{{Hash: otherHash, Stamp: before[0].Stamp}}))
+	require.True(t, f.leader.Validate([]ValidationItem{{Hash: otherHash, Stamp: before[0].Stamp}}))
 
 	f.leader.FinishWrite(pending.hashes)
 	require.False(t, f.leader.Validate(before))
 	require.False(t, f.leader.Validate(during))
-	require.True(t, f.leader.Validate([]Question{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}))
+	require.True(t, f.leader.Validate([]ValidationItem{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}))
 }
 
 func TestStampOfAnotherLeaderOrRangeIsNotCurrent(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
-	questions := []Question{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}
-	require.False(t, NewLeader(2, f.clock, DefaultLimits).Validate(questions))
-	require.False(t, f.leader.Validate([]Question{{Hash: manifestHash}}))
+	items := []ValidationItem{{Hash: manifestHash, Stamp: f.leader.GetStamp()}}
+	require.False(t, NewLeader(2, f.clock, DefaultLimits).Validate(items))
+	require.False(t, f.leader.Validate([]ValidationItem{{Hash: manifestHash}}))
 	f.leader.RevokeAll(nil)
-	require.False(t, f.leader.Validate(questions))
+	require.False(t, f.leader.Validate(items))
 }
 
 func TestI7WriteWaitsForEveryHolder(t *testing.T) {
@@ -79,11 +79,11 @@ func TestI7NoLeaseDuringOrSoonAfterAWrite(t *testing.T) {
 
 func TestI7NoLeaseForARecordReadBeforeAWrite(t *testing.T) {
 	f := newFixture(t, DefaultLimits)
-	questions := []Question{{Hash: manifestHash, Stamp: f.leader.GetStamp(), IsLeaseRequested: true}}
+	items := []ValidationItem{{Hash: manifestHash, Stamp: f.leader.GetStamp(), IsLeaseRequested: true}}
 	f.leader.FinishWrite(f.beginWrite(manifestHash).hashes)
 	f.advance(minimumQuietPeriod)
-	f.leader.Renew("gateway", f.addGateway().GetState(), questions, f.clock.now.Add(testLeaseDuration))
-	require.False(t, questions[0].IsLeased)
+	f.leader.Renew("gateway", f.addGateway().GetState(), items, f.clock.now.Add(testLeaseDuration))
+	require.False(t, items[0].IsLeased)
 }
 
 func TestI7EvictedLeaseStillBlocksWrites(t *testing.T) {

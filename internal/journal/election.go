@@ -105,8 +105,8 @@ func (g *group) startCandidacy() {
 // noteSilence records that a voter had no contact with any leader during silence (I4). The majority
 // behind any earlier lease includes one of the voters that elect this candidate.
 func (g *group) noteSilence(silence time.Duration) {
-	remaining := g.getTiming().LeaseDuration - clock.Shorten(silence)
-	g.election.earlierLeasesEnd = max(g.election.earlierLeasesEnd, g.store.now.Add(clock.Lengthen(remaining)))
+	remaining := g.getTiming().LeaseDuration - clock.SubtractDriftMargin(silence)
+	g.election.earlierLeasesEnd = max(g.election.earlierLeasesEnd, g.store.now.Add(clock.AddDriftMargin(remaining)))
 }
 
 // yieldToCandidate gives a candidate that this replica supports the time to win.
@@ -161,7 +161,7 @@ func (g *group) acceptVoteResponse(from topology.StoreID, message *Message) bool
 // that answer on its disk, and finished waiting (I3). Boot IDs detect that without a clock, but voters
 // of protocol version 1 have none.
 func (g *group) isTooOld(start clock.Instant) bool {
-	return g.store.now.Sub(start) >= clock.Shorten(g.getTiming().RecoveryWait)
+	return g.store.now.Sub(start) >= clock.SubtractDriftMargin(g.getTiming().RecoveryWait)
 }
 
 // handleResignation starts an election without waiting for the timeout.

@@ -75,7 +75,7 @@ func (g *group) startLeadership() {
 	now := g.store.now
 	l := &leadership{
 		term: g.log.term, serveAfter: g.election.earlierLeasesEnd, firstIndex: g.log.getLast().index,
-		quorumDeadline: now.Add(clock.Lengthen(g.getTiming().LeaseDuration)),
+		quorumDeadline: now.Add(clock.AddDriftMargin(g.getTiming().LeaseDuration)),
 		followers:      make(map[topology.StoreID]*follower),
 	}
 	if g.election.leaselessTerm == l.term-1 {
@@ -293,7 +293,7 @@ func (g *group) findMajorityRound(voters []topology.StoreID) clock.Instant {
 
 // getLeasesEnd returns when this leader's lease, and every lease derived from it, has surely ended.
 func (g *group) getLeasesEnd() clock.Instant {
-	return g.leadership.confirmedRound.Add(clock.Lengthen(g.getTiming().LeaseDuration))
+	return g.leadership.confirmedRound.Add(clock.AddDriftMargin(g.getTiming().LeaseDuration))
 }
 
 // resumeReplication makes the library send what it could not read earlier.

@@ -41,7 +41,7 @@ func (g *group) publishLease() {
 		state.term, state.readEpoch, state.round = l.term, l.readEpoch, l.confirmedRound
 		state.isReadable = g.isEstablished() && l.suspension == nil && l.confirmedRound != 0
 		state.start = l.confirmedRound.Add(-l.maxRoundLead)
-		state.expiry = state.start.Add(clock.Shorten(g.getTiming().LeaseDuration))
+		state.expiry = state.start.Add(clock.SubtractDriftMargin(g.getTiming().LeaseDuration))
 	}
 	g.replica.replaceLease(state)
 }

@@ -86,7 +86,7 @@ func (r *Replica) ReadAsFollower(keyHashes []uint64, maxWait time.Duration, read
 	}
 	// A grant stores its floor before its start, so this order never pairs a start with an older floor.
 	view := ReadView{Term: lease.term, LeaseStart: clock.Instant(lease.start.Load())}
-	view.LeaseExpiry = view.LeaseStart.Add(clock.Shorten(config.Timing.LeaseDuration))
+	view.LeaseExpiry = view.LeaseStart.Add(clock.SubtractDriftMargin(config.Timing.LeaseDuration))
 	required := lease.getRequiredIndex(keyHashes)
 	if config.Clock.Now() >= view.LeaseExpiry && !failpoint.IsEnabled("read-after-read-lease") ||
 		required > lease.appliedIndex.Load() && !r.waitForApply(lease, required, maxWait) {

@@ -76,7 +76,7 @@ func (s *Store) getRecoveryStart() clock.Instant {
 	if failpoint.IsEnabled("poll-without-waiting") {
 		return s.openedAt
 	}
-	return s.openedAt.Add(clock.Lengthen(s.config.Timing.RecoveryWait))
+	return s.openedAt.Add(clock.AddDriftMargin(s.config.Timing.RecoveryWait))
 }
 
 // getNewestState returns the newest membership that the replica knows.

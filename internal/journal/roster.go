@@ -101,7 +101,7 @@ func (g *group) grantReadLeases() {
 
 func (g *group) grantReadLease(member *rosterMember) bool {
 	request := member.qualified
-	end := request.arrivalTime.Add(clock.Lengthen(g.getTiming().LeaseDuration))
+	end := request.arrivalTime.Add(clock.AddDriftMargin(g.getTiming().LeaseDuration))
 	isHeld := g.store.now < member.leaseEnd
 	// A request with another nonce may be a delayed one, while the holder of the lease still runs.
 	if request.sendTime == 0 || end <= g.store.now || isHeld && member.grantedNonce != request.nonce {

@@ -283,7 +283,7 @@ func TestProvisionalLengthDoesNotCapTheAcknowledgedLength(t *testing.T) {
 }
 
 // A zone and two disks are lost after the fifth copy exists, and the fifth disk is FAILED for 40 s.
-func TestReturningFifthCopyRestoresTheEnd(t *testing.T) {
+func TestReturningAsyncReplicaRestoresTheEnd(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)

@@ -101,7 +101,7 @@ func TestEndOnDisksThatWereFailedDuringTheSealIsRestored(t *testing.T) {
 	})
 }
 
-func TestFifthCopyThatReturnsAfterTheSealRestoresTheEnd(t *testing.T) {
+func TestAsyncReplicaThatReturnsAfterTheSealRestoresTheEnd(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })

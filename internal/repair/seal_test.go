@@ -109,7 +109,7 @@ func TestAcknowledgedBlockLostEverywhereIsNotTakenForATornWrite(t *testing.T) {
 	})
 }
 
-func TestDamageWithoutAFifthCopyIsCutOffOnlyIfNoRecordReferencesWhatFollows(t *testing.T) {
+func TestDamageWithoutAnAsyncReplicaIsCutOffOnlyIfNoRecordReferencesWhatFollows(t *testing.T) {
 	const headerOffset, blockOffset = 10, 1000
 	for _, damagedOffset := range []int64{headerOffset, blockOffset} {
 		for _, isCommitted := range []bool{true, false} {

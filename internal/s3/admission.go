@@ -61,8 +61,8 @@ type waiter struct {
 	granted chan int64
 }
 
-// ticket is an admission. The zero value is none.
-type ticket struct {
+// permit is an admission. The zero value is none.
+type permit struct {
 	gate *gate
 	// period is that of the slot, or 0 if the request needed none.
 	period int64
@@ -77,21 +77,21 @@ func newGates(slotCount int) (readGate, writeGate *gate) {
 	return readGate, writeGate
 }
 
-// enter admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.
-func (g *gate) enter(now time.Time) (_ ticket, isAdmitted bool) {
+// acquirePermit admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.
+func (g *gate) acquirePermit(now time.Time) (_ permit, isAdmitted bool) {
 	if _, isAdmitted = g.demand.tryAcquire(1, maxActiveRequests); !isAdmitted {
-		return ticket{}, false
+		return permit{}, false
 	}
 	if !g.overload.checkOverload(now) {
-		return ticket{gate: g}, true
+		return permit{gate: g}, true
 	}
 	if period := g.waitForSlot(now); period != 0 {
 		g.overload.countAdmission()
-		return ticket{g, period}, true
+		return permit{g, period}, true
 	}
 	time.Sleep(time.Until(now.Add(g.overload.getRefusalDelay())))
 	g.demand.release(1)
-	return ticket{}, false
+	return permit{}, false
 }
 
 // waitForSlot returns the period of the slot, or 0 after queueTimeout.
@@ -137,8 +137,8 @@ func (g *gate) grantSlotsLocked() {
 	}
 }
 
-// leave ends the admission. It may be called again.
-func (t *ticket) leave() {
+// release ends the admission. It may be called again.
+func (t *permit) release() {
 	if t.gate != nil {
 		t.releaseSlot()
 		t.gate.demand.release(1)
@@ -147,7 +147,7 @@ func (t *ticket) leave() {
 }
 
 // releaseSlot is for a request that becomes a long transfer, which the storage layer's memory budgets pace.
-func (t *ticket) releaseSlot() {
+func (t *permit) releaseSlot() {
 	g, period := t.gate, t.period
 	if t.period = 0; period == 0 {
 		return
@@ -173,7 +173,7 @@ func (c *call) admit() error {
 		selected = c.server.writeGate
 	}
 	var isAdmitted bool
-	if c.ticket, isAdmitted = selected.enter(c.started); !isAdmitted {
+	if c.permit, isAdmitted = selected.acquirePermit(c.started); !isAdmitted {
 		return errSlowDown
 	}
 	return nil

@@ -31,11 +31,11 @@ func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index 
 	for index := 0; time.Now().Before(end.Add(queueTimeout)); index++ {
 		requests.Go(func() {
 			start := time.Now()
-			admission, isAdmitted := g.enter(start)
+			admission, isAdmitted := g.acquirePermit(start)
 			outcomes := &results.refused
 			if isAdmitted {
 				serve(index)
-				admission.leave()
+				admission.release()
 				outcomes = &results.served
 			}
 			results.mutex.Lock()
@@ -83,11 +83,11 @@ func TestClientsWithoutBackoffGetFewRefusals(t *testing.T) {
 		for range 300 {
 			clients.Go(func() {
 				for time.Since(start) < 20*time.Second {
-					admission, isAdmitted := g.enter(time.Now())
+					admission, isAdmitted := g.acquirePermit(time.Now())
 					counter := &refusedCount
 					if isAdmitted {
 						serve(0)
-						admission.leave()
+						admission.release()
 						counter = &servedCount
 					}
 					if elapsed := time.Since(start); elapsed > 10*time.Second && elapsed < 20*time.Second {

@@ -39,7 +39,7 @@ type call struct {
 	operation     *operation
 	bucket, key   string
 
-	ticket ticket
+	permit permit
 	// bodyBuffer holds a small request body until finish.
 	bodyBuffer *[]byte
 	// bodyBudget is the limit that bodyBuffer counts against.
@@ -95,7 +95,7 @@ func (c *call) dispatch() (err error) {
 }
 
 func (c *call) finish() {
-	c.ticket.leave()
+	c.permit.release()
 	c.releaseBodyBuffer()
 	c.server.metrics.observe(c, time.Since(c.started))
 	if cap(c.scratch) > maxRetainedScratchSize {
@@ -192,7 +192,7 @@ func (c *call) parseCountParameter(name string, fallback int) (int, error) {
 // beginResponse records the outcome. It leaves admission first, so a client that is slow to read its
 // response holds nothing that another request needs.
 func (c *call) beginResponse(status int, length int64) {
-	c.ticket.leave()
+	c.permit.release()
 	c.status, c.sentBytes = status, length
 }
 

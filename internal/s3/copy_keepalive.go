@@ -24,7 +24,7 @@ func (c *call) runCopy(source *object.CopySource, copyBytes func(context.Context
 	defer cancel()
 	if c.exchange.CanRespondChunked() {
 		source.OnTransferStart = func() {
-			c.ticket.releaseSlot()
+			c.permit.releaseSlot()
 			keepalive.Go(func() {
 				// It returns before the copy only if the client is gone.
 				defer cancel()

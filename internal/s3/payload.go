@@ -75,7 +75,7 @@ func (c *call) openPayload() (object.Payload, error) {
 	}
 	if payload.Size = source.size; source.size == object.UnknownSize || source.size > maxBufferedPayloadSize {
 		payload.Reader = source
-		c.ticket.releaseSlot()
+		c.permit.releaseSlot()
 		return payload, nil
 	}
 	if !c.growBodyBuffer(&c.server.payloadBytes, int(source.size)) {

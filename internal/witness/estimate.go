@@ -12,7 +12,7 @@ const unknownLoss = time.Minute
 
 // convertDuration returns the least time that passes on a running clock while duration passes on another.
 func convertDuration(duration time.Duration) time.Duration {
-	return clock.Shorten(clock.Shorten(duration))
+	return clock.SubtractDriftMargin(clock.SubtractDriftMargin(duration))
 }
 
 // estimate is a lower bound of a witness's clock: it read at least remoteTime when the local clock read localTime.

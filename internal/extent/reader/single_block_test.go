@@ -9,7 +9,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 )
 
-func TestFetchRangeAsksTheFifthCopyLastForANewWrite(t *testing.T) {
+func TestFetchRangeAsksTheAsyncReplicaLastForANewWrite(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		object := extenttest.WriteFiveCopies(gateway, 5000)
 		disks := object.Segments[0].Disks

@@ -227,7 +227,7 @@ func TestExtentStaysOpenUntilItsWritesAreReleased(t *testing.T) {
 	})
 }
 
-func TestClosedRowNamesAMissingFifthCopy(t *testing.T) {
+func TestClosedRowNamesAMissingAsyncReplica(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		object := gateway.Write(100)
 		fifth := object.Segments[0].Disks[4]
@@ -346,7 +346,7 @@ func TestReplicasStayPrefixesUnderLossAndDuplication(t *testing.T) {
 	})
 }
 
-func TestFifthCopyIsIntactWhenTheFirstExtentWinsAHedge(t *testing.T) {
+func TestAsyncReplicaIsIntactWhenTheFirstExtentWinsAHedge(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		first := gateway.Write(100)
 		disks := first.Segments[0].Disks

@@ -44,8 +44,8 @@ type lookup struct {
 	request *metadata.LookupRequest
 	shard   *localShard
 	// term is nil on a follower.
-	term      *leaderTerm
-	questions []coherence.Question
+	term        *leaderTerm
+	validations []coherence.ValidationItem
 	// stamp was taken before the request's first read from records or from storage.
 	stamp       coherence.Stamp
 	results     []metadata.LookupResult
@@ -130,19 +130,19 @@ func (l *lookup) readAsFollower() error {
 	if !l.request.AllowsFollower {
 		return &journal.NotLeaderError{}
 	}
-	hashes := make([]uint64, len(l.questions))
+	hashes := make([]uint64, len(l.validations))
 	for index := range hashes {
-		hashes[index] = l.questions[index].Hash
+		hashes[index] = l.validations[index].Hash
 	}
 	l.followerKeyCount.Add(float64(len(hashes)))
 	return l.shard.replica.ReadAsFollower(hashes, maxReleaseWait, l.read)
 }
 
 func (l *lookup) prepareItems() {
-	l.questions = make([]coherence.Question, len(l.request.Items))
+	l.validations = make([]coherence.ValidationItem, len(l.request.Items))
 	l.results = make([]metadata.LookupResult, len(l.request.Items))
 	for index, item := range l.request.Items {
-		l.questions[index] = coherence.Question{
+		l.validations[index] = coherence.ValidationItem{
 			Hash:             coherence.HashKey(item.BucketId, item.Key),
 			Stamp:            coherence.Stamp{Epoch: item.StampEpoch, Time: clock.Instant(item.StampTime)},
 			IsLeaseRequested: item.NeedsLease,
@@ -152,13 +152,13 @@ func (l *lookup) prepareItems() {
 
 // validate reports whether the request needs no read from storage.
 func (l *lookup) validate() bool {
-	if l.term.Validate(l.questions) {
+	if l.term.Validate(l.validations) {
 		return true
 	}
 	l.stamp = l.term.GetStamp()
 	areAllCurrent := true
-	for index := range l.questions {
-		if !l.questions[index].IsCurrent && !l.readRecordTable(index) {
+	for index := range l.validations {
+		if !l.validations[index].IsCurrent && !l.readRecordTable(index) {
 			areAllCurrent = false
 		}
 	}
@@ -168,12 +168,12 @@ func (l *lookup) validate() bool {
 // readRecordTable reports whether it could answer the item at index. The record is confirmed after
 // l.stamp was taken, so that stamp is valid for it too.
 func (l *lookup) readRecordTable(index int) bool {
-	question := &l.questions[index]
-	found := l.records.find(question.Hash, l.request.Items[index])
-	if found == nil || !l.term.Validate([]coherence.Question{{Hash: question.Hash, Stamp: found.stamp}}) {
+	validation := &l.validations[index]
+	found := l.records.find(validation.Hash, l.request.Items[index])
+	if found == nil || !l.term.Validate([]coherence.ValidationItem{{Hash: validation.Hash, Stamp: found.stamp}}) {
 		return false
 	}
-	question.IsCurrent, question.Stamp, l.results[index].Record = true, l.stamp, found.record
+	validation.IsCurrent, validation.Stamp, l.results[index].Record = true, l.stamp, found.record
 	return true
 }
 
@@ -200,7 +200,7 @@ func (l *lookup) read(view journal.ReadView) error {
 	for index, item := range l.request.Items {
 		// A current stamp also shows that the key is in the range, because a split ends all stamps.
 		// And a bucket that has an object exists, so its ID is the current one (I13).
-		if l.questions[index].IsCurrent {
+		if l.validations[index].IsCurrent {
 			continue
 		}
 		if key = keys.AppendObject(key[:0], item.BucketId, item.Key); !view.Shard().Contains(key) {
@@ -220,8 +220,8 @@ func (l *lookup) read(view journal.ReadView) error {
 			status = metadata.Status_STATUS_BUCKET_CLOSED
 		}
 		l.results[index].Status, l.results[index].Record = status, record
-		l.questions[index].Stamp = l.stamp
-		l.questions[index].IsLeaseRequested = item.NeedsLease && isFound
+		l.validations[index].Stamp = l.stamp
+		l.validations[index].IsLeaseRequested = item.NeedsLease && isFound
 	}
 	return nil
 }
@@ -237,7 +237,7 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 	response := &metadata.LookupResponse{Results: make([]*metadata.LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time), Proof: &l.proof}
 	if l.term != nil && l.grantsLeases && l.request.Session != nil {
 		var evictions []coherence.Invalidation
-		if response.Session, evictions = l.term.Renew(l.peer.Address, l.request.Session, l.questions, l.leaseExpiry); len(evictions) > 0 {
+		if response.Session, evictions = l.term.Renew(l.peer.Address, l.request.Session, l.validations, l.leaseExpiry); len(evictions) > 0 {
 			l.term.sendInvalidations(evictions)
 		}
 		l.term.resumeWaiters()
@@ -245,12 +245,12 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 	for index, item := range l.request.Items {
 		result := &l.results[index]
 		response.Results[index] = result
-		if result.IsLeased = l.questions[index].IsLeased; result.IsLeased {
+		if result.IsLeased = l.validations[index].IsLeased; result.IsLeased {
 			l.grantCount.Inc()
 		}
 		// Only here is a read from storage known to be proven.
-		if question := &l.questions[index]; l.term != nil && !question.IsCurrent && len(result.Record) > 0 {
-			l.records.add(question.Hash, item, result.Record, l.stamp)
+		if validation := &l.validations[index]; l.term != nil && !validation.IsCurrent && len(result.Record) > 0 {
+			l.records.add(validation.Hash, item, result.Record, l.stamp)
 		}
 	}
 	return response, nil

@@ -56,6 +56,19 @@ Term gaps now follow the keys: a split or a merge copies them, with the ID of th
 entry, or a split from which it descends, lies in the other's gaps. The directory has no gaps, so it only makes a replica ask the listed voters,
 whose shard must have inherited the last gap of a replica that is not frozen.
 
+A frozen shard was exempt from that rule, because it can draw a gap after it was absorbed. So any replica of the lost history could confirm
+a merge that the serving history lacks, in the 2 s after its start in which it knows of no divergence. In `frozen_divergence_test.go` the serving
+side then deleted its frozen replicas. Where the shard was frozen in both histories, no shard owned its keys afterwards. Comparing only the gaps
+from before the freeze would miss that case. Now only a leader confirms a merge, after a majority has acknowledged a new round
+(failpoint `confirm-merge-without-majority`).
+
+## A floor that falls
+
+A recovery that every voter answers draws no gap. If the only holders of a suffix then fell silent before the election, the floor fell after
+the absence timeout, and the new history continued in the next term. The holders would lose that suffix without the warning, and no gap would
+protect a shard that it split off. A floor that falls by a timeout now draws a gap too, unless the replica hears a leader (failpoint
+`floor-falls-without-term-gap`).
+
 ## What remains
 
 A voter of protocol version 1 records no gaps, and confirms a merge by generation alone. If it drops a gap in a merge, a replica that

@@ -39,3 +39,9 @@ func (r *Replica) DeliverReadGrant(roundOffset int64, floorIndex uint64) {
 		g.answerGrant(&Message{Term: g.log.term, Round: int64(g.newestRound.index) + roundOffset, ReadGrant: grant}, &Message{})
 	})
 }
+
+// HasGroup is also true of a frozen shard, which has no handle.
+func (s *Store) HasGroup(shard topology.ShardID) (isFound bool) {
+	s.update(func() { isFound = s.groups[shard] != nil })
+	return isFound
+}

@@ -235,7 +235,7 @@ func (s *Store) handleMerge(ctx context.Context, _ rpc.Peer, request *MergeReque
 	if right.GetShard() == nil || !right.IsFrozen {
 		return nil, errors.New("journal: the merge request has no frozen shard")
 	}
-	var left *Replica
+	var left, successor *Replica
 	response := &MergeResponse{}
 	findNeighbor := func() {
 		// A rebuild can raise the generation of a frozen shard beyond that of its successor.
@@ -245,13 +245,18 @@ func (s *Store) handleMerge(ctx context.Context, _ rpc.Peer, request *MergeReque
 			if g.state.excludesLineage(right) {
 				response.IsDiverged = response.IsDiverged || !g.mayHaveDiverged()
 			} else if isSuccessor && !g.mayHaveDiverged() && !g.state.isTentative() && !right.excludesLineage(g.state) {
-				response.Successor, response.LacksTermGap = g.state.Shard, g.state.lacksTermGapOf(right)
+				successor, response.Successor, response.LacksTermGap = g.replica, g.state.Shard, g.state.lacksTermGapOf(right)
 			} else if g.state.isLeftOf(right) && g.leadership != nil && g.replica != nil {
 				left, response.IsLeader = g.replica, true
 			}
 		}
 	}
-	if s.update(findNeighbor); left == nil || request.IsProbe {
+	updateResponse := func() {
+		if s.update(findNeighbor); !hasMajority(ctx, successor) && !failpoint.IsEnabled("confirm-merge-without-majority") {
+			response.Successor = nil
+		}
+	}
+	if updateResponse(); left == nil || request.IsProbe {
 		return response, nil
 	}
 	command, err := request.Command.MarshalVT()
@@ -263,11 +268,19 @@ func (s *Store) handleMerge(ctx context.Context, _ rpc.Peer, request *MergeReque
 	term, err := left.suspend(ctx, func() error { return nil })
 	if err == nil {
 		err = left.proposeRangeChange(ctx, term, append([]byte{mergeEntry}, command...), func() bool {
-			return isMergedInto(right.Shard, left.group.state.Shard)
+			return left.group.replica != nil && isMergedInto(right.Shard, left.group.state.Shard)
 		})
 	}
-	s.update(findNeighbor)
+	updateResponse()
 	return response, err
+}
+
+// hasMajority reports whether replica, which may be nil, leads a majority now. Any other replica may have diverged
+// without knowing it yet, and the serving history may then lack its merges.
+func hasMajority(ctx context.Context, replica *Replica) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return replica != nil && replica.Read(ctx, ReadQuorum, func(ReadView) error { return nil }) == nil
 }
 
 func (w *worker) applyMerge(entry *raftpb.Entry) error {

@@ -168,10 +168,16 @@ func (g *group) updateFloor() {
 	if basis == basisNone || recovery.isComplete && comparePositions(floor, recovery.floor) > 0 {
 		return
 	}
+	// Forgetting the log of a voter that has fallen silent starts a new history, as a timeout of the first floor does.
+	isLogForgotten := basis == basisTimeout && floor != recovery.floor && g.isLeaderless() && !failpoint.IsEnabled("floor-falls-without-term-gap")
 	recovery.floor, recovery.isProvisional = floor, basis == basisTimeout && recovery.verified == position{}
-	if !recovery.isComplete {
+	if !recovery.isComplete || isLogForgotten {
 		g.completeRecovery(basis)
 	}
+}
+
+func (g *group) isLeaderless() bool {
+	return g.leadership == nil && g.store.now.Sub(g.election.lastHeard) > g.getTiming().ElectionTimeout
 }
 
 func (g *group) getFloorQuery() floorQuery {
@@ -200,7 +206,8 @@ func (g *group) completeRecovery(basis floorBasis) {
 	term, self := max(g.log.term, g.recovery.evidence.highestTerm), g.store.ID()
 	if basis == basisTimeout {
 		g.logger.Warn("recovering without the voters that do not answer", "stores", g.recovery.evidence.listSilentVoters(g.getFloorQuery()))
-		if g.store.now.Sub(g.election.lastHeard) > g.getTiming().ElectionTimeout {
+		if g.isLeaderless() {
+			_ = g.node.ForgetLeader() // Otherwise the library ignores the new term.
 			term += drawTermGap()
 		}
 	}

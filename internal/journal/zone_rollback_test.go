@@ -298,8 +298,8 @@ func TestI3FloorFallsOnlyToTheAppliedEntriesOfADeadVoter(t *testing.T) {
 		})
 		require.False(t, s.isVoteGranted(2, 29))
 		s.answerPollsFor(absenceTimeout+time.Second, answerFromFivePeers(s.makeReport(10)))
-		require.False(t, s.isVoteGranted(3, 19))
-		require.True(t, s.isVoteGranted(4, 20))
+		require.False(t, s.isVoteGranted(s.getStatus().Term+1, 19))
+		require.True(t, s.isVoteGranted(s.getStatus().Term+1, 20))
 	})
 }
 

@@ -1,0 +1,12 @@
+//go:build mutation
+
+package mutation
+
+import "testing"
+
+func TestLateDivergenceRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "confirm-merge-without-majority", directory: "internal/journal", run: "DivergedHistoryDeletesNoShardThat"},
+		{failpoint: "floor-falls-without-term-gap", directory: "internal/journal", run: "FloorThatFallsAfterTheRecovery"},
+	})
+}

@@ -62,6 +62,8 @@ type faultRun struct {
 	// copies holds an earlier copy of some nodes' disks.
 	copies map[*node]*disk.Disk
 
+	followerReadCount atomic.Int64
+
 	sequence  atomic.Int64
 	mutex     sync.Mutex
 	histories map[string][]porcupine.Operation

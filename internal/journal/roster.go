@@ -49,6 +49,9 @@ type rosterMember struct {
 	floorIndex    uint64
 	receivedIndex uint64
 	excludedUntil clock.Instant
+	// roundTrip is that of the last heartbeat. It has been slow in the last slowLinkTicks ticks.
+	roundTrip     time.Duration
+	slowLinkTicks int
 	// A read on the follower waits for awaitedIndex. It has been told of releases up to announcedIndex.
 	awaitedIndex, announcedIndex uint64
 }
@@ -72,6 +75,14 @@ func (g *group) tickRoster() {
 	if threshold := g.store.config.RosterReadRate; threshold > 0 && r.meanReadRate >= threshold {
 		r.demandEnd = g.store.now.Add(rosterIdleTimeout)
 	}
+	// A follower reports its round trip to a majority, which hides a slow link to the leader.
+	for _, member := range g.leadership.followers {
+		if g.store.now < r.demandEnd && g.isSlow(&StoreLatencies{RoundTripNanoseconds: int64(member.roundTrip)}) && !failpoint.IsEnabled("lease-over-slow-link") {
+			member.slowLinkTicks++
+		} else {
+			member.slowLinkTicks = 0
+		}
+	}
 }
 
 // grantReadLeases decides which heartbeats of the round sentRound carry a lease.
@@ -81,7 +92,8 @@ func (g *group) grantReadLeases() {
 	if now < l.roster.demandEnd && g.isEstablished() && l.suspension == nil {
 		for _, status := range g.listFollowers() {
 			f := l.getFollower(status.Store)
-			if !status.IsCaughtUp || status.IsSlow || f.isStalled || !slices.Contains(g.state.Shard.Voters, status.Store) {
+			isSlow := status.IsSlow || f.isStalled || f.slowLinkTicks >= slowTickCount
+			if !status.IsCaughtUp || isSlow || !slices.Contains(g.state.Shard.Voters, status.Store) {
 				if now < f.leaseEnd {
 					f.excludedUntil = now.Add(exclusionPeriod)
 				}
@@ -125,6 +137,7 @@ func (l *leadership) getReadGrant(to topology.StoreID) *ReadGrant {
 
 // noteLeaseRequest processes a heartbeat response, which asks for a lease unless the follower declines one.
 func (g *group) noteLeaseRequest(member *rosterMember, response *Message) {
+	member.roundTrip = g.store.now.Sub(clock.Instant(response.Round))
 	// The follower has seen a round without a grant, which ended its lease.
 	if clock.Instant(response.Round) > member.grantRound && member.leaseEnd != 0 && response.LeaseNonce == member.grantedNonce {
 		member.leaseEnd = 0

@@ -15,6 +15,7 @@ func TestRosterRules(t *testing.T) {
 		{failpoint: "ignore-read-lease-floor", directory: "internal/journal", run: "JoinsTheRoster"},
 		{failpoint: "read-before-received-write", directory: "internal/journal", run: "FollowerReadsEach"},
 		{failpoint: "hand-over-with-read-leases", directory: "internal/journal", run: "TransferOutwaitsTheReadLease"},
+		{failpoint: "lease-over-slow-link", directory: "internal/journal", run: "SlowLinkToTheLeader"},
 		{failpoint: "follower-ignores-closed-bucket", directory: "internal/metadata/client", run: "FollowerGivesNoAnswer"},
 	})
 }

@@ -16,7 +16,7 @@ func TestExactlyOnceRules(t *testing.T) {
 func TestBucketMarkerRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "never-prune-markers", directory: "internal/metadata/client"},
-		{failpoint: "always-prune-markers", directory: "internal/metadata/client"},
+		{failpoint: "always-prune-markers", directory: "internal/metadata/state"},
 		{failpoint: "lower-bucket-floor", directory: "internal/metadata/state"},
 		{failpoint: "ignore-bucket-floor", directory: "internal/metadata/state"},
 		{failpoint: "forget-bucket-floor", directory: "internal/metadata/state"},

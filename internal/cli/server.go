@@ -22,7 +22,6 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
-	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
 )
@@ -82,7 +81,8 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
 	flags.BoolVar(&options.hugePages, "huge-pages", false, "keep the caches in transparent huge pages, which saves CPU; not for a virtual machine whose memory is backed on first use")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(), "how a cached record is proven current: lease, validate or quorum")
-	flags.Float64Var(&config.RosterReadRate, "roster-read-rate", journal.DefaultRosterReadRate, "reads a second from which all voters of a shard answer reads; -1 for never")
+	flags.Float64Var(&config.RosterReadRate, "roster-read-rate", 0,
+		"reads a second from which all voters of a shard answer reads; -1 for never (default: 200, or never on 18 nodes or fewer)")
 	flags.BoolVar(&config.TrustsClocks, "trust-clocks", false, "serve leased reads without asking another zone for the time; unsafe on virtual machines")
 	flags.Uint64Var(&config.ShardResizing.SplitBytes, "shard-split-bytes", control.DefaultSplitBytes, "size of a shard's tables above which it splits")
 	flags.Float64Var(&config.ShardResizing.SplitLoad, "shard-split-load", 0,

@@ -40,7 +40,7 @@ type Config struct {
 	// RetainedLogBytes bounds the log kept for replicas that are behind. Beyond it they need a snapshot.
 	RetainedLogBytes int64
 	// RosterReadRate is the number of shared reads a second from which a shard's followers answer them too.
-	// A negative value means never.
+	// A negative value means never. The default depends on the number of nodes.
 	RosterReadRate float64
 }
 
@@ -74,7 +74,6 @@ func (c *Config) applyDefaults() error {
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
-	c.RosterReadRate = cmp.Or(c.RosterReadRate, DefaultRosterReadRate)
 	timing := &c.Timing
 	timing.HeartbeatInterval = cmp.Or(timing.HeartbeatInterval, 100*time.Millisecond)
 	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)

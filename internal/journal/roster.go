@@ -16,8 +16,10 @@ import (
 // a commit only after it has applied the entry (I16). So applied state is released state on every replica.
 
 const (
-	// DefaultRosterReadRate is the default of Config.RosterReadRate.
-	DefaultRosterReadRate = 200
+	// By default a roster needs defaultRosterReadRate, and more than smallClusterNodeCount nodes. Fewer gateways
+	// batch well enough at the leaders, and a roster then only delays writes (journal/read-designs.md).
+	defaultRosterReadRate = 200
+	smallClusterNodeCount = 2 * topology.ZoneCount * topology.VotersPerZone
 	// rosterIdleTimeout is how long a roster outlasts the reads that called for it.
 	rosterIdleTimeout = 10 * time.Second
 	// exclusionPeriod keeps a member that has fallen behind from delaying writes again at once.
@@ -72,7 +74,11 @@ func (g *group) tickRoster() {
 	r := &g.leadership.roster
 	readCount := g.replica.sharedReadCount.Swap(0) * uint64(max(1, len(r.nodes)))
 	r.meanReadRate += (float64(readCount)/g.getTiming().HeartbeatInterval.Seconds() - r.meanReadRate) / 4
-	if threshold := g.store.config.RosterReadRate; threshold > 0 && r.meanReadRate >= threshold {
+	threshold := g.store.config.RosterReadRate
+	if threshold == 0 && len(g.store.config.View.Snapshot().Nodes) > smallClusterNodeCount {
+		threshold = defaultRosterReadRate
+	}
+	if threshold > 0 && r.meanReadRate >= threshold {
 		r.demandEnd = g.store.now.Add(rosterIdleTimeout)
 	}
 	// A follower reports its round trip to a majority, which hides a slow link to the leader.

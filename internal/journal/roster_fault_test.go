@@ -57,7 +57,7 @@ func (r *faultRun) readAtEachFollower(key string) {
 			if !replica.Shard().Contains([]byte(key)) {
 				continue
 			}
-			for range journal.DefaultRosterReadRate {
+			for range 200 {
 				replica.CountSharedRead()
 			}
 			operation := porcupine.Operation{Input: request{key: key}, Call: r.sequence.Add(1)}

@@ -17,6 +17,9 @@ func TestGatewayGetsTheSelectedBlockWithItsRecord(t *testing.T) {
 		registry, config := prometheus.NewRegistry(), cluster.newConfig("a9")
 		config.Disks, config.JournalDisk, config.Registerer = nil, nil, registry
 		cluster.addNode(config)
+		for index := range 9 { // A smaller cluster has no rosters.
+			cluster.addGateway(fmt.Sprint("g", index))
+		}
 		require.NoError(t, cluster.getObjects("b1").CreateBucket(t.Context(), "bucket"))
 		for index := range 1000 { // Calls for a roster, and reaches each member in the zone.
 			_, err := cluster.getObjects("a9").HeadObject(t.Context(), object.GetInput{Bucket: "bucket", Key: fmt.Sprint(index)})

@@ -54,6 +54,7 @@ func runWithManifest(t *testing.T, mode coherence.Mode, test func(f *lookupFixtu
 		}
 		f.Cluster = metadatatest.Start(t, metadatatest.Config{
 			SplitKeys: metadata.InitialSplitKeys()[:3], Coherence: mode,
+			ConfigureStore:  func(_ *journaltest.Node, config *journal.Config) { config.RosterReadRate = 200 },
 			ConfigureServer: func(_ *journaltest.Node, config *metadataserver.Config) { config.Registerer = addRegistry() },
 			ConfigureClient: func(config *metadataclient.Config) {
 				config.Registerer, config.BlockCache, config.TrustsClocks = addRegistry(), f.blocks, f.trustsClocks

@@ -137,13 +137,14 @@ func (l *lookupLane) buildRequest(batch *recordBatch) *metadata.LookupRequest {
 	if l.usesLeases && l.isLeader() {
 		request.Session = l.getHolder(request.ShardId).GetState()
 	}
-	// From another zone, the gateway can get the bytes more cheaply at a replica in its own.
-	needsBlocks := l.blocks != nil && l.node != l.client.view.SelfID() && !l.client.leases.isInOtherZone(l.node)
+	isRemote, isInOtherZone := l.node != l.client.view.SelfID(), l.client.leases.isInOtherZone(l.node)
 	items := make([]metadata.LookupItem, len(batch.Validations))
 	for index := range items {
 		item, validation := &items[index], &batch.Validations[index]
 		request.Items[index] = item
 		item.BucketId, item.BucketGeneration, item.Key = validation.Key.BucketID, validation.Key.BucketGeneration, validation.Key.Name
+		// A replica in this zone costs no cross-zone bytes. But nearly every read of a hot key would wait for that fetch.
+		needsBlocks := l.blocks != nil && isRemote && (!isInOtherZone || validation.Cached.IsHot(batch.SendTime))
 		if needsBlocks {
 			item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
 		}

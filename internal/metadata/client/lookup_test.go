@@ -255,7 +255,7 @@ func TestLookupMessagesPerOverwriteDoNotGrowWithReaders(t *testing.T) {
 	}
 	expected := gatewayCount * int(duration/coherence.HotKeyInterval)
 	actual := countRequests(500)
-	require.InEpsilon(t, expected, actual, 0.08, "the gateway's lease clock is up to 8% fast")
+	require.InEpsilon(t, expected, actual, 0.04, "each probe advances the gateway's lease clock by 4% of its interval")
 	require.InDelta(t, actual, countRequests(5_000), 2*gatewayCount)
 }
 

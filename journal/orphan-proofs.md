@@ -44,7 +44,7 @@ kept such files only if four copies contained the frame, and took it for a torn 
 nor key, so that deleted readable objects: `TestFrameWithAnUnknownOwnerIsKeptOnAnyNumberOfCopies` failed in five of its six cases, once with
 all five copies. An unreadable sector looks the same as damage, so one transient read error was enough to delete the last copy.
 
-Now a file is deleted only if each of its frames is proven dead or is truncated in every copy. The cost is a leak: garbage stays if its only
-remaining copy has a damaged header or key, which includes a torn write that has its full length. How often that happens was not measured.
-A scan of all records would close the leak, and was not built. Three tests that expected the deletion of unparsable bytes now use a
+Now a file is deleted only if each of its frames is proven dead or is truncated in every copy. That alone leaked garbage whose only
+remaining copy has a damaged header or key, so a [scan of all records](reference-scan.md) now decides those files.
+Three tests that expected the deletion of unparsable bytes now use a
 truncated header or a damaged payload.

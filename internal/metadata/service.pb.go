@@ -50,6 +50,9 @@ const (
 	// Uses end_key and limit. Returns resume_key, and rows with the keys of the objects that no
 	// longer use their layout rows.
 	Query_QUERY_UNUSED_LAYOUTS Query = 11
+	// Uses extent_ids, which must all be fenced, end_key and limit. Returns reference_ends and resume_key.
+	// Protocol version 1 refuses it.
+	Query_QUERY_REFERENCE_PAGE Query = 12
 )
 
 // Enum value maps for Query.
@@ -67,6 +70,7 @@ var (
 		9:  "QUERY_LAYOUT",
 		10: "QUERY_LIVENESS",
 		11: "QUERY_UNUSED_LAYOUTS",
+		12: "QUERY_REFERENCE_PAGE",
 	}
 	Query_value = map[string]int32{
 		"QUERY_UNSPECIFIED":       0,
@@ -81,6 +85,7 @@ var (
 		"QUERY_LAYOUT":            9,
 		"QUERY_LIVENESS":          10,
 		"QUERY_UNUSED_LAYOUTS":    11,
+		"QUERY_REFERENCE_PAGE":    12,
 	}
 )
 
@@ -240,7 +245,8 @@ type ReadRequest struct {
 	ExtentId      uint64 `protobuf:"fixed64,14,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
 	RequiresFence bool   `protobuf:"varint,15,opt,name=requires_fence,json=requiresFence,proto3" json:"requires_fence,omitempty"`
 	// Sorted by key.
-	Frames []*FrameQuery `protobuf:"bytes,16,rep,name=frames,proto3" json:"frames,omitempty"`
+	Frames    []*FrameQuery `protobuf:"bytes,16,rep,name=frames,proto3" json:"frames,omitempty"`
+	ExtentIds []uint64      `protobuf:"fixed64,17,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
 	// The gateway cannot verify a lease of this node.
 	NeedsQuorum bool `protobuf:"varint,20,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	// A follower may answer. Only for QUERY_OBJECT_PAGE.
@@ -391,6 +397,13 @@ func (x *ReadRequest) GetFrames() []*FrameQuery {
 	return nil
 }
 
+func (x *ReadRequest) GetExtentIds() []uint64 {
+	if x != nil {
+		return x.ExtentIds
+	}
+	return nil
+}
+
 func (x *ReadRequest) GetNeedsQuorum() bool {
 	if x != nil {
 		return x.NeedsQuorum
@@ -473,7 +486,9 @@ type ReadResponse struct {
 	// One for each of the leading frames that the shard owns.
 	IsLive []bool `protobuf:"varint,9,rep,packed,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	// The number of entries in value.
-	EntryCount    uint32      `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	EntryCount uint32 `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// For each of extent_ids, the highest offset plus length of a segment in the page, or 0 if it has none.
+	ReferenceEnds []uint64    `protobuf:"varint,11,rep,packed,name=reference_ends,json=referenceEnds,proto3" json:"reference_ends,omitempty"`
 	Proof         *LeaseProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -579,6 +594,13 @@ func (x *ReadResponse) GetEntryCount() uint32 {
 	return 0
 }
 
+func (x *ReadResponse) GetReferenceEnds() []uint64 {
+	if x != nil {
+		return x.ReferenceEnds
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetProof() *LeaseProof {
 	if x != nil {
 		return x.Proof
@@ -648,7 +670,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
-	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\"\xc6\x04\n" +
+	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\"\xe5\x04\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -668,13 +690,15 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x06length\x18\r \x01(\x04R\x06length\x12\x1b\n" +
 	"\textent_id\x18\x0e \x01(\x06R\bextentId\x12%\n" +
 	"\x0erequires_fence\x18\x0f \x01(\bR\rrequiresFence\x121\n" +
-	"\x06frames\x18\x10 \x03(\v2\x19.tyto.metadata.FrameQueryR\x06frames\x12!\n" +
+	"\x06frames\x18\x10 \x03(\v2\x19.tyto.metadata.FrameQueryR\x06frames\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\x11 \x03(\x06R\textentIds\x12!\n" +
 	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
 	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\"6\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xca\x03\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xf1\x03\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +
@@ -688,11 +712,12 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\ais_live\x18\t \x03(\bR\x06isLive\x12\x1f\n" +
 	"\ventry_count\x18\n" +
 	" \x01(\rR\n" +
-	"entryCount\x12/\n" +
+	"entryCount\x12%\n" +
+	"\x0ereference_ends\x18\v \x03(\x04R\rreferenceEnds\x12/\n" +
 	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\x8d\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xa7\x02\n" +
 	"\x05Query\x12\x15\n" +
 	"\x11QUERY_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tQUERY_ROW\x10\x01\x12\x12\n" +
@@ -706,7 +731,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\fQUERY_LAYOUT\x10\t\x12\x12\n" +
 	"\x0eQUERY_LIVENESS\x10\n" +
 	"\x12\x18\n" +
-	"\x14QUERY_UNUSED_LAYOUTS\x10\vB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x14QUERY_UNUSED_LAYOUTS\x10\v\x12\x18\n" +
+	"\x14QUERY_REFERENCE_PAGE\x10\fB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_service_proto_rawDescOnce sync.Once

@@ -24,13 +24,12 @@ const (
 	orphanLookupBurst = 2000
 	// maxCheckedFrames bounds one liveness query.
 	maxCheckedFrames = 1024
-	// unknownOwnerPassCount is the number of passes that skip a replica after errUnknownOwner. A read error can be transient.
-	unknownOwnerPassCount = 120
 )
 
 var (
-	errLiveFrame    = errors.New("a record references a frame")
-	errUnknownOwner = errors.New("no replica verifies the header or key of a frame that may be referenced")
+	errLiveFrame        = errors.New("a record references a frame")
+	errUnknownOwner     = errors.New("no replica verifies the header or key of a frame that may be referenced")
+	errLiveUnknownFrame = fmt.Errorf("%w whose header or key no replica verifies", errLiveFrame)
 )
 
 // orphanChecker handles the local bytes that the extent table does not account for: a file without a row, a file
@@ -41,12 +40,10 @@ type orphanChecker struct {
 	*Service
 	// checkedTails has the offset from which the tail of a listed replica was checked, so that it is read once.
 	checkedTails map[extent.Replica]uint64
-	// remainingSkips has the number of passes that are still to skip a replica after errUnknownOwner.
-	remainingSkips map[extent.Replica]int
 }
 
 func (s *Service) newOrphanChecker() *orphanChecker {
-	return &orphanChecker{Service: s, checkedTails: make(map[extent.Replica]uint64), remainingSkips: make(map[extent.Replica]int)}
+	return &orphanChecker{Service: s, checkedTails: make(map[extent.Replica]uint64)}
 }
 
 func (s *Service) checkOrphansContinuously(ctx context.Context) {
@@ -57,26 +54,18 @@ func (s *Service) checkOrphansContinuously(ctx context.Context) {
 }
 
 // checkReplicas makes one pass over the local replicas, and calls visitListed for those that their rows list.
-// The order is random, so that frequent restarts leave no replica out.
-func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter, report *ScrubReport, visitListed func(*extent.Row, extent.Replica)) {
+// The order is random, so that frequent restarts leave no replica out. It returns those that await a reference scan.
+func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter, report *ScrubReport, visitListed func(*extent.Row, extent.Replica)) (unresolved []extent.Replica) {
 	absent, replicas := maps.Clone(o.checkedTails), o.config.Store.ListReplicas(ctx)
+	o.references.retainReplicas(replicas)
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	for _, replica := range replicas {
 		if delete(absent, replica); limiter.Wait(ctx) != nil {
-			return
+			return unresolved
 		}
-		row, err := o.getRow(ctx, replica.Extent)
-		if errors.Is(err, extent.ErrNotFound) {
-			row, err = nil, nil
-		}
-		if err == nil {
-			err = o.checkReplica(ctx, row, replica, report)
-		}
-		if errors.Is(err, errUnknownOwner) {
-			o.config.Logger.Warn("keeping a damaged replica that no row lists", "extent", replica.Extent, "disk", replica.Disk, "error", err)
-		}
-		if err != nil && !errors.Is(err, errStaleRow) && !errors.Is(err, extent.ErrNotFound) && !errors.Is(err, extent.ErrExists) {
-			report.FailedCount++
+		row, isUnresolved := o.lookUpAndCheckReplica(ctx, replica, report)
+		if isUnresolved {
+			unresolved = append(unresolved, replica)
 		}
 		if slices.Contains(row.GetDisks(), replica.Disk) {
 			visitListed(row, replica)
@@ -84,6 +73,37 @@ func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter
 	}
 	for replica := range absent {
 		delete(o.checkedTails, replica)
+	}
+	return unresolved
+}
+
+// lookUpAndCheckReplica returns the row of replica or nil, and whether replica awaits a reference scan.
+func (o *orphanChecker) lookUpAndCheckReplica(ctx context.Context, replica extent.Replica, report *ScrubReport) (row *extent.Row, isUnresolved bool) {
+	row, err := o.getRow(ctx, replica.Extent)
+	if errors.Is(err, extent.ErrNotFound) {
+		row, err = nil, nil
+	}
+	if err == nil {
+		err = o.checkReplica(ctx, row, replica, report)
+	}
+	if errors.Is(err, errUnknownOwner) {
+		return row, true
+	}
+	if err != nil && !errors.Is(err, errStaleRow) && !errors.Is(err, extent.ErrNotFound) && !errors.Is(err, extent.ErrExists) {
+		report.FailedCount++
+	}
+	return row, false
+}
+
+// resolveUnknownOwners completes the reference scan of replicas now, and counts those without a result as failed.
+func (o *orphanChecker) resolveUnknownOwners(ctx context.Context, replicas []extent.Replica, report *ScrubReport) {
+	if len(replicas) > 0 {
+		o.references.scanQueuedReplicas(ctx)
+	}
+	for _, replica := range replicas {
+		if _, isUnresolved := o.lookUpAndCheckReplica(ctx, replica, report); isUnresolved {
+			report.FailedCount++
+		}
 	}
 }
 
@@ -95,19 +115,14 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	case err != nil, slices.Contains(row.GetUnexaminedDisks(), replica.Disk):
 		return err
 	case length == 0, failpoint.IsEnabled("scrub-deletes-without-proof"):
-	case !isListed && o.remainingSkips[replica] > 0:
-		if o.remainingSkips[replica]--; o.remainingSkips[replica] == 0 {
-			delete(o.remainingSkips, replica)
-		}
-		return nil
 	case row == nil:
 		if err = o.proveUnreferenced(ctx, replica, unreferencedLength, length); errors.Is(err, errLiveFrame) {
 			report.SkippedCount++
-			return o.restoreRow(ctx, replica)
+			return o.restoreRow(ctx, replica, getRequiredLength(err, length))
 		}
 	case !isListed && !o.hasConfirmedCopies(ctx, row):
 		report.SkippedCount++
-		return o.listReplica(ctx, row, replica, false)
+		return o.listReplica(ctx, row, replica, false, 0)
 	case length > row.Length && row.State == extent.State_STATE_OPEN:
 		return nil // A fence would refuse the commits that the writer has yet to make.
 	case length > row.Length && isListed:
@@ -118,11 +133,8 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 		}
 	case length > row.Length:
 		if err = o.proveUnreferenced(ctx, replica, row.Length, length); errors.Is(err, errLiveFrame) {
-			return o.listReplica(ctx, row, replica, true)
+			return o.listReplica(ctx, row, replica, true, getRequiredLength(err, length))
 		}
-	}
-	if errors.Is(err, errUnknownOwner) {
-		o.remainingSkips[replica] = unknownOwnerPassCount
 	}
 	if err != nil || isListed {
 		return err
@@ -138,14 +150,23 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 func (s *Service) checkTail(ctx context.Context, row *extent.Row, replica extent.Replica, end uint64) error {
 	_, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, row.Length, end)
 	if errors.Is(err, errLiveFrame) {
-		return s.listReplica(ctx, row, replica, true)
+		return s.listReplica(ctx, row, replica, true, 0)
 	}
 	return err
 }
 
 // proveUnreferenced returns nil if no record references a frame of replica from start to end, or ever will.
-// A frame without a verified owner passes only if every copy ends before its header or key does.
+// A frame without a verified owner passes if every copy ends before its header or key does. Otherwise the result is
+// errUnknownOwner until a scan of all records has finished.
 func (s *Service) proveUnreferenced(ctx context.Context, replica extent.Replica, start, end uint64) error {
+	switch referenceEnd, state := s.references.takeResult(replica); {
+	case state == scanQueued:
+		return errUnknownOwner
+	case state == scanFinished && referenceEnd > start:
+		return errLiveUnknownFrame
+	case state == scanFinished:
+		return nil
+	}
 	damageEnd, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, start, end)
 	if err != nil || damageEnd == 0 || failpoint.IsEnabled("delete-frame-with-unknown-owner") {
 		return err
@@ -160,7 +181,9 @@ func (s *Service) proveUnreferenced(ctx context.Context, replica extent.Replica,
 	case err != nil || damageEnd == 0:
 		return err
 	case len(listDisksReaching(lengths, damageEnd)) > 0:
-		return fmt.Errorf("offset %d: %w", damageEnd, errUnknownOwner)
+		s.config.Logger.Warn("a damaged replica that no row lists needs a scan of all records", "extent", replica.Extent, "disk", replica.Disk, "offset", damageEnd)
+		s.references.enqueueReplica(replica)
+		return errUnknownOwner
 	default:
 		return surveyError
 	}
@@ -191,17 +214,28 @@ func (s *Service) checkOwners(ctx context.Context, id extent.ID, disks []topolog
 	return damageEnd, checkFrames()
 }
 
-// restoreRow creates an empty, sealed row whose replicas are all unexamined, so that examineLateReplicas
+// getRequiredLength returns the length to record for a replica whose proof ended with proofError. Repair finds
+// the length itself, unless it would take a referenced frame without a verified owner for a torn write.
+func getRequiredLength(proofError error, replicaLength uint64) uint64 {
+	if !errors.Is(proofError, errLiveUnknownFrame) || failpoint.IsEnabled("restore-row-without-damaged-frame") {
+		return 0
+	}
+	return extent.AlignDown(replicaLength)
+}
+
+// restoreRow creates a sealed row of minLength whose replicas are all unexamined, so that examineLateReplicas
 // fences them and finds the length. A disk that does not answer now is listed later by its own node.
-func (s *Service) restoreRow(ctx context.Context, replica extent.Replica) error {
+func (s *Service) restoreRow(ctx context.Context, replica extent.Replica, minLength uint64) error {
 	lengths, _ := s.findCopies(ctx, replica.Extent, s.listWorkingDisks())
 	disks, now := appendMissingDisks([]topology.DiskID{replica.Disk}, listDisksReaching(lengths, 1)), s.config.Clock.Wall().Unix()
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	err := s.config.Table.CreateExtent(ctx, &extent.Row{
+	row := &extent.Row{
 		FormatVersion: extent.RowFormatVersion, Id: uint64(replica.Extent), State: extent.State_STATE_SEALED, Stopped: true,
 		Disks: disks, UnexaminedDisks: disks, CreatedTime: now, ClosedTime: now,
-	})
+	}
+	verifiedPrefix{length: minLength}.record(row)
+	err := s.config.Table.CreateExtent(ctx, row)
 	if err == nil {
 		s.recoveredReplicas.Add(float64(len(disks)))
 		s.config.Logger.Warn("restored the missing row of a referenced extent", "extent", replica.Extent, "disks", disks)
@@ -210,10 +244,14 @@ func (s *Service) restoreRow(ctx context.Context, replica extent.Replica) error 
 }
 
 // listReplica makes replica a source for reads and repair. With hasLiveTail, repair also lengthens the extent.
-func (s *Service) listReplica(ctx context.Context, row *extent.Row, replica extent.Replica, hasLiveTail bool) error {
+// The length of row becomes at least minLength.
+func (s *Service) listReplica(ctx context.Context, row *extent.Row, replica extent.Replica, hasLiveTail bool, minLength uint64) error {
 	err := s.updateRow(ctx, row, func(row *extent.Row) {
 		if !slices.Contains(row.Disks, replica.Disk) {
 			row.Disks, row.IncompleteDisks = append(row.Disks, replica.Disk), append(row.IncompleteDisks, replica.Disk)
+		}
+		if minLength > row.Length {
+			verifiedPrefix{length: minLength}.record(row)
 		}
 		if hasLiveTail {
 			row.UnexaminedDisks = append(row.UnexaminedDisks, replica.Disk)

@@ -63,10 +63,12 @@ func (s *Service) serveScrub(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*Sc
 	// The journal goes first, because the replicas can take hours.
 	journalError := s.config.ScrubJournal(ctx)
 	report, startTime, isVisited := &ScrubReport{}, s.config.Clock.Wall(), make(map[topology.DiskID]bool)
-	s.newOrphanChecker().checkReplicas(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, replica extent.Replica) {
+	checker := s.newOrphanChecker()
+	unresolved := checker.checkReplicas(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, replica extent.Replica) {
 		isVisited[replica.Disk] = true
 		s.scrubReplica(ctx, row, replica, report)
 	})
+	checker.resolveUnknownOwners(ctx, unresolved, report)
 	for id := range isVisited {
 		if progress, found := s.scrubProgress.Load(id); found && report.FailedCount == 0 && ctx.Err() == nil {
 			progress.(*disk.ScrubProgress).MarkVerified(startTime)

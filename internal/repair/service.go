@@ -53,6 +53,9 @@ type Table interface {
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
 	// FenceAndFindLiveFrames reports which frames a record references. The others never will be.
 	FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
+	// FenceAndFindReferences examines one page of all records, from startKey or, if that is empty, from the first.
+	// It returns the end of the page's last segment in each of ids, and an empty resumeKey after the last page.
+	FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) (referenceEnds []uint64, resumeKey []byte, err error)
 }
 
 // Config configures a Service. The fields from GracePeriod on are optional.
@@ -86,6 +89,7 @@ type Service struct {
 	config      Config
 	client      *extent.Client
 	coordinator *coordinator
+	references  *referenceScanner
 	damage      chan extent.Replica
 	// scrubSlot admits one requested scrub at a time.
 	scrubSlot     chan struct{}
@@ -108,6 +112,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		config:            config,
 		client:            extent.NewClient(config.Transport, config.View),
+		references:        newReferenceScanner(config),
 		damage:            make(chan extent.Replica, maxDamageReports),
 		scrubSlot:         make(chan struct{}, 1),
 		sealedExtents:     newCounter("sealed_extents", "Extents whose length repair made final."),
@@ -151,7 +156,7 @@ func (s *Service) registerGauge(name, help string, getValue func(*Summary) uint6
 // Run does the background work until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously} {
+	for _, loop := range []func(context.Context){s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously, s.references.run} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -29,7 +29,7 @@ func TestFrameWithAnUnknownOwnerIsKeptOnAnyNumberOfCopies(t *testing.T) {
 						require.True(t, extent.HasStatus(f.gateway.Client.DeleteReplicas(t.Context(), row), extent.Status_STATUS_REFERENCED))
 					}
 					f.advance(2*passInterval + time.Second)
-					require.ElementsMatch(t, disks[:copyCount], f.listDisksWithFile(id))
+					require.Subset(t, f.listDisksWithFile(id), disks[:copyCount])
 					object.Segments[0].Disks = disks[:copyCount] // Without a row, a reader stops at the first absent file.
 					f.leader.RequireReadable(object)
 				})
@@ -51,25 +51,7 @@ func TestUnlistedTailWithAnUnknownOwnerIsKept(t *testing.T) {
 		require.NoError(t, f.GetDisk(unlisted).WriteFileAtomic(f.GetPath(unlisted, id), content))
 		f.advance(2*passInterval + time.Second)
 		require.Contains(t, f.listDisksWithFile(id), unlisted)
-	})
-}
-
-func TestKeptReplicaIsCheckedAgainAfterItsSectorBecomesReadable(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		id, disks, content := f.describe(f.writeReferencedSecondBatch())
-		f.deleteRowAndFiles(id, disks[1:])
-		replica, device, path := extent.Replica{Extent: id, Disk: disks[0]}, f.GetDisk(disks[0]), f.GetPath(disks[0], id)
-		checker := f.services[f.GetOwner(disks[0])].newOrphanChecker()
-		require.NoError(t, device.MakeUnreadable(path, 8192))
-		require.ErrorIs(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}), errUnknownOwner)
-
-		require.NoError(t, device.WriteFileAtomic(path, content))
-		for range unknownOwnerPassCount {
-			require.NoError(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}))
-		}
-		_, err := f.Table.GetExtent(t.Context(), id)
-		require.ErrorIs(t, err, extent.ErrNotFound, "the file is not read in every pass")
-		require.NoError(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}))
-		f.waitUntilRepaired(5*time.Second, id, content)
+		f.WaitUntil(2*passInterval, func() bool { return f.countCopies(id, content) >= extent.Replicated.CopyCount })
+		require.Equal(t, uint64(len(content)), f.GetRow(id).Length)
 	})
 }

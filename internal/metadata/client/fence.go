@@ -45,8 +45,7 @@ func (c *Client) fenceShards(ctx context.Context, span keys.Span, id extent.ID, 
 // shard owns the key by then is fenced up to that end.
 func (c *Client) fenceSpan(ctx context.Context, span keys.Span, id extent.ID, watermark uint32) error {
 	for len(span.Start) > 0 {
-		// A command needs a whole bucket ID, and a shard boundary may be shorter.
-		span.Start = slices.Concat(span.Start, make([]byte, max(0, len(keys.EncodeObject(0, ""))-len(span.Start))))
+		span.Start = padToBucketPrefix(span.Start)
 		check := &metadata.ReadRequest{Query: metadata.Query_QUERY_LIVENESS, Key: span.Start, ExtentId: uint64(id), RequiresFence: true}
 		if _, err := c.readWithFence(ctx, check, watermark); err != nil {
 			return err
@@ -61,9 +60,18 @@ func (c *Client) fenceSpan(ctx context.Context, span keys.Span, id extent.ID, wa
 	return nil
 }
 
+// padToBucketPrefix makes a shard boundary a valid key for a command, which needs a whole bucket ID.
+func padToBucketPrefix(key []byte) []byte {
+	return slices.Concat(key, make([]byte, max(0, keys.BucketPrefixSize-len(key))))
+}
+
 // readWithFence sends a fence only to a shard that lacks it. The shard checks the fence in the same
 // request that judges the frames, so a split between the two steps does no harm.
 func (c *Client) readWithFence(ctx context.Context, request *metadata.ReadRequest, watermark uint32) (*metadata.ReadResponse, error) {
+	ids := request.ExtentIds
+	if len(ids) == 0 {
+		ids = []uint64{request.ExtentId}
+	}
 	for {
 		response, err := c.read(ctx, request)
 		if !errors.Is(err, metadata.ErrExtentNotFenced) {
@@ -71,7 +79,7 @@ func (c *Client) readWithFence(ctx context.Context, request *metadata.ReadReques
 		}
 		if err := c.commit(ctx, &metadata.Command{
 			Operation: metadata.Operation_OPERATION_FENCE_EXTENTS, Key: request.Key,
-			ExtentIds: []uint64{request.ExtentId}, OldestActiveEpoch: watermark,
+			ExtentIds: ids, OldestActiveEpoch: watermark,
 		}); err != nil {
 			return nil, err
 		}

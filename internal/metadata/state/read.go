@@ -22,6 +22,8 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 		return readRowPage(reader, request)
 	case metadata.Query_QUERY_LIVENESS:
 		return readLiveness(reader, request)
+	case metadata.Query_QUERY_REFERENCE_PAGE:
+		return readReferencePage(reader, request)
 	case metadata.Query_QUERY_UNUSED_LAYOUTS:
 		return readUnusedLayouts(reader, request)
 	case metadata.Query_QUERY_BUCKET_IS_DRAINED:

@@ -21,6 +21,20 @@ type livenessReader struct {
 	parts, objects journal.Iterator
 }
 
+func openLivenessReader(reader journal.Reader, startKey []byte) (*livenessReader, error) {
+	parts, err := reader.NewIterator(metadata.PartTable, startKey, nil)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := reader.NewIterator(metadata.MainTable, startKey, nil)
+	if err != nil {
+		return nil, errors.Join(err, parts.Close())
+	}
+	return &livenessReader{reader, parts, objects}, nil
+}
+
+func (r *livenessReader) close() error { return errors.Join(r.objects.Close(), r.parts.Close()) }
+
 // getParts returns the parts of the key's uploads and of its object.
 func (r *livenessReader) getParts(objectKey []byte) (parts []*metadata.Part, err error) {
 	span := keys.GetRowSpan(objectKey)
@@ -73,15 +87,11 @@ func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (respons
 			return &metadata.ReadResponse{Status: metadata.Status_STATUS_EXTENT_NOT_FENCED}, err
 		}
 	}
-	rows := &livenessReader{reader: reader}
-	if rows.parts, err = reader.NewIterator(metadata.PartTable, request.Key, nil); err != nil {
+	rows, err := openLivenessReader(reader, request.Key)
+	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, rows.parts.Close()) }()
-	if rows.objects, err = reader.NewIterator(metadata.MainTable, request.Key, nil); err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, rows.objects.Close()) }()
+	defer func() { err = errors.Join(err, rows.close()) }()
 
 	response = &metadata.ReadResponse{}
 	span := routing.GetSpan(reader.Shard()).Intersect(request.GetSpan())

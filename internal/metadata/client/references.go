@@ -1,0 +1,34 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+// partsPerReferencePage bounds the time for which one request occupies a shard's leader.
+const partsPerReferencePage = 4096
+
+// FenceAndFindReferences examines one page of all objects, layouts and uploaded parts, from startKey or, if that is
+// empty, from the first. For each of ids it returns the highest offset plus length of a segment there, or 0. The
+// page's keys can gain no reference into those extents afterwards (I12). resumeKey is empty after the last page.
+func (c *Client) FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) (referenceEnds []uint64, resumeKey []byte, err error) {
+	span := keys.GetObjectSpan().Intersect(keys.Span{Start: startKey})
+	request := &metadata.ReadRequest{
+		Query: metadata.Query_QUERY_REFERENCE_PAGE, Key: padToBucketPrefix(span.Start), EndKey: span.End, Limit: partsPerReferencePage,
+	}
+	for _, id := range ids {
+		request.ExtentIds = append(request.ExtentIds, uint64(id))
+	}
+	response, err := c.readWithFence(ctx, request, c.view.Snapshot().OldestActiveEpoch)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(response.ReferenceEnds) != len(ids) {
+		return nil, nil, fmt.Errorf("reference page at key %x has %d results, expected %d", request.Key, len(response.ReferenceEnds), len(ids))
+	}
+	return response.ReferenceEnds, response.ResumeKey, nil
+}

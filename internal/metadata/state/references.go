@@ -1,0 +1,69 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+// findNextKey returns the first object key from position on that has a record or an uploaded part, or nil.
+func (r *livenessReader) findNextKey(position []byte) (objectKey []byte, err error) {
+	if r.parts.SeekGE(position) && !failpoint.IsEnabled("reference-scan-skips-uploads") {
+		objectKey = keys.TrimSuffix(r.parts.Key())
+	}
+	if r.objects.SeekGE(position) && (objectKey == nil || bytes.Compare(r.objects.Key(), objectKey) < 0) {
+		objectKey = r.objects.Key()
+	}
+	return bytes.Clone(objectKey), errors.Join(r.parts.Error(), r.objects.Error())
+}
+
+// readReferencePage examines about request.Limit parts. A page ends only between two object keys, because a
+// completion moves segments between the rows of one key.
+func readReferencePage(reader journal.Reader, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	referenceEnds := make(map[uint64]uint64, len(request.ExtentIds))
+	for _, id := range request.ExtentIds {
+		if isFenced, err := isFenceStored(reader, id); err != nil || !isFenced && !failpoint.IsEnabled("reference-scan-without-fence") {
+			return &metadata.ReadResponse{Status: metadata.Status_STATUS_EXTENT_NOT_FENCED}, err
+		}
+		referenceEnds[id] = 0
+	}
+	rows, err := openLivenessReader(reader, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.close()) }()
+
+	position := request.Key
+	for partCount := 0; partCount < int(request.Limit); {
+		objectKey, err := rows.findNextKey(position)
+		if err != nil {
+			return nil, err
+		}
+		if objectKey == nil || !request.GetSpan().IsBeforeEnd(objectKey) {
+			position = getResumeKey(reader, request, nil)
+			break
+		}
+		parts, err := rows.getParts(objectKey)
+		if err != nil {
+			return nil, err
+		}
+		for _, part := range parts {
+			for _, segment := range part.Segments {
+				if end, isRequested := referenceEnds[segment.ExtentId]; isRequested {
+					referenceEnds[segment.ExtentId] = max(end, segment.Offset+uint64(segment.Length))
+				}
+			}
+		}
+		partCount += max(1, len(parts))
+		position = keys.GetRowSpan(objectKey).End
+	}
+	response = &metadata.ReadResponse{ResumeKey: position}
+	for _, id := range request.ExtentIds {
+		response.ReferenceEnds = append(response.ReferenceEnds, referenceEnds[id])
+	}
+	return response, nil
+}

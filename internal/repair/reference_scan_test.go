@@ -1,0 +1,105 @@
+package repair
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// FenceAndFindReferences returns two pages, of which the first has all references.
+func (t scannedTable) FenceAndFindReferences(_ context.Context, ids []extent.ID, startKey []byte) ([]uint64, []byte, error) {
+	referenceEnds := make([]uint64, len(ids))
+	if len(startKey) > 0 {
+		return referenceEnds, nil, nil
+	}
+	for offset, state := range t.committedOffsets.Range {
+		for index := range ids {
+			if state == nil {
+				referenceEnds[index] = max(referenceEnds[index], offset.(uint64)+1)
+			}
+		}
+	}
+	return referenceEnds, []byte("second"), nil
+}
+
+// interruptedScanTable fails the second request for a page.
+type interruptedScanTable struct {
+	Table
+	startKeys []string
+}
+
+func (t *interruptedScanTable) FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) ([]uint64, []byte, error) {
+	if t.startKeys = append(t.startKeys, string(startKey)); len(t.startKeys) == 2 {
+		return nil, nil, extent.ErrUnavailable
+	}
+	return t.Table.FenceAndFindReferences(ctx, ids, startKey)
+}
+
+func TestReferenceScanFreesGarbageWithADamagedHeader(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, _ := f.describe(f.writeClosed(5000))
+		f.deleteRowAndFiles(id, disks[2:])
+		for _, disk := range disks[:2] {
+			require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 5))
+		}
+		f.advance(3*passInterval + 5*time.Second)
+		require.Empty(t, f.listDisksWithFile(id))
+	})
+}
+
+func TestReferenceScanOfAScrubIsBatchedAndResumesAfterAFailure(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, _ := f.describe(f.writeClosed(5000))
+		for _, orphan := range []extent.ID{id + 1, id + 2} {
+			require.NoError(t, f.GetDisk(disks[0]).WriteFileAtomic(f.GetPath(disks[0], orphan), make([]byte, 4096)))
+		}
+		service := f.services[f.GetOwner(disks[0])]
+		table := &interruptedScanTable{Table: service.config.Table}
+		service.references.config.Table = table
+		for _, expected := range []*ScrubReport{{FailedCount: 2}, {OrphanCount: 2}, {}} {
+			actual, err := service.serveScrub(t.Context(), rpc.Peer{}, nil)
+			require.NoError(t, err)
+			require.Equal(t, expected.FailedCount, actual.FailedCount)
+			require.Equal(t, expected.OrphanCount, actual.OrphanCount)
+		}
+		require.Equal(t, []string{"", "second", "second"}, table.startKeys)
+		require.Empty(t, f.listDisksWithFile(id+1))
+	})
+}
+
+func TestReferenceScanRestoresTheRowOfAReferencedFrame(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		object := f.writeReferencedSecondBatch()
+		id, disks, content := f.describe(object)
+		f.deleteRowAndFiles(id, disks[1:])
+		content[8192+5] ^= 1
+		require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 8192+5))
+		f.advance(4 * passInterval)
+		require.Equal(t, uint64(len(content)), f.GetRow(id).Length)
+		require.Equal(t, extent.Replicated.CopyCount, f.countCopies(id, content))
+		f.failDisks(disks[0])
+		f.leader.RequireReadable(object)
+	})
+}
+
+func TestReferenceScanKeepsAReplicaWithATransientReadError(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, content := f.describe(f.writeReferencedSecondBatch())
+		f.deleteRowAndFiles(id, disks[1:])
+		replica, device, path := extent.Replica{Extent: id, Disk: disks[0]}, f.GetDisk(disks[0]), f.GetPath(disks[0], id)
+		checker := f.services[f.GetOwner(disks[0])].newOrphanChecker()
+		require.NoError(t, device.MakeUnreadable(path, 8192))
+		require.ErrorIs(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}), errUnknownOwner)
+
+		require.NoError(t, device.WriteFileAtomic(path, content))
+		require.ErrorIs(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}), errUnknownOwner, "the file is not read in every pass")
+		checker.references.scanQueuedReplicas(t.Context())
+		require.NoError(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}))
+		f.waitUntilRepaired(5*time.Second, id, content)
+	})
+}

@@ -1,6 +1,6 @@
 package rpc
 
-// Class selects the connection that carries a call, so that one kind of traffic never queues behind
+// Class selects the queue that carries a call, so that one kind of traffic never queues behind
 // another. Messages are ordered only within a class. The values are part of the wire protocol.
 type Class uint8
 
@@ -21,12 +21,19 @@ const (
 	classCount = iota
 )
 
-// classSettings bounds the memory of one connection.
+const (
+	// sharedClassCount is the number of classes, from ClassControl, that use one connection in both directions.
+	sharedClassCount = ClassData + 1
+	// sharedSocketBytes is the socketBytes of such a connection.
+	sharedSocketBytes = 128 << 10
+)
+
+// classSettings bounds the memory of one channel.
 type classSettings struct {
 	name string
 	// queueBytes limits unsent bytes, and separately the requests that blocking handlers hold.
 	queueBytes int
-	// socketBytes is the most that one system call reads or writes.
+	// socketBytes is the most that one system call reads or writes on a dedicated connection.
 	socketBytes int
 }
 

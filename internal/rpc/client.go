@@ -1,20 +1,14 @@
 package rpc
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// maxPendingCalls bounds the unanswered calls of one connection, on both ends.
+	// maxPendingCalls bounds the unanswered calls of one client.
 	maxPendingCalls = 1 << 16
-	// connectTimeout equals TCP's first retransmission timeout, so that a healed partition is not
-	// followed by the kernel's exponential backoff.
-	connectTimeout = time.Second
 	// timeoutResolution is the least time between two scans for expired calls.
 	timeoutResolution = 2 * time.Millisecond
 )
@@ -30,73 +24,27 @@ type pendingCall struct {
 	deadline time.Duration
 }
 
-// client is the dialing end of a connection. It accepts calls while it is still dialing.
+// client is the calling end of a channel. It accepts calls before it has a connection.
 type client struct {
-	connection
+	channel
 	peer       *peer
 	lastCallID atomic.Uint64
-	// established is closed once isEstablished is set.
-	established chan struct{}
 
-	// Guarded by connection.mutex.
-	isEstablished bool
-	pending       map[uint64]pendingCall
+	// Guarded by channel.mutex.
+	pending map[uint64]pendingCall
 	// One timer serves all calls. It is set for timerDeadline, or stopped if that is zero.
 	timer         *time.Timer
 	timerDeadline time.Duration
-
-	// Only checkLiveness uses these fields.
-	silentTicks, idleTicks int
 }
 
-func newClient(transport *Transport, remote *peer, class Class) *client {
-	c := &client{peer: remote, established: make(chan struct{}), pending: map[uint64]pendingCall{}}
-	c.initialize(transport, c, class)
+func newClient(remote *peer, class Class) *client {
+	c := &client{peer: remote, pending: map[uint64]pendingCall{}}
+	c.initialize(remote.transport, c, class)
 	return c
 }
 
-func (c *client) run() {
-	if c.loopback != nil {
-		c.remote = *c.transport.identity.Load()
-	} else if err := c.dial(); err != nil {
-		c.close(fmt.Errorf("connect to %s: %w", c.peer.address, err))
-		return
-	}
-	c.mutex.Lock()
-	isOpen := c.err == nil
-	c.isEstablished = isOpen
-	c.mutex.Unlock()
-	if !isOpen {
-		return
-	}
-	close(c.established)
-	c.peer.setReachable(true)
-	if c.loopback == nil {
-		c.transport.goroutines.Go(c.runReader)
-	}
-	c.runWriter()
-}
-
-func (c *client) dial() error {
-	if err := c.waitWhileIsolated(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
-	defer cancel()
-	raw, err := c.transport.network.Dial(ctx, c.peer.address)
-	if err != nil {
-		// The text alone is kept: a caller must not mistake this timeout for its own deadline.
-		return errors.New(err.Error())
-	}
-	if err := c.startTLS(raw, tls.Client); err != nil {
-		return err
-	}
-	c.socket.peerAddress.Store(&c.peer.address)
-	return c.exchangeIdentities()
-}
-
 // send queues a request and, unless call.completion is nil, registers it under the returned ID.
-func (c *client) send(method MethodID, request encodable, call pendingCall) (uint64, error) {
+func (c *client) send(method MethodID, request encodable, call pendingCall, mode writeMode) (uint64, error) {
 	header := frameHeader{kind: kindOneWay, method: method}
 	if call.completion != nil {
 		header.kind, header.callID = kindRequest, c.lastCallID.Add(1)
@@ -108,7 +56,7 @@ func (c *client) send(method MethodID, request encodable, call pendingCall) (uin
 	c.mutex.Lock()
 	if c.err != nil {
 		err = wrapNotSent(c.err)
-	} else if c.queuedBytes >= c.settings.queueBytes || len(c.pending) >= maxPendingCalls {
+	} else if c.getQueuedBytes() >= c.settings.queueBytes || len(c.pending) >= maxPendingCalls {
 		err = errQueueFull
 		c.transport.metrics.refusals[c.class].Inc()
 	} else if err = c.enqueueLocked(&frame); err != nil {
@@ -125,7 +73,8 @@ func (c *client) send(method MethodID, request encodable, call pendingCall) (uin
 			c.setTimerLocked(call.deadline)
 		}
 	}
-	c.unlockAndWake()
+	c.mutex.Unlock()
+	c.startWrite(mode)
 	return header.callID, nil
 }
 
@@ -188,7 +137,7 @@ func (c *client) handleFrame(header frameHeader, payload []byte) error {
 			call.complete(payload, header.buffer, decodeStatus(header.status, payload))
 		}
 	default:
-		return fmt.Errorf("unexpected frame kind %d from a listener", header.kind)
+		return fmt.Errorf("unexpected frame kind %d from a server", header.kind)
 	}
 	return nil
 }
@@ -215,39 +164,25 @@ func decodeStatus(status uint8, payload []byte) error {
 	}
 }
 
-// checkLiveness needs no pings, because the listener answers any bytes within livenessInterval and
-// keeps sending while it holds a call.
-func (c *client) checkLiveness() {
+func (c *client) isWaiting() bool {
 	c.mutex.Lock()
-	isWaiting := !c.isEstablished || len(c.pending) > 0 || c.queuedBytes > 0 || c.sentLast.Load()
-	c.mutex.Unlock()
-	hasReceived := c.hasReceived.Swap(false)
-	c.silentTicks = countTick(c.silentTicks, isWaiting && !hasReceived)
-	c.idleTicks = countTick(c.idleTicks, !isWaiting && !hasReceived)
-	switch {
-	case c.silentTicks >= deadTicks:
-		c.close(errSilent)
-	case c.silentTicks >= unreachableTicks:
-		c.peer.setReachable(false)
-	case c.idleTicks >= idleTicks:
-		c.close(errIdle)
-	}
+	defer c.mutex.Unlock()
+	return len(c.pending) > 0 || c.getQueuedBytes() > 0
 }
 
-func (c *client) handleClose(cause error) {
+func (c *client) close(cause error) {
 	c.mutex.Lock()
-	pending, wasEstablished := c.pending, c.isEstablished
-	c.pending = nil
+	pending := c.pending
+	c.err, c.queue, c.pending = cause, nil, nil
 	if c.timer != nil {
 		c.timer.Stop()
 	}
 	c.mutex.Unlock()
 
 	err := wrapNotSent(cause)
-	if wasEstablished {
+	if c.connection.Load() != nil {
 		err = fmt.Errorf("%w: %s: %w", ErrConnectionLost, c.peer.address, cause)
 	}
-	c.peer.removeClient(c, cause, wasEstablished)
 	for _, call := range pending {
 		call.completion.complete(nil, nil, err)
 	}

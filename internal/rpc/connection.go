@@ -1,73 +1,154 @@
 package rpc
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/descriptors"
 )
 
-// endpoint is the role of one end of a connection: a *client or a *server.
-type endpoint interface {
-	// handleFrame runs on one goroutine at a time, in arrival order. An error ends the connection.
-	handleFrame(header frameHeader, payload []byte) error
-	// handleLostFrame runs instead of handleFrame for injected loss.
-	handleLostFrame(header frameHeader) error
-	// checkLiveness runs once per livenessInterval.
-	checkLiveness()
-	// handleClose runs once, after connection.err is set.
-	handleClose(cause error)
-}
+// connectTimeout equals TCP's first retransmission timeout, so that a healed partition is not
+// followed by the kernel's exponential backoff.
+const connectTimeout = time.Second
 
-// connection is the byte path of one end: the send queue, its writer and the reader.
+// connection is one end of a byte stream. A shared connection has a client and a server for each shared class
+// at both ends. A dedicated connection has one client at the dialer and one server at the listener.
 type connection struct {
 	transport *Transport
-	endpoint  endpoint
-	class     Class
-	settings  *classSettings
+	isDialer  bool
 	// ctx ends when the connection closes.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// wake tells the writer that the queue is not empty.
-	wake chan struct{}
+	// established is closed, under mutex, when the handshake has ended.
+	established chan struct{}
 
+	// The handshake sets these fields, which are constant afterwards.
+	class    Class // If isShared is set, the class of the call that caused the dial.
+	isShared bool
+	remote   Identity
+	// remoteAddress is the address that the other end advertises.
+	remoteAddress string
+	// isJoinOnly restricts the connection to the methods of ClassJoin.
+	isJoinOnly bool
+	// channels is in order of priority. In a shared connection, getChannelIndex gives the index.
+	channels []*channel
 	// Either socket and stream are set, or loopback is: the other end, in the same transport.
 	socket   *socket
 	stream   *tls.Conn
 	loopback *connection
-	// remote is set by the handshake.
-	remote Identity
 
-	// hasReceived and hasSent are set by traffic and cleared by the liveness check.
-	hasReceived, hasSent atomic.Bool
-	// sentLast says whether bytes were sent after the last bytes were received.
-	sentLast atomic.Bool
-	// corked is set while the reader has input to process. It then writes the queue itself before it
+	liveness liveness
+
+	// isWriting is set while one goroutine has the right to write.
+	isWriting atomic.Bool
+	// wake passes that right to the writer. Only its holder sends, so a send never blocks.
+	wake chan struct{}
+	// isCorked is set while the reader has requests to process. It then writes the queues itself before it
 	// waits for more, so that the replies to a batch of requests cost no wake-up and one system call.
-	corked atomic.Bool
+	isCorked atomic.Bool
 
-	// mutex guards the fields below and those of the endpoint.
+	// mutex guards the fields below. Only err changes once the connection is established or closed.
+	// A change of clients also requires peer.mutex, which is locked first.
 	mutex sync.Mutex
 	err   error
-	queue []*buffer
-	spare []*buffer
-	// queuedBytes includes the bytes that are being written.
-	queuedBytes int
-	// isWriting is set while one goroutine has the right to write. It drains the queue.
-	isWriting bool
+	// peer is nil if the connection has never had clients.
+	peer    *peer
+	clients []*client
+	servers []*server
 }
 
-func (c *connection) initialize(transport *Transport, role endpoint, class Class) {
-	c.transport, c.endpoint = transport, role
-	c.setClass(class)
+func newConnection(transport *Transport) *connection {
+	c := &connection{transport: transport, established: make(chan struct{}), wake: make(chan struct{}, 1)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.wake = make(chan struct{}, 1)
+	c.isWriting.Store(true)
+	return c
 }
 
-func (c *connection) setClass(class Class) { c.class, c.settings = class, &settingsByClass[class] }
+func (c *connection) isEstablished() bool {
+	select {
+	case <-c.established:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForHandshake returns nil if the connection was established, even if it has closed since.
+func (c *connection) waitForHandshake(ctx context.Context) error {
+	select {
+	case <-c.established:
+	case <-c.ctx.Done():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isEstablished() {
+		return nil
+	}
+	return c.err
+}
+
+func (c *connection) runDialer() {
+	if err := c.dial(); err != nil {
+		c.close(fmt.Errorf("connect to %s: %w", c.peer.address, err))
+	} else if c.establish() {
+		c.transport.goroutines.Go(c.runWriter)
+		c.runReader()
+	}
+}
+
+func (c *connection) dial() error {
+	if err := c.waitWhileIsolated(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, connectTimeout)
+	defer cancel()
+	raw, err := c.transport.network.Dial(ctx, c.peer.address)
+	if err != nil {
+		// The text alone is kept: a caller must not mistake this timeout for its own deadline.
+		return errors.New(err.Error())
+	}
+	if err := c.startTLS(raw, tls.Client); err != nil {
+		return err
+	}
+	c.socket.peerAddress.Store(&c.peer.address)
+	return c.exchangeHellosAsDialer()
+}
+
+func (c *connection) runListener(raw net.Conn, handshakeSlot *descriptors.Slot) {
+	err := c.startTLS(raw, tls.Server)
+	if err == nil {
+		err = c.exchangeHellosAsListener()
+	}
+	if err != nil {
+		if errors.Is(err, errWrongToken) || errors.Is(err, errOtherCluster) {
+			c.transport.refusalLog.Do(func() { c.transport.logger.Warn("refused a connection", "remote", raw.RemoteAddr(), "error", err) })
+		}
+		c.close(err)
+		_ = raw.Close() // c.close does this asynchronously, and the slot must outlast the descriptor.
+	}
+	handshakeSlot.Release()
+	if c.establish() {
+		c.transport.goroutines.Go(c.runWriter)
+		c.runReader()
+	}
+}
+
+// runLoopback runs both ends of a connection to the transport's own address. Only c is listed in the transport.
+func (c *connection) runLoopback() {
+	c.remote = *c.transport.identity.Load()
+	if c.loopback.establish() && c.establish() {
+		c.transport.goroutines.Go(c.loopback.runWriter)
+		c.runWriter()
+	}
+}
 
 // startTLS runs the handshake over raw, which is closed when the connection closes.
 func (c *connection) startTLS(raw net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn) error {
@@ -76,235 +157,50 @@ func (c *connection) startTLS(raw net.Conn, wrap func(net.Conn, *tls.Config) *tl
 		defer c.transport.goroutines.Done()
 		_ = raw.Close()
 	})
-	c.socket = &socket{Conn: raw, owner: c, input: make([]byte, 8<<10), writeThrough: true}
+	c.socket = newSocket(raw, c)
 	c.stream = wrap(c.socket, c.transport.tlsConfig)
 	err := c.stream.Handshake()
 	c.socket.writeThrough = false
 	return err
 }
 
-// outgoingFrame is a frame on its way into the queue.
-type outgoingFrame struct {
-	header  frameHeader
-	payload encodable
-	size    int
-	// encoded holds a large frame, which is serialized before the mutex is taken.
-	encoded *buffer
-}
-
-func prepareFrame(header frameHeader, payload encodable) (outgoingFrame, error) {
-	frame := outgoingFrame{header: header, payload: payload, size: payload.SizeVT()}
-	if frame.size > MaxMessageBytes {
-		return frame, fmt.Errorf("message of %d bytes exceeds the limit of %d", frame.size, MaxMessageBytes)
-	}
-	if frame.size <= chunkBytes-headerBytes {
-		return frame, nil
-	}
-	var err error
-	frame.encoded = acquireBuffer(headerBytes + frame.size)
-	frame.encoded.data, err = appendFrame(frame.encoded.data, header, payload, frame.size)
-	return frame, err
-}
-
-// discard releases a frame that was not queued.
-func (f *outgoingFrame) discard() {
-	if f.encoded != nil {
-		f.encoded.release()
-	}
-}
-
-// enqueueLocked appends frame to the queue. The caller then unlocks with unlockAndWake.
-func (c *connection) enqueueLocked(frame *outgoingFrame) error {
-	frameBytes := headerBytes + frame.size
-	if frame.encoded != nil {
-		c.queue = append(c.queue, frame.encoded)
-	} else {
-		if len(c.queue) == 0 || !c.queue[len(c.queue)-1].hasRoom(frameBytes) {
-			c.queue = append(c.queue, acquireBuffer(chunkBytes))
-		}
-		tail := c.queue[len(c.queue)-1]
-		var err error
-		if tail.data, err = appendFrame(tail.data, frame.header, frame.payload, frame.size); err != nil {
-			return err
-		}
-	}
-	c.queuedBytes += frameBytes
-	return nil
-}
-
-func (c *connection) unlockAndWake() {
-	needsWriter := !c.isWriting && !c.corked.Load()
-	if needsWriter {
-		c.isWriting = true
-	}
-	c.mutex.Unlock()
-	if needsWriter {
-		c.wake <- struct{}{} // Never blocks: only the holder of isWriting sends.
-	}
-}
-
-// sendSignal queues a frame without a payload.
-func (c *connection) sendSignal(header frameHeader) {
-	c.mutex.Lock()
-	if c.err != nil || c.queuedBytes > 2*c.settings.queueBytes {
-		c.mutex.Unlock()
-		return
-	}
-	_ = c.enqueueLocked(&outgoingFrame{header: header, payload: noPayload}) // Text always encodes.
-	c.unlockAndWake()
-}
-
-// uncork runs on the reader before it waits for the network.
-func (c *connection) uncork() {
-	if !c.corked.Load() {
-		return
-	}
-	c.mutex.Lock()
-	c.corked.Store(false)
-	switch {
-	case c.isWriting || len(c.queue) == 0:
-		c.mutex.Unlock()
-	case c.queuedBytes > c.settings.socketBytes:
-		c.unlockAndWake()
-	default:
-		c.isWriting = true
-		c.mutex.Unlock()
-		if c.writeQueue() {
-			c.wake <- struct{}{}
-		}
-	}
-}
-
-func (c *connection) runWriter() {
-	for {
-		select {
-		case <-c.wake:
-			for c.writeQueue() {
-			}
-		case <-c.ctx.Done():
-			return
-		}
-	}
-}
-
-// writeQueue writes what is queued. The caller holds isWriting, and keeps it if more was queued
-// in the meantime, which the result reports.
-func (c *connection) writeQueue() bool {
-	c.mutex.Lock()
-	batch, batchBytes := c.queue, c.queuedBytes
-	c.queue, c.spare = c.spare, nil
-	c.mutex.Unlock()
-
-	err := c.writeBatch(batch)
-	for _, chunk := range batch {
-		chunk.release()
-	}
-	clear(batch)
-	if err != nil {
-		c.close(err)
-		return false
-	}
-
+// establish ends the handshake and attaches the channels. It returns false if the connection is closed.
+func (c *connection) establish() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.spare = batch[:0]
-	c.queuedBytes -= batchBytes
-	c.isWriting = len(c.queue) > 0
-	return c.isWriting
-}
-
-func (c *connection) writeBatch(batch []*buffer) error {
-	if c.loopback != nil {
-		return c.deliverLocally(batch)
+	if c.err != nil || c.isDialer && len(c.clients) == 0 {
+		return false // Whoever takes the clients of a dialer closes it.
 	}
-	bufferedBytes := 0
-	for _, chunk := range batch {
-		for data := chunk.data; len(data) > 0; {
-			count := min(len(data), c.settings.socketBytes-bufferedBytes)
-			if _, err := c.stream.Write(data[:count]); err != nil {
-				return err
-			}
-			data, bufferedBytes = data[count:], bufferedBytes+count
-			if bufferedBytes == c.settings.socketBytes {
-				if err := c.socket.flush(); err != nil {
-					return err
-				}
-				bufferedBytes = 0
-			}
+	caller := Peer{Address: c.remoteAddress, ConnectionID: c.transport.lastConnectionID.Add(1)}
+	switch {
+	case c.isShared:
+		c.socket.limitUnsentBytes(sharedSocketBytes)
+		for class := range sharedClassCount {
+			c.servers = append(c.servers, newServer(c.transport, caller, class))
+			c.channels = append(c.channels, &c.clients[class].channel, &c.servers[class].channel)
 		}
+	case c.isDialer:
+		c.channels = []*channel{&c.clients[0].channel}
+	default:
+		c.servers = []*server{newServer(c.transport, caller, c.class)}
+		c.channels = []*channel{&c.servers[0].channel}
 	}
-	return c.socket.flush()
-}
-
-// isPooling reports whether this end receives large payloads into pooled buffers. A response of ClassData
-// is usually cached, and would keep a buffer of up to twice its size.
-func (c *connection) isPooling() bool {
-	_, isServer := c.endpoint.(*server)
-	return c.class == ClassBulk || c.class == ClassData && isServer
-}
-
-// deliverLocally makes the writer act as the reader of the other end.
-func (c *connection) deliverLocally(batch []*buffer) error {
-	var source bytes.Reader
-	reader := frameReader{source: &source, isPooling: c.loopback.isPooling()}
-	for _, chunk := range batch {
-		for source.Reset(chunk.data); source.Len() > 0; {
-			header, payload, err := reader.readFrame()
-			if err == nil {
-				err = c.loopback.endpoint.handleFrame(header, payload)
-			}
-			if err != nil {
-				return err
-			}
-		}
+	for _, attached := range c.channels {
+		attached.connection.Store(c)
 	}
-	return nil
-}
-
-func (c *connection) runReader() {
-	reader := frameReader{source: c.stream, isPooling: c.isPooling()}
-	lossy, _ := c.socket.Conn.(lossyStream)
-	for {
-		header, payload, err := reader.readFrame()
-		if err == nil && lossy != nil {
-			err = c.handleFrameWithFaults(header, payload, lossy.drawDeliveryCount())
-		} else if err == nil {
-			err = c.endpoint.handleFrame(header, payload)
-		}
-		if err != nil {
-			c.close(err)
-			return
-		}
+	close(c.established)
+	if c.peer != nil {
+		c.peer.setReachable(true)
 	}
+	return true
 }
 
-func (c *connection) handleFrameWithFaults(header frameHeader, payload []byte, deliveryCount int) error {
-	if deliveryCount == 0 {
-		return c.endpoint.handleLostFrame(header)
+// getSocketBytes returns the size at which a system call's batch is complete.
+func (c *connection) getSocketBytes() int {
+	if c.isShared {
+		return sharedSocketBytes
 	}
-	for range deliveryCount - 1 {
-		duplicate := header
-		duplicate.buffer = nil
-		if err := c.endpoint.handleFrame(duplicate, bytes.Clone(payload)); err != nil {
-			return err
-		}
-	}
-	return c.endpoint.handleFrame(header, payload)
-}
-
-func (c *connection) noteReceived(byteCount int) {
-	c.hasReceived.Store(true)
-	c.sentLast.Store(false)
-	c.transport.metrics.receivedBytes[c.class].Add(float64(byteCount))
-	c.countPeerBytes(byteCount)
-}
-
-func (c *connection) noteSending(byteCount int) {
-	c.hasSent.Store(true)
-	c.sentLast.Store(true)
-	c.transport.metrics.sentBytes[c.class].Add(float64(byteCount))
-	c.transport.metrics.writes[c.class].Inc()
-	c.countPeerBytes(byteCount)
+	return settingsByClass[c.class].socketBytes
 }
 
 func (c *connection) waitWhileIsolated() error {
@@ -328,11 +224,18 @@ func (c *connection) close(cause error) {
 		return
 	}
 	c.err = cause
-	c.queue = nil
 	c.mutex.Unlock()
+	if c.peer != nil {
+		c.peer.removeConnection(c, cause)
+	}
 	c.cancel()
 	c.transport.removeConnection(c)
-	c.endpoint.handleClose(cause)
+	for _, closed := range c.clients {
+		closed.close(cause)
+	}
+	for _, closed := range c.servers {
+		closed.close(cause)
+	}
 	if c.loopback != nil {
 		c.loopback.close(cause)
 	}

@@ -1,7 +1,8 @@
 // Package rpc carries protobuf messages between nodes.
 //
-// A Transport dials one connection per peer and Class on demand, multiplexes calls over it and
-// coalesces their writes. Both ends prove knowledge of the cluster's join token with mutual TLS.
+// Two transports share one connection, in both directions, for the classes of small messages. Each other
+// Class has a connection per direction. Connections are dialed on demand, multiplex calls and coalesce
+// their writes. Both ends prove knowledge of the cluster's join token with mutual TLS.
 // No operation waits for the network while it queues a message: a peer that stops reading fills a
 // bounded queue, further calls fail with ErrOverloaded, and the connection is closed as dead.
 //

@@ -24,7 +24,7 @@ const (
 	kindResponse                       // The status says what the payload is.
 	kindCancel                         // The caller no longer waits for the call ID.
 	kindPing                           // Asks for an immediate kindKeepalive.
-	kindKeepalive                      // Shows the dialer that the listener is running.
+	kindKeepalive                      // Shows the client that the server is running.
 )
 
 const (
@@ -99,29 +99,48 @@ type frameReader struct {
 	source io.Reader
 	// isPooling makes large payloads use pooled buffers. A buffer that nobody releases is garbage.
 	isPooling bool
-	header    [headerBytes]byte
+
+	// These fields hold the incomplete frame. payload is nil until encodedHeader is complete.
+	encodedHeader [headerBytes]byte
+	header        frameHeader
+	payload       []byte
+	// filledBytes is the received part of encodedHeader, and then of payload.
+	filledBytes int
 }
 
-// readFrame returns the next frame. The caller owns the payload.
+// readFrame returns the next frame. The caller owns the payload. If source ends within a frame, a later
+// call continues that frame.
 func (r *frameReader) readFrame() (frameHeader, []byte, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
+	if r.payload == nil {
+		if err := r.fillBuffer(r.encodedHeader[:]); err != nil {
+			return frameHeader{}, nil, err
+		}
+		size := binary.LittleEndian.Uint32(r.encodedHeader[:])
+		if size > MaxMessageBytes {
+			return frameHeader{}, nil, fmt.Errorf("payload length %d exceeds %d", size, MaxMessageBytes)
+		}
+		r.header = frameHeader{
+			kind:   frameKind(r.encodedHeader[4]),
+			status: r.encodedHeader[5],
+			method: MethodID(binary.LittleEndian.Uint16(r.encodedHeader[6:])),
+			callID: binary.LittleEndian.Uint64(r.encodedHeader[8:]),
+		}
+		r.payload = r.allocatePayload(&r.header, int(size))
+	}
+	if err := r.fillBuffer(r.payload); err != nil {
 		return frameHeader{}, nil, err
 	}
-	size := binary.LittleEndian.Uint32(r.header[:])
-	if size > MaxMessageBytes {
-		return frameHeader{}, nil, fmt.Errorf("payload length %d exceeds %d", size, MaxMessageBytes)
-	}
-	header := frameHeader{
-		kind:   frameKind(r.header[4]),
-		status: r.header[5],
-		method: MethodID(binary.LittleEndian.Uint16(r.header[6:])),
-		callID: binary.LittleEndian.Uint64(r.header[8:]),
-	}
-	payload := r.allocatePayload(&header, int(size))
-	if _, err := io.ReadFull(r.source, payload); err != nil {
-		return frameHeader{}, nil, err
-	}
+	header, payload := r.header, r.payload
+	r.header, r.payload = frameHeader{}, nil
 	return header, payload, nil
+}
+
+func (r *frameReader) fillBuffer(destination []byte) error {
+	count, err := io.ReadFull(r.source, destination[r.filledBytes:])
+	if r.filledBytes += count; err == nil {
+		r.filledBytes = 0
+	}
+	return err
 }
 
 // allocatePayload ends a large payload at a page boundary. So if its last field is a whole number of

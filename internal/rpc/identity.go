@@ -50,20 +50,11 @@ func (t *Transport) SetIdentity(identity Identity) {
 // GetClusterID returns the cluster of the node at address, or "" if that node has joined none. It fails if
 // the local node belongs to another cluster.
 func (t *Transport) GetClusterID(ctx context.Context, address string) (string, error) {
-	c, err := t.getPeer(address).getClient(ClassJoin)
+	c, err := t.getPeer(address).getJoinConnection()
+	if err == nil {
+		err = c.waitForHandshake(ctx)
+	}
 	if err != nil {
-		return "", err
-	}
-	select {
-	case <-c.established:
-	case <-c.ctx.Done():
-	case <-ctx.Done():
-		return "", ctx.Err()
-	}
-	c.mutex.Lock()
-	isEstablished, err := c.isEstablished, c.err
-	c.mutex.Unlock()
-	if !isEstablished {
 		return "", err
 	}
 	if c.isVersion1() {
@@ -78,10 +69,17 @@ func (c *connection) writeFrame(header frameHeader, payload string) error {
 	if err != nil {
 		return err
 	}
-	return c.writeBatch([]*buffer{{data: frame}})
+	if _, err := c.stream.Write(frame); err != nil {
+		return err
+	}
+	return c.socket.flush()
 }
 
-const helloSeparator = "\x00"
+const (
+	helloSeparator = "\x00"
+	// helloShared, in the method field of the dialer's hello, makes the connection shared.
+	helloShared MethodID = 1
+)
 
 func (c *connection) writeHello(local Identity) error {
 	header, payload := frameHeader{kind: kindHello, status: uint8(c.class)}, c.transport.address
@@ -90,25 +88,31 @@ func (c *connection) writeHello(local Identity) error {
 	} else if c.class == ClassJoin {
 		header.status = uint8(ClassControl)
 	}
+	if c.isShared {
+		header.method = helloShared
+	}
 	return c.writeFrame(header, payload)
 }
 
-// readHello sets c.remote, and returns the class of the connection and the address that the peer advertises.
-func (c *connection) readHello() (class Class, address string, err error) {
+// readHello sets c.remote and c.remoteAddress.
+func (c *connection) readHello() (frameHeader, error) {
 	header, payload, err := (&frameReader{source: c.stream}).readFrame()
 	if err != nil {
-		return 0, "", err
+		return header, err
 	}
 	if header.kind != kindHello || header.status >= classCount {
-		return 0, "", fmt.Errorf("invalid first frame: kind %d, class %d", header.kind, header.status)
+		return header, fmt.Errorf("invalid first frame: kind %d, class %d", header.kind, header.status)
 	}
-	address, c.remote.ClusterID, _ = strings.Cut(string(payload), helloSeparator)
+	c.remoteAddress, c.remote.ClusterID, _ = strings.Cut(string(payload), helloSeparator)
 	c.remote.NodeID = uint32(header.callID)
-	return Class(header.status), address, nil
+	return header, nil
 }
 
-// exchangeIdentities precedes the first request, so the calls of a refused connection match ErrNotSent.
-func (c *client) exchangeIdentities() (err error) {
+// exchangeHellosAsDialer precedes the first request, so the calls of a refused connection match ErrNotSent.
+func (c *connection) exchangeHellosAsDialer() (err error) {
+	if c.isShared && c.isVersion1() {
+		c.peer.convertToDedicated(c)
+	}
 	local := *c.transport.identity.Load()
 	if err := c.writeHello(local); err != nil {
 		return err
@@ -116,7 +120,7 @@ func (c *client) exchangeIdentities() (err error) {
 	if c.isVersion1() {
 		c.remote.ClusterID, err = c.queryVersion1Cluster()
 	} else {
-		_, _, err = c.readHello()
+		_, err = c.readHello()
 	}
 	if err != nil {
 		return err
@@ -124,26 +128,28 @@ func (c *client) exchangeIdentities() (err error) {
 	return cmp.Or(local.checkPeer(c.remote, c.class), c.closeWithVersion1())
 }
 
-func (s *server) exchangeIdentities() error {
-	class, address, err := s.readHello()
+func (c *connection) exchangeHellosAsListener() error {
+	hello, err := c.readHello()
 	if err != nil {
 		return err
 	}
-	s.peer.Address = address
-	s.socket.peerAddress.Store(&s.peer.Address)
-	s.setClass(class)
-	s.sentLast.Store(false)
-	local := *s.transport.identity.Load()
-	if s.isVersion1() {
+	c.socket.peerAddress.Store(&c.remoteAddress)
+	class := Class(hello.status)
+	c.class, c.isShared = class, hello.method == helloShared && class < sharedClassCount
+	local := *c.transport.identity.Load()
+	if c.isShared && local.checkPeer(c.remote, class) == nil {
+		c.transport.getPeer(c.remoteAddress).addAccepted(c)
+	}
+	if c.isVersion1() && !c.isShared {
 		// Version 1 joins on ClassControl, so handleFrame alone restricts a peer that is not a member.
 		class = ClassJoin
-		s.remote.ClusterID, err = s.transport.GetClusterID(s.ctx, address)
+		c.remote.ClusterID, err = c.transport.GetClusterID(c.ctx, c.remoteAddress)
 	} else {
-		err = s.writeHello(local)
+		err = c.writeHello(local)
 	}
 	if err != nil {
 		return err
 	}
-	s.isJoinOnly = local.checkPeer(s.remote, ClassControl) != nil
-	return local.checkPeer(s.remote, class)
+	c.isJoinOnly = local.checkPeer(c.remote, ClassControl) != nil
+	return local.checkPeer(c.remote, class)
 }

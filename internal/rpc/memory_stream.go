@@ -116,6 +116,13 @@ func (s *memoryStream) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// hasRoom reports whether the next Write returns without waiting.
+func (s *memoryStream) hasRoom() bool {
+	s.output.network.mutex.Lock()
+	defer s.output.network.mutex.Unlock()
+	return s.output.unreadBytes < pipeBytes
+}
+
 func (s *memoryStream) drawDeliveryCount() int {
 	network := s.input.network
 	network.mutex.Lock()

@@ -29,7 +29,7 @@ func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointe
 	return Method[Request, Response]{id: id, class: class}
 }
 
-// WithClass returns the same method on another connection. One handler serves all classes.
+// WithClass returns the same method in another class. One handler serves all classes.
 func (m Method[Request, Response]) WithClass(class Class) Method[Request, Response] {
 	m.class = class
 	return m
@@ -88,13 +88,13 @@ func (t *Transport) call(ctx context.Context, node uint32, address string, class
 	if err := ctx.Err(); err != nil {
 		return nil, wrapNotSent(err)
 	}
-	connection, err := t.getPeer(address).getClient(class)
+	caller, err := t.getPeer(address).getClient(class)
 	if err != nil {
 		return nil, err
 	}
 	results := t.waiters.Get().(waiter)
 	defer t.waiters.Put(results)
-	callID, err := connection.send(id, request, pendingCall{completion: results})
+	callID, err := caller.send(id, request, pendingCall{completion: results}, writeDirectly)
 	if err != nil {
 		return nil, err
 	}
@@ -102,8 +102,8 @@ func (t *Transport) call(ctx context.Context, node uint32, address string, class
 	select {
 	case result = <-results:
 	case <-ctx.Done():
-		if connection.takeCall(callID) != nil {
-			connection.sendSignal(frameHeader{kind: kindCancel, callID: callID})
+		if caller.takeCall(callID) != nil {
+			caller.sendSignal(frameHeader{kind: kindCancel, callID: callID})
 			return nil, ctx.Err()
 		}
 		result = <-results
@@ -111,7 +111,7 @@ func (t *Transport) call(ctx context.Context, node uint32, address string, class
 	if result.err != nil {
 		return nil, result.err
 	}
-	if actual := connection.remote.NodeID; node != 0 && actual != 0 && actual != node && !failpoint.IsEnabled("accept-response-of-other-node") {
+	if actual := caller.connection.Load().remote.NodeID; node != 0 && actual != 0 && actual != node && !failpoint.IsEnabled("accept-response-of-other-node") {
 		return nil, fmt.Errorf("rpc: %s is the address of node %d, expected node %d", address, actual, node)
 	}
 	return result.payload, nil
@@ -147,9 +147,9 @@ func (m Method[Request, Response]) Send(t *Transport, address string, request *R
 }
 
 func (t *Transport) send(address string, class Class, id MethodID, request encodable, call pendingCall) error {
-	connection, err := t.getPeer(address).getClient(class)
+	caller, err := t.getPeer(address).getClient(class)
 	if err == nil {
-		_, err = connection.send(id, request, call)
+		_, err = caller.send(id, request, call, writeInBackground)
 	}
 	return err
 }
@@ -179,11 +179,13 @@ func (m Method[Request, Response]) HandleInline(t *Transport, serve func(peer Pe
 		request, err := decode[Request](payload, nil)
 		switch {
 		case err != nil:
-			s.reply(header, nil, err)
+			s.reply(header, nil, err, writeInBackground)
 		case header.kind == kindOneWay:
 			serve(s.peer, request, discardReply)
 		default:
-			serve(s.peer, request, func(response *Response, err error) { s.reply(header, any(response).(encodable), err) })
+			serve(s.peer, request, func(response *Response, err error) {
+				s.reply(header, any(response).(encodable), err, writeInBackground)
+			})
 		}
 	}})
 }

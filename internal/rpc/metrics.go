@@ -12,25 +12,32 @@ import (
 type classCounters [classCount]prometheus.Counter
 
 type metrics struct {
-	sentBytes, receivedBytes, writes, refusals classCounters
-	connectionFailures                         prometheus.Counter
-	calls                                      *prometheus.CounterVec
+	sentBytes, receivedBytes, writes, refusals   classCounters
+	sharedWrites, keepalives, connectionFailures prometheus.Counter
+	calls                                        *prometheus.CounterVec
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
 	factory := promauto.With(registerer)
-	newCounters := func(name, help string) (counters classCounters) {
-		vector := factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"class"})
+	newVector := func(name, help string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{"class"})
+	}
+	newCounters := func(vector *prometheus.CounterVec) (counters classCounters) {
 		for class := range Class(classCount) {
 			counters[class] = vector.WithLabelValues(class.String())
 		}
 		return counters
 	}
+	writes := newVector("tyto_rpc_socket_writes_total", "Writes to sockets, each of one or more messages.")
 	return metrics{
-		sentBytes:     newCounters("tyto_rpc_sent_bytes_total", "Bytes written to other nodes."),
-		receivedBytes: newCounters("tyto_rpc_received_bytes_total", "Bytes read from other nodes."),
-		writes:        newCounters("tyto_rpc_socket_writes_total", "Writes to sockets, each of one or more messages."),
-		refusals:      newCounters("tyto_rpc_refusals_total", "Requests refused because a queue was full."),
+		sentBytes:     newCounters(newVector("tyto_rpc_sent_bytes_total", "Bytes written to other nodes.")),
+		receivedBytes: newCounters(newVector("tyto_rpc_received_bytes_total", "Bytes read from other nodes.")),
+		writes:        newCounters(writes),
+		sharedWrites:  writes.WithLabelValues("shared"),
+		refusals:      newCounters(newVector("tyto_rpc_refusals_total", "Requests refused because a queue was full.")),
+		keepalives: factory.NewCounter(prometheus.CounterOpts{
+			Name: "tyto_rpc_keepalives_total", Help: "Keepalive frames sent because no other frame carried a due answer.",
+		}),
 		connectionFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "tyto_rpc_connection_failures_total", Help: "Outgoing connections that failed to open or broke.",
 		}),
@@ -56,16 +63,29 @@ func (m Method[Request, Response]) getCallCounters(t *Transport) callCounters {
 func (s *server) countCall(method *handler) {
 	switch {
 	case method == nil:
-	case s.loopback != nil:
+	case s.connection.Load().loopback != nil:
 		method.calls.local.Inc()
 	default:
 		method.calls.remote.Inc()
 	}
 }
 
-func (c *connection) countPeerBytes(byteCount int) {
-	if dialer, isDialer := c.endpoint.(*client); isDialer {
-		dialer.peer.transferredBytes.Add(uint64(byteCount))
+// countSocketBytes adds to counters unless the connection is shared, where each piece counts for its class.
+func (c *connection) countSocketBytes(counters *classCounters, byteCount int) {
+	if !c.isShared {
+		counters[c.class].Add(float64(byteCount))
+	}
+	if c.isDialer {
+		c.peer.transferredBytes.Add(uint64(byteCount))
+	}
+}
+
+func (c *connection) countWrite(byteCount int) {
+	c.countSocketBytes(&c.transport.metrics.sentBytes, byteCount)
+	if c.isShared {
+		c.transport.metrics.sharedWrites.Inc()
+	} else {
+		c.transport.metrics.writes[c.class].Inc()
 	}
 }
 

@@ -2,16 +2,12 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"sync/atomic"
-
-	"github.com/tyto-store/tyto/internal/descriptors"
 )
 
-// maxRunningHandlers bounds the blocking handlers of one connection, except in ClassControl.
+// maxRunningHandlers bounds the blocking handlers of one server, except in ClassControl.
 const maxRunningHandlers = 8192
 
 // handler serves one method. Exactly one of its functions is set.
@@ -23,63 +19,33 @@ type handler struct {
 	calls         callCounters
 }
 
-// server is the listening end of a connection.
+// server is the serving end of a channel.
 type server struct {
-	connection
+	channel
 	peer Peer
-	// isJoinOnly restricts the connection to the methods of ClassJoin.
-	isJoinOnly bool
-	// isReady is set once the hello frame has fixed peer and class.
-	isReady atomic.Bool
 	// unansweredCount is the number of requests whose response is not yet queued.
 	unansweredCount atomic.Int64
 
-	// Guarded by connection.mutex.
+	// Guarded by channel.mutex.
 	running      map[*blockingRequest]struct{}
 	runningByID  map[uint64]*blockingRequest
 	runningBytes int
-
-	// Only checkLiveness uses these fields.
-	silentTicks, stalledTicks int
 }
 
-func newServer(transport *Transport, class Class) *server {
-	s := &server{running: map[*blockingRequest]struct{}{}, runningByID: map[uint64]*blockingRequest{}}
-	s.peer.ConnectionID = transport.lastConnectionID.Add(1)
+func newServer(transport *Transport, caller Peer, class Class) *server {
+	s := &server{peer: caller, running: map[*blockingRequest]struct{}{}, runningByID: map[uint64]*blockingRequest{}}
 	s.initialize(transport, s, class)
 	return s
 }
 
-func (s *server) run(raw net.Conn, handshakeSlot *descriptors.Slot) {
-	if err := s.acceptHello(raw); err != nil {
-		if errors.Is(err, errWrongToken) || errors.Is(err, errOtherCluster) {
-			s.transport.refusalLog.Do(func() { s.transport.logger.Warn("refused a connection", "remote", raw.RemoteAddr(), "error", err) })
-		}
-		s.close(err)
-		_ = raw.Close() // s.close does this asynchronously, and the slot must outlast the descriptor.
-		handshakeSlot.Release()
-		return
-	}
-	handshakeSlot.Release()
-	s.isReady.Store(true)
-	s.transport.goroutines.Go(s.runWriter)
-	s.runReader()
-}
-
-func (s *server) acceptHello(raw net.Conn) error {
-	if err := s.startTLS(raw, tls.Server); err != nil {
-		return err
-	}
-	return s.exchangeIdentities()
-}
-
 func (s *server) handleFrame(header frameHeader, payload []byte) error {
-	if s.loopback == nil && !s.corked.Load() {
-		s.corked.Store(true)
+	source := s.connection.Load()
+	if source.loopback == nil && !source.isCorked.Load() {
+		source.isCorked.Store(true)
 	}
 	switch header.kind {
 	case kindRequest, kindOneWay:
-		if s.isJoinOnly && !s.transport.isJoinMethod(header.method) {
+		if source.isJoinOnly && !s.transport.isJoinMethod(header.method) {
 			return errNotMember
 		}
 		s.handleRequest(header, payload)
@@ -93,7 +59,7 @@ func (s *server) handleFrame(header frameHeader, payload []byte) error {
 			request.cancel()
 		}
 	default:
-		return fmt.Errorf("unexpected frame kind %d from a dialer", header.kind)
+		return fmt.Errorf("unexpected frame kind %d from a client", header.kind)
 	}
 	return nil
 }
@@ -101,7 +67,7 @@ func (s *server) handleFrame(header frameHeader, payload []byte) error {
 func (s *server) handleLostFrame(header frameHeader) error {
 	if header.kind == kindRequest {
 		s.unansweredCount.Add(1)
-		s.respond(header, statusLost, noPayload)
+		s.respond(header, statusLost, noPayload, writeInBackground)
 	}
 	return nil
 }
@@ -114,7 +80,7 @@ func (s *server) handleRequest(header frameHeader, payload []byte) {
 	s.countCall(method)
 	switch {
 	case method == nil:
-		s.respond(header, statusNoHandler, noPayload)
+		s.respond(header, statusNoHandler, noPayload, writeInBackground)
 	case method.serveInline != nil:
 		method.serveInline(s, header, payload)
 	default:
@@ -137,7 +103,7 @@ func (s *server) startBlockingRequest(request *blockingRequest) {
 	if s.err != nil || isFull && s.class != ClassControl {
 		s.mutex.Unlock()
 		s.transport.metrics.refusals[s.class].Inc()
-		s.respond(request.header, statusShed, noPayload)
+		s.respond(request.header, statusShed, noPayload, writeInBackground)
 		return
 	}
 	request.ctx, request.cancel = context.WithCancel(context.Background())
@@ -157,30 +123,30 @@ func (r *blockingRequest) run() {
 	delete(s.runningByID, r.header.callID)
 	s.runningBytes -= len(r.payload)
 	s.mutex.Unlock()
-	s.reply(r.header, response, err)
+	s.reply(r.header, response, err, writeDirectly)
 }
 
 // reply sends the result of a handler.
-func (s *server) reply(request frameHeader, response encodable, err error) {
+func (s *server) reply(request frameHeader, response encodable, err error, mode writeMode) {
 	switch err {
 	case nil:
-		s.respond(request, statusOK, response)
+		s.respond(request, statusOK, response, mode)
 	case ErrOverloaded: //nolint:errorlint // A wrapped ErrOverloaded stems from a nested call, not from this request.
-		s.respond(request, statusOverloaded, noPayload)
+		s.respond(request, statusOverloaded, noPayload, mode)
 	default:
-		s.respond(request, statusError, text(err.Error()))
+		s.respond(request, statusError, text(err.Error()), mode)
 	}
 }
 
-func (s *server) respond(request frameHeader, status uint8, payload encodable) {
+func (s *server) respond(request frameHeader, status uint8, payload encodable, mode writeMode) {
 	if request.kind != kindRequest {
 		return
 	}
 	defer s.unansweredCount.Add(-1)
 	header := frameHeader{kind: kindResponse, status: status, method: request.method, callID: request.callID}
-	if err := s.sendResponse(header, payload); err != nil {
+	if err := s.sendResponse(header, payload, mode); err != nil {
 		header.status = statusError
-		if err := s.sendResponse(header, text(err.Error())); err != nil {
+		if err := s.sendResponse(header, text(err.Error()), mode); err != nil {
 			s.close(err)
 		}
 	}
@@ -188,7 +154,7 @@ func (s *server) respond(request frameHeader, status uint8, payload encodable) {
 
 var errResponseQueueFull = errors.New("the response was dropped because the caller reads too slowly")
 
-func (s *server) sendResponse(header frameHeader, payload encodable) error {
+func (s *server) sendResponse(header frameHeader, payload encodable, mode writeMode) error {
 	frame, err := prepareFrame(header, payload)
 	if err != nil {
 		return err
@@ -199,7 +165,7 @@ func (s *server) sendResponse(header frameHeader, payload encodable) error {
 		limit *= 2
 	}
 	s.mutex.Lock()
-	if isClosed := s.err != nil; isClosed || s.queuedBytes >= limit {
+	if isClosed := s.err != nil; isClosed || s.getQueuedBytes() >= limit {
 		s.mutex.Unlock()
 		frame.discard()
 		if isClosed {
@@ -208,35 +174,15 @@ func (s *server) sendResponse(header frameHeader, payload encodable) error {
 		return errResponseQueueFull
 	}
 	err = s.enqueueLocked(&frame)
-	s.unlockAndWake()
+	s.mutex.Unlock()
+	s.startWrite(mode)
 	return err
 }
 
-func (s *server) checkLiveness() {
-	hasReceived, hasSent := s.hasReceived.Swap(false), s.hasSent.Swap(false)
-	s.silentTicks = countTick(s.silentTicks, !hasReceived && !hasSent)
-	if !s.isReady.Load() {
-		// Progress does not extend the handshake, which bounds what an unauthenticated peer holds.
-		if s.stalledTicks++; s.stalledTicks >= deadTicks {
-			s.close(errSilent)
-		}
-		return
-	}
-	s.mutex.Lock()
-	hasQueue := s.queuedBytes > 0
-	s.mutex.Unlock()
-	s.stalledTicks = countTick(s.stalledTicks, hasQueue && !hasSent && !hasReceived)
-	switch {
-	case s.stalledTicks >= 2*deadTicks || s.silentTicks >= 2*idleTicks:
-		s.close(errSilent)
-	case !hasQueue && (!s.sentLast.Load() || !hasSent && s.unansweredCount.Load() > 0):
-		s.sendSignal(frameHeader{kind: kindKeepalive})
-	}
-}
-
-func (s *server) handleClose(error) {
+func (s *server) close(cause error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.err, s.queue = cause, nil
 	for request := range s.running {
 		request.cancel()
 	}

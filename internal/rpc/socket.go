@@ -4,6 +4,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // socket sits between TLS and the network. It buffers both directions, because crypto/tls makes
@@ -11,6 +14,8 @@ import (
 type socket struct {
 	net.Conn
 	owner *connection
+	// descriptor is nil unless Conn is a socket of the operating system.
+	descriptor syscall.RawConn
 
 	// Only the reading goroutine uses these fields.
 	input  []byte
@@ -26,6 +31,24 @@ type socket struct {
 	// mutex guards output. The reading goroutine also writes, when TLS sends an alert.
 	mutex  sync.Mutex
 	output *buffer
+}
+
+func newSocket(raw net.Conn, owner *connection) *socket {
+	s := &socket{Conn: raw, owner: owner, input: make([]byte, 8<<10), writeThrough: true}
+	if system, ok := raw.(syscall.Conn); ok {
+		s.descriptor, _ = system.SyscallConn() // It fails only for an invalid connection, and so does the handshake.
+	}
+	return s
+}
+
+// limitUnsentBytes keeps a backlog in the channels' queues, where a control frame can overtake it, instead of the kernel's.
+func (s *socket) limitUnsentBytes(limit int) { s.setTCPOption(unix.TCP_NOTSENT_LOWAT, limit) }
+
+// setTCPOption ignores errors, because the options affect only performance.
+func (s *socket) setTCPOption(option, value int) {
+	if s.descriptor != nil {
+		_ = s.descriptor.Control(func(descriptor uintptr) { _ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value) })
+	}
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
@@ -50,17 +73,18 @@ func (s *socket) fillInput() error {
 	}
 	s.unread = s.input[:count]
 	// The buffer grows only on connections that fill it.
-	if count == len(s.input) && count < s.owner.settings.socketBytes {
+	if count == len(s.input) && count < s.owner.getSocketBytes() {
 		s.input = make([]byte, 2*count)
 	}
-	s.owner.noteReceived(count)
+	s.owner.noteReceived()
+	s.owner.countSocketBytes(&s.owner.transport.metrics.receivedBytes, count)
 	return nil
 }
 
 func (s *socket) Write(data []byte) (int, error) {
 	s.mutex.Lock()
 	if s.output == nil {
-		s.output = acquireBuffer(s.owner.settings.socketBytes + chunkBytes)
+		s.output = acquireBuffer(s.owner.getSocketBytes() + chunkBytes)
 	}
 	s.output.data = append(s.output.data, data...)
 	s.mutex.Unlock()
@@ -89,7 +113,48 @@ func (s *socket) write(data []byte) error {
 	if err := s.owner.waitWhileIsolated(); err != nil {
 		return err
 	}
-	s.owner.noteSending(len(data))
+	s.noteWrite(len(data))
 	_, err := s.Conn.Write(data)
 	return err
+}
+
+func (s *socket) noteWrite(byteCount int) {
+	s.owner.liveness.hasTraffic.Store(true)
+	s.owner.countWrite(byteCount)
+}
+
+// flushWithoutBlocking returns false if it leaves bytes for flush.
+func (s *socket) flushWithoutBlocking() bool {
+	if s.getDelay() > 0 || s.delayLine != nil || s.owner.transport.healed.Load() != nil {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.output == nil {
+		return true
+	}
+	data := s.output.data
+	if count := s.writeAvailable(data); count > 0 {
+		s.noteWrite(count)
+		s.output.data = data[:copy(data, data[count:])]
+	}
+	if len(s.output.data) > 0 {
+		return false
+	}
+	s.output.release()
+	s.output = nil
+	return true
+}
+
+// writeAvailable writes as much of data as the network accepts at once. After an error, count is at most 0.
+func (s *socket) writeAvailable(data []byte) (count int) {
+	if s.descriptor != nil {
+		_ = s.descriptor.Write(func(descriptor uintptr) bool {
+			count, _ = unix.Write(int(descriptor), data)
+			return true
+		})
+	} else if stream, ok := s.Conn.(*memoryStream); ok && stream.hasRoom() {
+		count, _ = stream.Write(data)
+	}
+	return count
 }

@@ -21,22 +21,6 @@ import (
 	"github.com/tyto-store/tyto/internal/descriptors"
 )
 
-// Liveness is counted in ticks rather than measured, so that a process that was itself paused does
-// not conclude that all its peers are dead.
-const (
-	livenessInterval = 100 * time.Millisecond
-	unreachableTicks = 5    // IsReachable turns false.
-	deadTicks        = 30   // The connection is closed and its calls fail.
-	idleTicks        = 6000 // An unused connection is closed.
-)
-
-func countTick(ticks int, condition bool) int {
-	if condition {
-		return ticks + 1
-	}
-	return 0
-}
-
 // Config configures a Transport.
 type Config struct {
 	// Network defaults to TCPNetwork.
@@ -244,27 +228,10 @@ func (t *Transport) acceptConnections() {
 		if slot == nil {
 			continue
 		}
-		accepted := newServer(t, ClassControl)
-		if !t.addConnection(&accepted.connection, func() { accepted.run(raw, slot) }) {
+		accepted := newConnection(t)
+		if !t.addConnection(accepted, func() { accepted.runListener(raw, slot) }) {
 			_ = raw.Close()
 			slot.Release()
-		}
-	}
-}
-
-func (t *Transport) runLivenessChecks() {
-	ticker := time.NewTicker(livenessInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-t.closed:
-			return
-		}
-		for _, open := range t.listConnections() {
-			if open.loopback == nil {
-				open.endpoint.checkLiveness()
-			}
 		}
 	}
 }

@@ -24,8 +24,8 @@ func (c *connection) isVersion1() bool {
 }
 
 // queryVersion1Cluster returns the peer's cluster ID, or "" if it has joined none. The reader is not running yet.
-func (c *client) queryVersion1Cluster() (string, error) {
-	request := frameHeader{kind: kindRequest, method: version1DiscoveryMethod, callID: c.lastCallID.Add(1)}
+func (c *connection) queryVersion1Cluster() (string, error) {
+	request := frameHeader{kind: kindRequest, method: version1DiscoveryMethod} // No client uses call ID 0.
 	if err := c.writeFrame(request, ""); err != nil {
 		return "", err
 	}

@@ -100,7 +100,10 @@ func (c *channel) getQueuedBytes() int { return int(c.queuedBytes.Load()) }
 
 // startWrite has no effect during the handshake, after which the writer drains every queue.
 func (c *channel) startWrite(mode writeMode) {
-	if established := c.connection.Load(); established != nil {
+	established := c.connection.Load()
+	// A control request does not wait for the inline handlers of other classes.
+	isUrgent := c.class == ClassControl && !c.isServer
+	if established != nil && (isUrgent || !established.isCorked.Load()) {
 		established.startWrite(mode)
 	}
 }

@@ -75,7 +75,8 @@ type Transport struct {
 	isStarted, isClosed bool
 }
 
-// NewTransport binds the listen address. The transport can call at once, and serves after Start.
+// NewTransport binds the listen address. Start must precede the first call if ListenAddress is set,
+// because a peer may call back on a dialed connection, or await its own dial.
 func NewTransport(config Config) (*Transport, error) {
 	tlsConfig, err := newTLSConfig(config.Token)
 	if err != nil {

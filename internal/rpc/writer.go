@@ -19,7 +19,7 @@ const (
 
 // startWrite has the queued bytes written. It never blocks.
 func (c *connection) startWrite(mode writeMode) {
-	if c.isCorked.Load() || !c.acquireWriteRight() {
+	if !c.acquireWriteRight() {
 		return
 	}
 	if mode == writeDirectly && c.writeWithoutBlocking() {

@@ -90,9 +90,6 @@ func (c *connection) checkLiveness() {
 	}
 
 	hasTraffic := l.hasTraffic.Swap(false)
-	if hasTraffic && c.isShared {
-		c.socket.delayAcknowledgments()
-	}
 	l.stalledTicks = countTick(l.stalledTicks, !hasTraffic && c.isWriting.Load())
 	l.idleTicks = countTick(l.idleTicks, !hasTraffic && !isWaiting)
 	l.isLongIdle.Store(l.idleTicks >= idleTicks/2)

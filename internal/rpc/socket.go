@@ -64,7 +64,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 
 func (s *socket) fillInput() error {
 	s.owner.uncork()
-	count, err := s.Conn.Read(s.input)
+	count, err := s.readNetwork(s.input)
 	if count == 0 {
 		return err
 	}

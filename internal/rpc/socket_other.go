@@ -2,5 +2,4 @@
 
 package rpc
 
-// delayAcknowledgments has no effect, because only Linux has TCP_QUICKACK.
-func (*socket) delayAcknowledgments() {}
+func (s *socket) readNetwork(destination []byte) (int, error) { return s.Conn.Read(destination) }

@@ -8,6 +8,8 @@ a caller nor grow its memory.
 
 ## Design
 
+[shared-connection.md](shared-connection.md) has since changed the connections, who writes, and when keepalives are sent.
+
 A caller serializes its message straight into the connection's queue, and one goroutine per connection writes
 whatever has gathered. Callers never write to the socket, since a full one would block them. One timer per
 connection serves all timeouts. Three further mechanisms were each removed in turn:

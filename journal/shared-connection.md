@@ -80,3 +80,9 @@ steps of 8 s in memory and 10 s on disk:
 
 The peak is unchanged, and dense connections save no packets. The runs on disk used the variant with the 100 ms timer, and their
 virtual CPUs waited 21 to 184 s for the host in each run, so they support no conclusion.
+
+## A failure of the promise test
+
+`TestPromises` with seed 1 failed in both runs with this change, and in one of two runs without it. Each time, a scrub kept reporting
+damaged replicas that no row lists, because no replica verifies one of their frames. The failure therefore predates the
+change; whether the change makes it more frequent is unknown.

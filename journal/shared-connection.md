@@ -86,3 +86,9 @@ virtual CPUs waited 21 to 184 s for the host in each run, so they support no con
 `TestPromises` with seed 1 failed in both runs with this change, and in one of two runs without it. Each time, a scrub kept reporting
 damaged replicas that no row lists, because no replica verifies one of their frames. The failure therefore predates the
 change; whether the change makes it more frequent is unknown.
+
+## A fault found in review
+
+When even an error response exceeded the queue's limit, the server closed only its channel. The connection stayed open with a
+channel that would never respond again. The server now closes the connection, as it did before channels existed.
+`TestOverflowOfErrorResponsesClosesTheConnection` failed without that.

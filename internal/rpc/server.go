@@ -147,7 +147,8 @@ func (s *server) respond(request frameHeader, status uint8, payload encodable, m
 	if err := s.sendResponse(header, payload, mode); err != nil {
 		header.status = statusError
 		if err := s.sendResponse(header, text(err.Error()), mode); err != nil {
-			s.close(err)
+			// Closing runs the completions of this end's calls, and the caller of reply may hold a mutex that they need.
+			go s.connection.Load().close(err)
 		}
 	}
 }

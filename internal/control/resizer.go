@@ -26,7 +26,7 @@ const (
 	// The default split load is maxSplitLoad on nine nodes, and falls with their number to minSplitLoad.
 	// More gateways send the same accesses in more messages, and messages are what a leader pays for.
 	// Reads at followers do not count. See journal/scale-out.md and journal/read-designs.md.
-	maxSplitLoad, minSplitLoad = 60_000, 4_000
+	maxSplitLoad, minSplitLoad = 60_000, 10_000
 	// A shard is hot above SplitLoad divided by hotLoadDivisor.
 	hotLoadDivisor = 8
 	// scanLoad is the load of one listing, in accesses of single keys.
@@ -64,7 +64,7 @@ func (c *ResizeConfig) applyDefaults() {
 
 func (c *ResizeConfig) getSplitLoad(nodeCount int) float64 {
 	const minNodeCount = topology.ZoneCount * topology.VotersPerZone
-	return cmp.Or(c.SplitLoad, max(minSplitLoad, maxSplitLoad/math.Pow(max(1, float64(nodeCount)/minNodeCount), 1.5)))
+	return cmp.Or(c.SplitLoad, float64(max(minSplitLoad, maxSplitLoad*minNodeCount/max(minNodeCount, nodeCount))))
 }
 
 // shardHistory is what a leader remembers of one range between intervals. It does no I/O.

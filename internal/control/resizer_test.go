@@ -60,7 +60,7 @@ func TestHotShardSplitsOnlyIfThatDividesTheLoad(t *testing.T) {
 }
 
 func TestSplitLoadFallsWithTheNumberOfNodes(t *testing.T) {
-	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 36: 7_500, 120: 4_000} {
+	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 18: 30_000, 120: 10_000} {
 		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount))
 		require.Equal(t, 500.0, (&ResizeConfig{SplitLoad: 500}).getSplitLoad(nodeCount))
 	}

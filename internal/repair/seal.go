@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -39,7 +40,7 @@ type verifiedPrefix struct {
 	length uint64
 	// intactDisk has all of it. It is 0 if a unit is lost.
 	intactDisk topology.DiskID
-	// unconfirmedBatch is the last batch, if it may never have been acknowledged.
+	// unconfirmedBatch has the last frames, which may never have been acknowledged.
 	unconfirmedBatch *extent.Batch
 }
 
@@ -99,10 +100,10 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 func (c *coordinator) verifyLongestPrefix(
 	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID,
 ) (verifiedPrefix, error) {
-	var lastBatch *extent.Batch
+	var window *extent.Batch
 	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined, func(step extent.RestoreStep) {
 		if step.VerifiedBytes > 0 {
-			lastBatch = step.LastBatch
+			window = extent.JoinBatches(window, step.LastBatch).TrimToWindow(getAcknowledgedLength(row, lengths))
 		}
 	})
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
@@ -112,8 +113,11 @@ func (c *coordinator) verifyLongestPrefix(
 	if !errors.Is(err, extent.ErrUnitSkipped) {
 		prefix.intactDisk = examined[0]
 	}
-	if length > getAcknowledgedLength(row, lengths) && lastBatch.GetEnd() == length {
-		prefix.unconfirmedBatch = lastBatch
+	if window != nil && failpoint.IsEnabled("seal-describes-last-append") {
+		window = window.TrimToWindow(window.Frames[len(window.Frames)-1].Offset)
+	}
+	if window.GetEnd() == length {
+		prefix.unconfirmedBatch = window
 	}
 	return prefix, nil
 }
@@ -198,11 +202,11 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 }
 
 // getAcknowledgedLength returns a length below which no byte can be a torn write. A write replica has at
-// most one batch that is not acknowledged, and the other replicas receive none before the length is final.
+// most one window that is not acknowledged (I17), and the other replicas receive none before the length is final.
 func getAcknowledgedLength(row *extent.Row, lengths fencedLengths) (acknowledged uint64) {
 	for disk, length := range lengths {
 		if slices.Contains(row.WriteDisks, disk) {
-			length -= min(length, extent.MaxBatchSize)
+			length -= min(length, extent.MaxWindowSize)
 		} else if row.HasFinalLength() {
 			continue // It may end with a batch that has been cut off.
 		}
@@ -232,7 +236,7 @@ func countNodesEndingWithin(snapshot *topology.Snapshot, row *extent.Row, length
 	return len(nodes)
 }
 
-// mayBeTornWrite reports whether the bytes beyond verifiedLength could be the last batch, and all four
+// mayBeTornWrite reports whether the bytes beyond verifiedLength could be in the window, and all four
 // write replicas lack them. Otherwise they may be acknowledged and corrupt, with an intact copy out of reach.
 func mayBeTornWrite(row *extent.Row, lengths fencedLengths, verifiedLength uint64) bool {
 	return verifiedLength >= getAcknowledgedLength(row, lengths) && len(lengths.listUnfenced(row.WriteDisks)) == 0

@@ -13,9 +13,10 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 )
 
-func TestRestoreReportsEveryFrameOfTheLastIntactBatch(t *testing.T) {
+func TestRestoreReportsEveryFrameOfTheLastIntactWindow(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
-		id := gateway.Write(100).GetExtent()
+		window := []*extenttest.Object{gateway.Write(100)}
+		id := window[0].GetExtent()
 		// Concurrent writes share batches. A batch is over when the next frame does not follow directly.
 		const payloadSize, frameOverhead = 5000, 48 + 4 + 4
 		var batch []*extenttest.Object
@@ -36,7 +37,7 @@ func TestRestoreReportsEveryFrameOfTheLastIntactBatch(t *testing.T) {
 			}
 			writes.Wait()
 			slices.SortFunc(objects, func(a, b *extenttest.Object) int { return cmp.Compare(a.Segments[0].Offset, b.Segments[0].Offset) })
-			batch = nil
+			batch, window = nil, append(window, objects...)
 			var frameEnd uint64
 			for _, object := range objects {
 				require.Equal(t, id, object.GetExtent())
@@ -51,7 +52,7 @@ func TestRestoreReportsEveryFrameOfTheLastIntactBatch(t *testing.T) {
 		require.Equal(t, id, torn.GetExtent())
 		batchEnd, disks := torn.Segments[0].Offset, torn.Segments[0].Disks[:4]
 		expected := &extent.Batch{End: batchEnd}
-		for _, object := range batch {
+		for _, object := range window {
 			expected.Frames = append(expected.Frames,
 				&extent.SampledFrame{BucketId: object.Owner.BucketID, Key: []byte(object.Owner.Key), Offset: object.Segments[0].Offset})
 		}

@@ -30,6 +30,8 @@ type appendRequest struct {
 
 func (r *appendRequest) getFrameSize() int { return extent.GetFrameSize(r.length, len(r.owner.Key)) }
 
+func (r *appendRequest) getDescriptionSize() int { return extent.GetDescriptionSize(len(r.owner.Key)) }
+
 // completeRequest delivers a result, and reports whether the caller is still waiting for it.
 func (r *appendRequest) completeRequest(segment *extent.Segment, target *openExtent, err error) bool {
 	if r.isComplete.Swap(true) {
@@ -78,8 +80,8 @@ func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) 
 	return request
 }
 
-// take appends to batch the oldest requests that fit in maxBytes, and at least one if there is any.
-func (q *appendQueue) take(batch []*appendRequest, maxBytes int) []*appendRequest {
+// take removes the oldest requests that fit in both limits, and at least one if there is any.
+func (q *appendQueue) take(maxBytes, maxDescriptionBytes int) (taken []*appendRequest) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0
@@ -88,16 +90,17 @@ func (q *appendQueue) take(batch []*appendRequest, maxBytes int) []*appendReques
 		if request.isComplete.Load() {
 			continue
 		}
-		if maxBytes -= request.getFrameSize(); maxBytes < 0 && len(batch) > 0 {
+		maxBytes, maxDescriptionBytes = maxBytes-request.getFrameSize(), maxDescriptionBytes-request.getDescriptionSize()
+		if min(maxBytes, maxDescriptionBytes) < 0 && len(taken) > 0 {
 			flow.Notify(q.signal)
 			break
 		}
-		batch = append(batch, request)
+		taken = append(taken, request)
 	}
 	remainingCount := copy(q.requests, q.requests[count:])
 	clear(q.requests[remainingCount:])
 	q.requests = q.requests[:remainingCount]
-	return batch
+	return taken
 }
 
 func (q *appendQueue) close() {

@@ -31,5 +31,4 @@ work, alternating:
 | Linger | 514, 567, 557 | 16.6, 14.9, 10.4 | 958, 618, 18 |
 
 This shows no effect: on a saturated machine a batch takes longer than the linger anyway. The gain on a
-quiet machine is reasoned and not measured.
-[A paced window](append-window.md) has since replaced the single batch and the linger.
+quiet machine is reasoned and not measured. `lingerPerFrame` in `lane.go` is the value to vary.

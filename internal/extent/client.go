@@ -142,7 +142,7 @@ type RestoreStep struct {
 	RestoredBytes uint64
 	// HasDamage means that the replica lacked a unit or had a corrupt one. A step that fails may report only this.
 	HasDamage bool
-	// LastBatch has the step's last frames, as many as a window can have. It may be nil.
+	// LastBatch ends where the step does. It may be nil.
 	LastBatch *Batch
 }
 

@@ -8,7 +8,6 @@
 //   - I9: a write returns only after its bytes are synced on two nodes in each of two zones.
 //   - I10: an offset is written once, so replicas are prefixes of one another.
 //   - I11: every block is verified against its write ID and offset before it is returned.
-//   - I17: overlapping appends are written and acknowledged in offset order, and sealing covers all of them.
 package extent
 
 import (
@@ -28,6 +27,8 @@ const (
 	BlockSize = 64 << 10
 	// MaxSegmentSize is the largest payload of one frame.
 	MaxSegmentSize = 4 << 20
+	// MaxBatchSize bounds one append to a write replica, and so the end of it that can be torn.
+	MaxBatchSize = MaxSegmentSize + 2*BlockSize
 	// MaxSmallSize is the largest body that shares the low-latency lane and enters the cache.
 	MaxSmallSize = 256 << 10
 	// AsyncReplicaDelay is the longest time for which a writer collects bytes for the asynchronous replica.

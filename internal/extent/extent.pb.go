@@ -182,7 +182,7 @@ type Row struct {
 	Stopped bool `protobuf:"varint,14,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The disks that answered when repair last tried, and failed, to make the length final.
 	ExaminedDisks []uint32 `protobuf:"varint,15,rep,packed,name=examined_disks,json=examinedDisks,proto3" json:"examined_disks,omitempty"`
-	// The last appends that a seal kept although they may never have been acknowledged (I17), until no disk is
+	// The last batch that a seal kept although it may never have been acknowledged, until no disk is
 	// incomplete. It applies only while its end equals length.
 	UnconfirmedBatch *Batch `protobuf:"bytes,16,opt,name=unconfirmed_batch,json=unconfirmedBatch,proto3" json:"unconfirmed_batch,omitempty"`
 	// The disks that the seal could not fence. If the others had been rolled back, these have acknowledged

@@ -106,8 +106,6 @@ type AppendRequest struct {
 	KeepInMemory bool `protobuf:"varint,6,opt,name=keep_in_memory,json=keepInMemory,proto3" json:"keep_in_memory,omitempty"`
 	// These background bytes must keep pace with client writes, so only the sender's throttle delays them.
 	SkipThrottle bool `protobuf:"varint,7,opt,name=skip_throttle,json=skipThrottle,proto3" json:"skip_throttle,omitempty"`
-	// The bytes before offset whose appends are still in flight. A replica that lacks only those waits for them (I17).
-	UnacknowledgedBytes uint64 `protobuf:"varint,8,opt,name=unacknowledged_bytes,json=unacknowledgedBytes,proto3" json:"unacknowledged_bytes,omitempty"`
 	// The last field on the wire, which the transport receives at an address that suits direct I/O.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -184,13 +182,6 @@ func (x *AppendRequest) GetSkipThrottle() bool {
 		return x.SkipThrottle
 	}
 	return false
-}
-
-func (x *AppendRequest) GetUnacknowledgedBytes() uint64 {
-	if x != nil {
-		return x.UnacknowledgedBytes
-	}
-	return 0
 }
 
 func (x *AppendRequest) GetData() []byte {
@@ -455,8 +446,7 @@ type ReplicaResponse struct {
 	RestoredBytes uint64 `protobuf:"varint,4,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// Restore: why a unit was skipped, which leaves the replica damaged. STATUS_OK if none was.
 	SkipStatus Status `protobuf:"varint,5,opt,name=skip_status,json=skipStatus,proto3,enum=tyto.extent.Status" json:"skip_status,omitempty"`
-	// Restore: the frames of this step, after any skipped unit, that can be in a window which ends at length.
-	// Protocol version 1 reports only the last append.
+	// Restore: the batch that ends at length, unless a unit of it was skipped or its keys are too large.
 	LastBatch *Batch `protobuf:"bytes,6,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
 	// Restore: the replica lacked a unit or had a corrupt one, also on failure. A read that timed out shows neither.
 	HasDamage     bool `protobuf:"varint,7,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
@@ -652,7 +642,7 @@ var File_internal_extent_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\x1a\x1cinternal/extent/extent.proto\"\x8a\x02\n" +
+	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\x1a\x1cinternal/extent/extent.proto\"\xd7\x01\n" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -661,8 +651,7 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12$\n" +
 	"\x0ekeep_in_memory\x18\x06 \x01(\bR\fkeepInMemory\x12#\n" +
-	"\rskip_throttle\x18\a \x01(\bR\fskipThrottle\x121\n" +
-	"\x14unacknowledged_bytes\x18\b \x01(\x04R\x13unacknowledgedBytes\x12\x12\n" +
+	"\rskip_throttle\x18\a \x01(\bR\fskipThrottle\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"\xca\x01\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +

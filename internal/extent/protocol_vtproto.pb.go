@@ -31,7 +31,6 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Background = m.Background
 	r.KeepInMemory = m.KeepInMemory
 	r.SkipThrottle = m.SkipThrottle
-	r.UnacknowledgedBytes = m.UnacknowledgedBytes
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -213,9 +212,6 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if this.SkipThrottle != that.SkipThrottle {
-		return false
-	}
-	if this.UnacknowledgedBytes != that.UnacknowledgedBytes {
 		return false
 	}
 	if string(this.Data) != string(that.Data) {
@@ -462,11 +458,6 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Data)))
 		i--
 		dAtA[i] = 0x7a
-	}
-	if m.UnacknowledgedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnacknowledgedBytes))
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.SkipThrottle {
 		i--
@@ -930,9 +921,6 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.SkipThrottle {
 		n += 2
 	}
-	if m.UnacknowledgedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnacknowledgedBytes))
-	}
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1230,25 +1218,6 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SkipThrottle = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnacknowledgedBytes", wireType)
-			}
-			m.UnacknowledgedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnacknowledgedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)
@@ -2430,25 +2399,6 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SkipThrottle = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnacknowledgedBytes", wireType)
-			}
-			m.UnacknowledgedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnacknowledgedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 15:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Data", wireType)

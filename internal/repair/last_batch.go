@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"sort"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -12,28 +11,21 @@ func hasUnconfirmedBatch(row *extent.Row) bool {
 	return len(row.UnconfirmedBatch.GetFrames()) > 0 && row.UnconfirmedBatch.End == row.Length
 }
 
-// cutLostWindow reports whether it has shortened row, whose restore on disk has found a lost unit.
+// cutLostLastBatch reports whether it has shortened row, whose restore on disk has found a lost unit.
 //
-// A seal must keep a window that may have been acknowledged (I17). If it was not, it may exist in one zone only, and a
+// A seal must keep a last batch that may have been acknowledged. If it was not, it may exist in one zone only, and a
 // tolerated failure can destroy it before repair has copied it. The disks cannot show which is the case. So frames
 // are cut off only on the proof that compaction uses too: no record references them, and none can later (I12).
-func (c *coordinator) cutLostWindow(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) bool {
+func (c *coordinator) cutLostLastBatch(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) bool {
 	id, batch := extent.ID(row.Id), row.UnconfirmedBatch
 	request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Offset: batch.Frames[0].Offset, Length: batch.End, Sources: c.rankSources(plan, row, disk)}
-	intactLength, err := c.client.Restore(ctx, request, func(extent.RestoreStep) {})
-	lost := &extent.Batch{Frames: batch.Frames[countFramesBefore(batch, intactLength):], End: batch.End}
-	if !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
-		return false // The lost unit is before the window.
+	if _, err := c.client.Restore(ctx, request, func(extent.RestoreStep) {}); !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+		return false // The lost unit is before the batch.
 	}
-	length, err := c.findUnreferencedEnd(ctx, id, lost)
+	length, err := c.findUnreferencedEnd(ctx, id, batch)
 	if err == nil {
 		err = c.updateRow(ctx, row, func(row *extent.Row) {
-			row.UnconfirmedBatch = nil
-			if count := countFramesBefore(batch, length); count > 0 && length == intactLength {
-				// No referenced frame has shown that the earlier appends were acknowledged.
-				row.UnconfirmedBatch = &extent.Batch{Frames: batch.Frames[:count], End: length}
-			}
-			if row.Length = length; length == 0 {
+			if row.Length, row.UnconfirmedBatch = length, nil; length == 0 {
 				row.IncompleteDisks = nil
 			}
 		})
@@ -45,12 +37,8 @@ func (c *coordinator) cutLostWindow(ctx context.Context, plan *planner, row *ext
 	return err == nil
 }
 
-func countFramesBefore(batch *extent.Batch, offset uint64) int {
-	return sort.Search(len(batch.Frames), func(index int) bool { return batch.Frames[index].Offset >= offset })
-}
-
 // findUnreferencedEnd fences the shards of batch, and returns the first aligned offset from which they reference
-// none of its frames.
+// none of its frames. That can be within batch, which includes earlier batches that ended without padding.
 func (c *coordinator) findUnreferencedEnd(ctx context.Context, id extent.ID, batch *extent.Batch) (uint64, error) {
 	var frames []*extent.Frame
 	for _, frame := range batch.Frames {

@@ -21,7 +21,7 @@ import (
 func (f *fixture) sealWithTheEndInOneZone() (last *extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
 	last, id, disks, content = f.writeTwoBatches()
 	for _, disk := range disks[2:4] {
-		f.TruncateReplica(disk, id, int64(last.Segments[0].Offset))
+		f.TruncateReplica(disk, id, 8192)
 	}
 	f.setAllDisksFull(true)
 	f.kill(append(f.GetZone("c"), f.gateway)...)
@@ -338,11 +338,8 @@ func TestFailedLivenessCheckDoesNotBlockTheOtherCopies(t *testing.T) {
 	})
 }
 
-func TestLossBeforeTheWindowDoesNotFenceOrCutIt(t *testing.T) {
+func TestLossBeforeTheLastBatchDoesNotFenceOrCutIt(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		for range extent.MaxWindowSize/extent.MaxSmallSize + 2 {
-			f.gateway.Write(extent.MaxSmallSize)
-		}
 		last, id, disks, content := f.sealWithTheEndInOneZone()
 		for _, disk := range disks {
 			if bytes.HasPrefix(f.ReadReplica(disk, id), content[:8192]) {

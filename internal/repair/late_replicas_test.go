@@ -150,11 +150,11 @@ func TestDrainingNodeKeepsItsUnexaminedReplicaUntilItIsFenced(t *testing.T) {
 	})
 }
 
-// sealLargeRolledBack seals an extent longer than MaxWindowSize at 8192, with disks[2:4] down, and waits for their drop.
+// sealLargeRolledBack seals an extent longer than MaxBatchSize at 8192, with disks[2:4] down, and waits for their drop.
 func (f *fixture) sealLargeRolledBack() (objects []*extenttest.Object, id extent.ID, disks []topology.DiskID, content []byte) {
 	objects = append(objects, f.gateway.Write(5000))
 	id, disks, content = f.describe(objects[0])
-	for len(content) < extent.MaxWindowSize+100_000 {
+	for len(content) < extent.MaxBatchSize+100_000 {
 		object := f.gateway.Write(60_000)
 		require.Equal(f.t, id, object.GetExtent())
 		objects, content = append(objects, object), f.ReadReplica(disks[0], id)

@@ -11,32 +11,25 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-var seedCount = flag.Uint64("seeds", 8, "number of random fault sequences of each kind")
+var seedCount = flag.Uint64("seeds", 8, "number of random fault sequences")
 
-// One write replica is never damaged. The extent exceeds MaxWindowSize, and may end with an unacknowledged or
-// torn batch. The second half of the seeds ends it with a power loss during a full window, and a rolled-back disk.
-// Repair's new copies are damaged too, and the coordinator stops and restarts.
+// One write replica is never damaged. The extent exceeds MaxBatchSize, and may end with an unacknowledged or
+// torn batch. Repair's new copies are damaged too, and the coordinator stops and restarts.
 func TestOneIntactReplicaOfALargeExtentSurvivesRandomFaults(t *testing.T) {
-	for seed := range 2 * *seedCount {
+	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runFixture(t, func(t *testing.T, f *fixture) {
 				random := rand.New(rand.NewPCG(seed, 9))
 				var objects []*extenttest.Object
-				earlierCopies := make(map[topology.DiskID]*disk.Disk)
 				for _, size := range slices.Concat([]int{5000, 5000}, slices.Repeat([]int{60_000}, 73), []int{5000, 5000}) {
 					objects = append(objects, f.gateway.Write(size))
 					require.Equal(t, objects[0].GetExtent(), objects[len(objects)-1].GetExtent())
-					if len(objects) == 1+int(seed*7%70) {
-						rolledBack := objects[0].Segments[0].Disks[seed%4]
-						earlierCopies[rolledBack] = f.GetDisk(rolledBack).Clone()
-					}
 					for _, segment := range objects[len(objects)-1].Segments {
 						f.committedOffsets.Store(segment.Offset, nil)
 					}
@@ -45,24 +38,17 @@ func TestOneIntactReplicaOfALargeExtentSurvivesRandomFaults(t *testing.T) {
 					time.Sleep(time.Second) // The writer makes the fifth copy.
 				}
 				id, disks, content := f.describe(objects[0])
-				require.Greater(t, len(content), extent.MaxWindowSize+100_000)
+				require.Greater(t, len(content), extent.MaxBatchSize+100_000)
 				intact := disks[random.IntN(4)]
 				var history []string
 				record := func(values ...any) { history = append(history, fmt.Sprint(values...)) }
-				hasFullWindow, isCoordinatorRunning := seed >= *seedCount, false
-				if !hasFullWindow {
-					f.gateway.Write(20_000)
-				}
+				f.gateway.Write(20_000)
 				f.stops[f.leader]()
-				if hasFullWindow {
-					delete(earlierCopies, intact)
-					f.losePowerWithFullWindow(random, id, disks, earlierCopies)
-				} else {
-					f.kill(f.gateway)
-				}
+				isCoordinatorRunning := false
+				f.kill(f.gateway)
 				for index, disk := range disks {
 					size := len(f.ReadReplica(disk, id))
-					if size <= len(content) || hasFullWindow {
+					if size <= len(content) {
 						continue
 					}
 					switch choice := random.IntN(5); {

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -40,7 +39,7 @@ type verifiedPrefix struct {
 	length uint64
 	// intactDisk has all of it. It is 0 if a unit is lost.
 	intactDisk topology.DiskID
-	// unconfirmedBatch has the last frames, which may never have been acknowledged.
+	// unconfirmedBatch is the last batch, if it may never have been acknowledged.
 	unconfirmedBatch *extent.Batch
 }
 
@@ -100,10 +99,10 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 func (c *coordinator) verifyLongestPrefix(
 	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID,
 ) (verifiedPrefix, error) {
-	var window *extent.Batch
+	var lastBatch *extent.Batch
 	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined, func(step extent.RestoreStep) {
 		if step.VerifiedBytes > 0 {
-			window = extent.JoinBatches(window, step.LastBatch).TrimToWindow(getAcknowledgedLength(row, lengths))
+			lastBatch = step.LastBatch
 		}
 	})
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
@@ -113,11 +112,8 @@ func (c *coordinator) verifyLongestPrefix(
 	if !errors.Is(err, extent.ErrUnitSkipped) {
 		prefix.intactDisk = examined[0]
 	}
-	if window != nil && failpoint.IsEnabled("seal-describes-last-append") {
-		window = window.TrimToWindow(window.Frames[len(window.Frames)-1].Offset)
-	}
-	if window.GetEnd() == length {
-		prefix.unconfirmedBatch = window
+	if length > getAcknowledgedLength(row, lengths) && lastBatch.GetEnd() == length {
+		prefix.unconfirmedBatch = lastBatch
 	}
 	return prefix, nil
 }
@@ -202,11 +198,11 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 }
 
 // getAcknowledgedLength returns a length below which no byte can be a torn write. A write replica has at
-// most one window that is not acknowledged (I17), and the other replicas receive none before the length is final.
+// most one batch that is not acknowledged, and the other replicas receive none before the length is final.
 func getAcknowledgedLength(row *extent.Row, lengths fencedLengths) (acknowledged uint64) {
 	for disk, length := range lengths {
 		if slices.Contains(row.WriteDisks, disk) {
-			length -= min(length, extent.MaxWindowSize)
+			length -= min(length, extent.MaxBatchSize)
 		} else if row.HasFinalLength() {
 			continue // It may end with a batch that has been cut off.
 		}
@@ -236,7 +232,7 @@ func countNodesEndingWithin(snapshot *topology.Snapshot, row *extent.Row, length
 	return len(nodes)
 }
 
-// mayBeTornWrite reports whether the bytes beyond verifiedLength could be in the window, and all four
+// mayBeTornWrite reports whether the bytes beyond verifiedLength could be the last batch, and all four
 // write replicas lack them. Otherwise they may be acknowledged and corrupt, with an intact copy out of reach.
 func mayBeTornWrite(row *extent.Row, lengths fencedLengths, verifiedLength uint64) bool {
 	return verifiedLength >= getAcknowledgedLength(row, lengths) && len(lengths.listUnfenced(row.WriteDisks)) == 0

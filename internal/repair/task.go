@@ -19,8 +19,8 @@ const maxSteps = 24
 type restoreFailures struct {
 	disks []topology.DiskID
 	err   error
-	// isWindowChecked limits cutLostWindow to one call in a task.
-	isWindowChecked bool
+	// isLastBatchChecked limits cutLostLastBatch to one call in a task.
+	isLastBatchChecked bool
 }
 
 // repairExtent takes steps, each planned from a fresh row, until the extent needs none. A replica that
@@ -90,9 +90,9 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 		})
 	case stepRestore:
 		if err := c.restoreReplica(ctx, plan, row, next.disk); err != nil {
-			if !failures.isWindowChecked && hasUnconfirmedBatch(row) && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
-				failures.isWindowChecked = true
-				if c.cutLostWindow(ctx, plan, row, next.disk) {
+			if !failures.isLastBatchChecked && hasUnconfirmedBatch(row) && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
+				failures.isLastBatchChecked = true
+				if c.cutLostLastBatch(ctx, plan, row, next.disk) {
 					return false, nil
 				}
 			}

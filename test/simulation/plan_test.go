@@ -36,9 +36,6 @@ func drawPlan(seed uint64) plan {
 		// Short epochs would fence the stopped writers' extents by the watermark alone.
 		drawn.epochInterval = pick(random, 20*time.Second, control.DefaultEpochInterval, control.DefaultEpochInterval)
 	}
-	if (drawn.damage.name == "none" || drawn.damage.name == "rollback") && drawn.longFault.inject == nil && seed > uint64(len(damages)) && random.IntN(2) == 0 {
-		drawn.damage = fullWindowDamage
-	}
 	if isLarge {
 		drawn.minNodesPerZone = largeZoneNodeCount + pick(random, 0, 0, 0, 1)
 	}

@@ -89,7 +89,7 @@ func Start(t testing.TB) *Cluster {
 	for index := range topology.ZoneCount * nodesPerZone {
 		zone := string(rune('a' + index/nodesPerZone))
 		node := &Node{Name: fmt.Sprint(zone, 1+index%nodesPerZone), Disks: make(map[topology.DiskID]*disk.Disk), cluster: c, id: topology.NodeID(index + 1)}
-		entry := &topology.Node{Id: node.id, Name: node.Name, Zone: zone, Address: node.Name, ProtocolVersion: topology.ProtocolVersion}
+		entry := &topology.Node{Id: node.id, Name: node.Name, Zone: zone, Address: node.Name}
 		for range disksPerNode {
 			c.clusterMap.LastDiskId++
 			entry.Disks = append(entry.Disks, &topology.Disk{Id: c.clusterMap.LastDiskId})
@@ -210,10 +210,6 @@ func (n *Node) Kill() {
 	if n.host == nil {
 		return
 	}
-	if n.Writer != nil {
-		// The crash fails the appends in flight, after which the writer would close their extents.
-		defer n.cluster.Table.IsUnavailable.Store(n.cluster.Table.IsUnavailable.Swap(true))
-	}
 	n.host.Crash()
 	n.host = nil
 	for _, device := range n.Disks {
@@ -221,7 +217,9 @@ func (n *Node) Kill() {
 	}
 	n.Transport.Close()
 	if n.Writer != nil {
+		wasUnavailable := n.cluster.Table.IsUnavailable.Swap(true)
 		n.Writer.Close()
+		n.cluster.Table.IsUnavailable.Store(wasUnavailable)
 		n.Writer = nil
 	}
 	n.Store.Close()

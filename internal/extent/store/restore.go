@@ -17,6 +17,8 @@ const (
 	restoreStepDuration = 2 * time.Second
 	restoreWriteBytes   = 1 << 20
 	localWindowSize     = 512 << 10
+	// maxLastBatchBytes bounds the description of a batch, which a row of the extent table may store.
+	maxLastBatchBytes = 64 << 10
 )
 
 // restorer assembles verified units, and writes the runs that the local replica did not supply.
@@ -68,23 +70,23 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	intactLength := request.Offset
 	var scanError, skipError error
 	isBatchSkipped := false // A unit has been skipped since the last verified padding.
-	// lastFrames follow the last skipped batch, and include those that a window up to intactLength can have.
-	var lastFrames []*extent.SampledFrame
+	// batchFrames are the data frames since the last padding, and intactFrames those up to intactLength.
+	var batchFrames, intactFrames []*extent.Frame
 	for deadline := time.Now().Add(restoreStepDuration); scanError == nil && intactLength < request.Length; {
 		var frame *extent.Frame
 		frames.SkipError = nil
 		if frame, scanError = frames.ScanFrame(scanContext, false); frame != nil {
-			lastFrames = append(lastFrames, &extent.SampledFrame{BucketId: frame.Owner.BucketID, Key: []byte(frame.Owner.Key), Offset: frame.Offset})
+			batchFrames = append(batchFrames, frame)
 		}
 		if frames.SkipError != nil {
 			skipError, isBatchSkipped = frames.SkipError, true
 		}
 		if scanError == nil && frames.Offset%extent.Alignment == 0 {
-			for len(lastFrames) > 0 && (isBatchSkipped || frames.Offset-lastFrames[0].Offset > extent.MaxWindowSize) {
-				lastFrames = lastFrames[1:]
+			if intactFrames = batchFrames; isBatchSkipped {
+				intactFrames = nil
 			}
 			if frame == nil && frames.SkipError == nil {
-				isBatchSkipped = false
+				batchFrames, isBatchSkipped = nil, false
 			}
 			if intactLength = frames.Offset; time.Now().After(deadline) {
 				break
@@ -100,9 +102,20 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	}
 	s.restoredBytes.Add(float64(r.restoredBytes))
 	response.Length, response.RestoredBytes, response.SkipStatus = intactLength, r.restoredBytes, getStatus(skipError)
-	lastFrames = slices.DeleteFunc(lastFrames, func(frame *extent.SampledFrame) bool { return frame.Offset >= intactLength })
-	response.LastBatch = (&extent.Batch{Frames: lastFrames, End: intactLength}).TrimToWindow(0)
+	response.LastBatch = describeBatch(intactFrames, intactLength)
 	return scanError
+}
+
+// describeBatch returns nil without frames, or beyond maxLastBatchBytes.
+func describeBatch(frames []*extent.Frame, end uint64) *extent.Batch {
+	batch := &extent.Batch{End: end}
+	for _, frame := range frames {
+		batch.Frames = append(batch.Frames, &extent.SampledFrame{BucketId: frame.Owner.BucketID, Key: []byte(frame.Owner.Key), Offset: frame.Offset})
+	}
+	if len(frames) == 0 || batch.SizeVT() > maxLastBatchBytes {
+		return nil
+	}
+	return batch
 }
 
 func (r *restorer) addUnit(ctx context.Context, unit []byte, isRemote bool) error {

@@ -13,10 +13,9 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 )
 
-func TestRestoreReportsEveryFrameOfTheLastIntactWindow(t *testing.T) {
+func TestRestoreReportsEveryFrameOfTheLastIntactBatch(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
-		window := []*extenttest.Object{gateway.Write(100)}
-		id := window[0].GetExtent()
+		id := gateway.Write(100).GetExtent()
 		// Concurrent writes share batches. A batch is over when the next frame does not follow directly.
 		const payloadSize, frameOverhead = 5000, 48 + 4 + 4
 		var batch []*extenttest.Object
@@ -37,7 +36,7 @@ func TestRestoreReportsEveryFrameOfTheLastIntactWindow(t *testing.T) {
 			}
 			writes.Wait()
 			slices.SortFunc(objects, func(a, b *extenttest.Object) int { return cmp.Compare(a.Segments[0].Offset, b.Segments[0].Offset) })
-			batch, window = nil, append(window, objects...)
+			batch = nil
 			var frameEnd uint64
 			for _, object := range objects {
 				require.Equal(t, id, object.GetExtent())
@@ -52,7 +51,7 @@ func TestRestoreReportsEveryFrameOfTheLastIntactWindow(t *testing.T) {
 		require.Equal(t, id, torn.GetExtent())
 		batchEnd, disks := torn.Segments[0].Offset, torn.Segments[0].Disks[:4]
 		expected := &extent.Batch{End: batchEnd}
-		for _, object := range window {
+		for _, object := range batch {
 			expected.Frames = append(expected.Frames,
 				&extent.SampledFrame{BucketId: object.Owner.BucketID, Key: []byte(object.Owner.Key), Offset: object.Segments[0].Offset})
 		}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -77,7 +78,7 @@ func New(config Config) *Store {
 		deletedReplicas: extent.NewCounter(config.Registerer, "deleted_replicas", "Replicas removed from local disks."),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	extent.AppendMethod.Handle(config.Transport, s.serveAppend)
+	extent.AppendMethod.Handle(config.Transport, serveReplica(s, s.serveAppend))
 	extent.FenceMethod.Handle(config.Transport, serveReplica(s, s.serveFence))
 	extent.DeleteMethod.Handle(config.Transport, serveReplica(s, s.serveDelete))
 	extent.RestoreMethod.Handle(config.Transport, serveReplica(s, s.serveRestore))
@@ -176,6 +177,35 @@ func serveReplica[Request replicaRequest](
 func checkAligned(offset, length uint64) error {
 	if offset%extent.Alignment != 0 || length%extent.Alignment != 0 || max(offset, length) > maxReplicaLength {
 		return fmt.Errorf("offset %d and length %d must be multiples of %d, and at most %d", offset, length, extent.Alignment, uint64(maxReplicaLength))
+	}
+	return nil
+}
+
+func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent.AppendRequest, _ *extent.ReplicaResponse) error {
+	if err := checkAligned(request.Offset, uint64(len(request.Data))); err != nil {
+		return err
+	}
+	queue := target.writeQueue
+	if request.Background {
+		queue = target.backgroundQueue
+	} else {
+		s.config.Throttle.AddClientBytes(len(request.Data))
+	}
+	if request.Background && !request.SkipThrottle {
+		if err := s.config.Throttle.Wait(ctx, flow.DirectionIn, len(request.Data)); err != nil {
+			return err
+		}
+	}
+	startedAt := time.Now()
+	if err := queue.run(ctx, func() error {
+		return target.appendBatch(extent.ID(request.ExtentId), int64(request.Offset), request.Data)
+	}); err != nil {
+		return err
+	}
+	s.appendedBytes.Add(float64(len(request.Data)))
+	if request.KeepInMemory {
+		s.config.Throttle.Observe(flow.SignalDiskWrite, time.Since(startedAt))
+		s.recent.Add(extent.ID(request.ExtentId), request.Offset, request.Data)
 	}
 	return nil
 }

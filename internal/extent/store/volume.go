@@ -43,7 +43,6 @@ type volume struct {
 	// unreferencedLengths maps the ID of a replica that was too long to delete to the length that is proven
 	// unreferenced, so that only its tail needs a further proof.
 	unreferencedLengths sync.Map
-	appendBuffer        appendBuffer
 
 	mutex sync.Mutex
 	// busy has the replicas that an operation is changing. The channel is closed when it ends.
@@ -83,8 +82,7 @@ func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
 	}
 	v := &volume{
 		device: device, directory: device.Join(DirectoryName), busy: make(map[extent.ID]chan struct{}),
-		appendBuffer: appendBuffer{appends: make(map[extent.ID][]*bufferedAppend)},
-		writeQueue:   newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
+		writeQueue: newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
 	}
 	return v, device.MakeDirectory(v.directory)
 }
@@ -147,14 +145,18 @@ func ignoreNotExist(err error) error {
 	return err
 }
 
-// getAppendableLength returns the length of a replica, or errFenced.
-func (v *volume) getAppendableLength(id extent.ID) (uint64, error) {
+// appendBatch durably writes a writer's batch. A repeated request rewrites the same bytes (I10).
+func (v *volume) appendBatch(id extent.ID, offset int64, data []byte) error {
 	if _, err := v.device.FS().Stat(v.getPath(id) + fenceSuffix); err == nil {
-		return 0, errFenced
+		return errFenced
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return 0, err
+		return err
 	}
-	return v.getLength(id)
+	if err := v.checkPrefix(id, uint64(offset)); err != nil {
+		return err
+	}
+	// A writer sends a later offset only after the first append has made the name durable.
+	return v.write(id, offset, data, syncLevel{data: true, name: offset == 0})
 }
 
 // checkPrefix refuses to leave a hole in a replica, as after a rollback of its disk.
@@ -241,7 +243,7 @@ func readBySector(file disk.File, buffer []byte, offset int64) (total int, err e
 	return total, nil
 }
 
-// fence durably creates the marker that getAppendableLength checks, and returns the replica's length.
+// fence durably creates the marker that appendBatch checks, and returns the replica's length.
 func (v *volume) fence(id extent.ID) (uint64, error) {
 	marker, err := v.device.OpenFile(v.getPath(id)+fenceSuffix, disk.ReadWrite)
 	if err != nil {

@@ -145,16 +145,20 @@ func (a *allocator) getPenalty(row *extent.Row, mayUseReserve bool) int {
 	return penalty
 }
 
-// findBestLocked returns the index of the healthiest standby without an excluded write disk, or -1 if none is
-// better than current, which may be nil. bestPenalty is that of the choice.
-func (a *allocator) findBestLocked(current *openExtent, excluded []topology.DiskID, mayUseReserve bool) (bestIndex, bestPenalty int) {
-	bestIndex, bestPenalty = -1, penaltyUnusable
+// exchange returns the healthiest of current, which may be nil, and the standbys that have no
+// excluded write disk. It retires current unless it returns it.
+func (a *allocator) exchange(current *openExtent, excluded []topology.DiskID, mayUseReserve bool) (*openExtent, error) {
+	bestPenalty, bestIndex := penaltyUnusable, -1
 	if current != nil {
 		// Zone preference alone is not worth a short extent.
-		if bestPenalty = a.getPenalty(current.row, mayUseReserve); bestPenalty != penaltyUnusable {
+		if bestPenalty = a.getPenalty(current.row, mayUseReserve); bestPenalty < penaltyNoAsyncReplica {
+			return current, nil
+		} else if bestPenalty != penaltyUnusable {
 			bestPenalty &^= penaltyOwnZone
 		}
 	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	for index, standby := range a.standbys {
 		if slices.ContainsFunc(standby.row.WriteDisks, func(disk topology.DiskID) bool { return slices.Contains(excluded, disk) }) {
 			continue
@@ -163,34 +167,6 @@ func (a *allocator) findBestLocked(current *openExtent, excluded []topology.Disk
 			bestPenalty, bestIndex = penalty, index
 		}
 	}
-	return bestIndex, bestPenalty
-}
-
-// isHealthy reports whether no standby can be better than current. It does not wait for a refill, which holds the mutex.
-func (a *allocator) isHealthy(current *openExtent, mayUseReserve bool) bool {
-	return current != nil && a.getPenalty(current.row, mayUseReserve) <= penaltyOwnZone
-}
-
-// needsExchange reports whether exchange would retire current.
-func (a *allocator) needsExchange(current *openExtent, mayUseReserve bool) bool {
-	if a.isHealthy(current, mayUseReserve) {
-		return false
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	bestIndex, bestPenalty := a.findBestLocked(current, nil, mayUseReserve)
-	return bestIndex >= 0 || bestPenalty == penaltyUnusable
-}
-
-// exchange returns the healthiest of current, which may be nil, and the standbys that have no
-// excluded write disk. It retires current unless it returns it.
-func (a *allocator) exchange(current *openExtent, excluded []topology.DiskID, mayUseReserve bool) (*openExtent, error) {
-	if a.isHealthy(current, mayUseReserve) {
-		return current, nil
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	bestIndex, bestPenalty := a.findBestLocked(current, excluded, mayUseReserve)
 	if bestIndex < 0 && bestPenalty != penaltyUnusable {
 		return current, nil
 	}

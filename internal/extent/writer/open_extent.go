@@ -42,7 +42,6 @@ type openExtent struct {
 	firstAppendAt time.Time
 	rotationCount uint64 // The writer's at firstAppendAt.
 	length        uint64 // Acknowledged by all write replicas.
-	isRepairDue   bool   // The result of needsRepair at the last check with appends in flight.
 	sampler       sampler
 
 	// references counts the frames that are not released, plus one until the extent is retired.
@@ -71,7 +70,7 @@ func (e *openExtent) hasOutlivedLease() bool { return e.getAge() > extentLease }
 
 func (e *openExtent) isExhausted() bool {
 	return e.length >= uint64(e.writer.config.MaxExtentSize) || time.Since(e.firstAppendAt) >= e.writer.config.MaxExtentAge ||
-		e.isRepairDue || e.hasOutlivedLease() || e.rotationCount != e.writer.rotationCount.Load()
+		e.hasOutlivedLease() || e.rotationCount != e.writer.rotationCount.Load()
 }
 
 // isObsolete reports whether the extent's epoch has ended, or one of its disks has failed or is draining.

@@ -30,8 +30,6 @@ type appendRequest struct {
 
 func (r *appendRequest) getFrameSize() int { return extent.GetFrameSize(r.length, len(r.owner.Key)) }
 
-func (r *appendRequest) getDescriptionSize() int { return extent.GetDescriptionSize(len(r.owner.Key)) }
-
 // completeRequest delivers a result, and reports whether the caller is still waiting for it.
 func (r *appendRequest) completeRequest(segment *extent.Segment, target *openExtent, err error) bool {
 	if r.isComplete.Swap(true) {
@@ -80,8 +78,8 @@ func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) 
 	return request
 }
 
-// take removes the oldest requests that fit in both limits, and at least one if there is any.
-func (q *appendQueue) take(maxBytes, maxDescriptionBytes int) (taken []*appendRequest) {
+// take appends to batch the oldest requests that fit in maxBytes, and at least one if there is any.
+func (q *appendQueue) take(batch []*appendRequest, maxBytes int) []*appendRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0
@@ -90,17 +88,16 @@ func (q *appendQueue) take(maxBytes, maxDescriptionBytes int) (taken []*appendRe
 		if request.isComplete.Load() {
 			continue
 		}
-		maxBytes, maxDescriptionBytes = maxBytes-request.getFrameSize(), maxDescriptionBytes-request.getDescriptionSize()
-		if min(maxBytes, maxDescriptionBytes) < 0 && len(taken) > 0 {
+		if maxBytes -= request.getFrameSize(); maxBytes < 0 && len(batch) > 0 {
 			flow.Notify(q.signal)
 			break
 		}
-		taken = append(taken, request)
+		batch = append(batch, request)
 	}
 	remainingCount := copy(q.requests, q.requests[count:])
 	clear(q.requests[remainingCount:])
 	q.requests = q.requests[:remainingCount]
-	return taken
+	return batch
 }
 
 func (q *appendQueue) close() {

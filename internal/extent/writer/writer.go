@@ -84,7 +84,7 @@ type Writer struct {
 }
 
 type writerMetrics struct {
-	batches, frames, bytes, overlappingAppends, failovers, abandonedAsyncReplicas prometheus.Counter
+	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
 }
 
 // New starts a writer, which allocates its standby extents in the background.
@@ -105,7 +105,6 @@ func New(config Config) *Writer {
 			batches:                extent.NewCounter(config.Registerer, "written_batches", "Appends that four disks acknowledged."),
 			frames:                 extent.NewCounter(config.Registerer, "written_frames", "Frames in those appends."),
 			bytes:                  extent.NewCounter(config.Registerer, "written_bytes", "Bytes in those appends, with framing and padding."),
-			overlappingAppends:     extent.NewCounter(config.Registerer, "overlapping_appends", "Appends that were sent while an earlier one to their extent was in flight."),
 			failovers:              extent.NewCounter(config.Registerer, "write_failovers", "Appends that were repeated on a standby extent."),
 			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
 		},

@@ -35,10 +35,8 @@ type LookupRequest struct {
 	// The gateway cannot verify a lease of this node.
 	NeedsQuorum    bool `protobuf:"varint,5,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	AllowsFollower bool `protobuf:"varint,6,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
-	// Set in a one-way request, which a LookupDelivery with this ID answers.
-	DeliveryId    uint64 `protobuf:"fixed64,7,opt,name=delivery_id,json=deliveryId,proto3" json:"delivery_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -111,13 +109,6 @@ func (x *LookupRequest) GetAllowsFollower() bool {
 		return x.AllowsFollower
 	}
 	return false
-}
-
-func (x *LookupRequest) GetDeliveryId() uint64 {
-	if x != nil {
-		return x.DeliveryId
-	}
-	return 0
 }
 
 type LookupItem struct {
@@ -397,129 +388,6 @@ func (x *LookupResult) GetBlockIndex() int64 {
 	return 0
 }
 
-// LookupDelivery answers a one-way LookupRequest.
-type LookupDelivery struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// Absent if the lookup failed with error.
-	Response      *LookupResponse `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
-	Error         string          `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LookupDelivery) Reset() {
-	*x = LookupDelivery{}
-	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LookupDelivery) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LookupDelivery) ProtoMessage() {}
-
-func (x *LookupDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LookupDelivery.ProtoReflect.Descriptor instead.
-func (*LookupDelivery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LookupDelivery) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *LookupDelivery) GetResponse() *LookupResponse {
-	if x != nil {
-		return x.Response
-	}
-	return nil
-}
-
-func (x *LookupDelivery) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-// LookupForward asks a node to add the block of the only result in delivery, and to send that to a gateway.
-type LookupForward struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	GatewayAddress string                 `protobuf:"bytes,1,opt,name=gateway_address,json=gatewayAddress,proto3" json:"gateway_address,omitempty"`
-	Delivery       *LookupDelivery        `protobuf:"bytes,2,opt,name=delivery,proto3" json:"delivery,omitempty"`
-	Disk           uint32                 `protobuf:"varint,3,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *LookupForward) Reset() {
-	*x = LookupForward{}
-	mi := &file_internal_metadata_lookup_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LookupForward) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LookupForward) ProtoMessage() {}
-
-func (x *LookupForward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_lookup_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LookupForward.ProtoReflect.Descriptor instead.
-func (*LookupForward) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *LookupForward) GetGatewayAddress() string {
-	if x != nil {
-		return x.GatewayAddress
-	}
-	return ""
-}
-
-func (x *LookupForward) GetDelivery() *LookupDelivery {
-	if x != nil {
-		return x.Delivery
-	}
-	return nil
-}
-
-func (x *LookupForward) GetDisk() uint32 {
-	if x != nil {
-		return x.Disk
-	}
-	return 0
-}
-
 type InvalidateRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	ShardId       uint64                   `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -530,7 +398,7 @@ type InvalidateRequest struct {
 
 func (x *InvalidateRequest) Reset() {
 	*x = InvalidateRequest{}
-	mi := &file_internal_metadata_lookup_proto_msgTypes[6]
+	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +410,7 @@ func (x *InvalidateRequest) String() string {
 func (*InvalidateRequest) ProtoMessage() {}
 
 func (x *InvalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_lookup_proto_msgTypes[6]
+	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +423,7 @@ func (x *InvalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvalidateRequest.ProtoReflect.Descriptor instead.
 func (*InvalidateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InvalidateRequest) GetShardId() uint64 {
@@ -576,16 +444,14 @@ var File_internal_metadata_lookup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a'internal/metadata/routing/routing.proto\"\x9d\x02\n" +
+	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a'internal/metadata/routing/routing.proto\"\xfc\x01\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\troute_key\x18\x02 \x01(\fR\brouteKey\x126\n" +
 	"\asession\x18\x03 \x01(\v2\x1c.tyto.coherence.SessionStateR\asession\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.tyto.metadata.LookupItemR\x05items\x12!\n" +
 	"\fneeds_quorum\x18\x05 \x01(\bR\vneedsQuorum\x12'\n" +
-	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollower\x12\x1f\n" +
-	"\vdelivery_id\x18\a \x01(\x06R\n" +
-	"deliveryId\"\xba\x02\n" +
+	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollower\"\xba\x02\n" +
 	"\n" +
 	"LookupItem\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12+\n" +
@@ -617,15 +483,7 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\tis_leased\x18\x03 \x01(\bR\bisLeased\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\fR\x05block\x12\x1f\n" +
 	"\vblock_index\x18\x06 \x01(\x03R\n" +
-	"blockIndexJ\x04\b\x04\x10\x05\"q\n" +
-	"\x0eLookupDelivery\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x129\n" +
-	"\bresponse\x18\x02 \x01(\v2\x1d.tyto.metadata.LookupResponseR\bresponse\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"\x87\x01\n" +
-	"\rLookupForward\x12'\n" +
-	"\x0fgateway_address\x18\x01 \x01(\tR\x0egatewayAddress\x129\n" +
-	"\bdelivery\x18\x02 \x01(\v2\x1d.tyto.metadata.LookupDeliveryR\bdelivery\x12\x12\n" +
-	"\x04disk\x18\x03 \x01(\rR\x04disk\"e\n" +
+	"blockIndexJ\x04\b\x04\x10\x05\"e\n" +
 	"\x11InvalidateRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x125\n" +
 	"\x06update\x18\x02 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\x06updateB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
@@ -642,37 +500,33 @@ func file_internal_metadata_lookup_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_lookup_proto_rawDescData
 }
 
-var file_internal_metadata_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_metadata_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_metadata_lookup_proto_goTypes = []any{
 	(*LookupRequest)(nil),           // 0: tyto.metadata.LookupRequest
 	(*LookupItem)(nil),              // 1: tyto.metadata.LookupItem
 	(*LookupResponse)(nil),          // 2: tyto.metadata.LookupResponse
 	(*LookupResult)(nil),            // 3: tyto.metadata.LookupResult
-	(*LookupDelivery)(nil),          // 4: tyto.metadata.LookupDelivery
-	(*LookupForward)(nil),           // 5: tyto.metadata.LookupForward
-	(*InvalidateRequest)(nil),       // 6: tyto.metadata.InvalidateRequest
-	(*coherence.SessionState)(nil),  // 7: tyto.coherence.SessionState
-	(*routing.Hint)(nil),            // 8: tyto.metadata.routing.Hint
-	(*coherence.SessionUpdate)(nil), // 9: tyto.coherence.SessionUpdate
-	(*LeaseProof)(nil),              // 10: tyto.metadata.LeaseProof
-	(Status)(0),                     // 11: tyto.metadata.Status
+	(*InvalidateRequest)(nil),       // 4: tyto.metadata.InvalidateRequest
+	(*coherence.SessionState)(nil),  // 5: tyto.coherence.SessionState
+	(*routing.Hint)(nil),            // 6: tyto.metadata.routing.Hint
+	(*coherence.SessionUpdate)(nil), // 7: tyto.coherence.SessionUpdate
+	(*LeaseProof)(nil),              // 8: tyto.metadata.LeaseProof
+	(Status)(0),                     // 9: tyto.metadata.Status
 }
 var file_internal_metadata_lookup_proto_depIdxs = []int32{
-	7,  // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
-	1,  // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
-	8,  // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
-	3,  // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
-	9,  // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
-	10, // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
-	11, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
-	2,  // 7: tyto.metadata.LookupDelivery.response:type_name -> tyto.metadata.LookupResponse
-	4,  // 8: tyto.metadata.LookupForward.delivery:type_name -> tyto.metadata.LookupDelivery
-	9,  // 9: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5, // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
+	1, // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
+	6, // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
+	3, // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
+	7, // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
+	8, // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
+	9, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
+	7, // 7: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_lookup_proto_init() }
@@ -688,7 +542,7 @@ func file_internal_metadata_lookup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_lookup_proto_rawDesc), len(file_internal_metadata_lookup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,8 +95,7 @@ func (s *services) startStorage() {
 	n.startLoop(s.repair.Run)
 	s.extentReader = reader.New(reader.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
-		RecentAppends: s.extentStore.GetRecentAppends(), ReadLocalRange: s.extentStore.ReadRange,
-		OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
+		RecentAppends: s.extentStore.GetRecentAppends(), OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	n.startLoop(s.extentReader.RefreshLocations)
 	s.metadataServer.SetBlockSource(s.extentReader)

@@ -35,9 +35,6 @@ var nonReadMethodIDs = []string{
 	"0x0501", "0x0502", "0x0503", "0x0504", "0x0601", // Repair and compaction
 }
 
-// oneWayReadMethodIDs are the messages of a forwarded lookup. A call has two messages, so each is half a call for Counts.CallsPerGet.
-var oneWayReadMethodIDs = []string{"0x0383", "0x0384", "0x0385"}
-
 // Counts holds the costs of one step, from the metrics of the nodes and their hosts. The divisors
 // come from the same scrapes, so they include the probes. A ratio is 0 if its metric is absent.
 type Counts struct {
@@ -151,9 +148,6 @@ func (c *Counts) addCalls(nodes []sourceRates, requestRate, getRate float64) {
 			var callsPerGet float64
 			if !slices.Contains(nonReadMethodIDs, key.getLabel("id")) {
 				callsPerGet = divide(rate, getRate)
-			}
-			if slices.Contains(oneWayReadMethodIDs, key.getLabel("id")) {
-				callsPerGet /= 2
 			}
 			c.CallsPerGet += callsPerGet
 			if key.getLabel("origin") == "remote" {

@@ -96,12 +96,3 @@ func TestClientsScrapeEachSourceOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int{3, 1}, []int{report.Steps[0].Counts.NodeCount, report.Steps[0].Counts.HostCount})
 }
-
-func TestOneWayLookupMessageCountsAsHalfACall(t *testing.T) {
-	counts := computeCounts([]sourceRates{parseRates(t, "a", metricsWithoutCalls+`
-tyto_rpc_calls_total{id="0x0383",method="metadata.Lookup",origin="remote"} 80
-tyto_rpc_calls_total{id="0x0384",method="metadata.LookupForward",origin="remote"} 80
-tyto_rpc_calls_total{id="0x0385",method="metadata.LookupDelivery",origin="remote"} 80
-`)}, nil)
-	require.InDeltaSlice(t, []float64{1.5, 1.5}, []float64{counts.CallsPerGet, counts.RemoteCallsPerGet}, 1e-9)
-}

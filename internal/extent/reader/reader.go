@@ -45,8 +45,6 @@ type Config struct {
 	Cache     *blockcache.Cache
 	// RecentAppends are those of the node's own store, which are read without an RPC.
 	RecentAppends *blockcache.RecentAppends
-	// ReadLocalRange is the ReadRange of the node's own store. Only ReadLocalBlock needs it.
-	ReadLocalRange func(*extent.ReadRequest, func(*extent.ReplicaResponse, error))
 	// OnCorruption reports a replica with a damaged or missing block. It must not block.
 	OnCorruption func(extent.ID, topology.DiskID)
 	Throttle     *flow.Throttle
@@ -103,16 +101,6 @@ func (b blockRange) getStoredSize() int {
 	return min(b.count*extent.BlockSize, int(b.segment.Length)-b.first*extent.BlockSize) + b.count*extent.ChecksumSize
 }
 
-func (b blockRange) newReadRequest() *extent.ReadRequest {
-	request := &extent.ReadRequest{
-		ExtentId: b.segment.ExtentId, Offset: b.getStoredOffset(), Length: uint32(b.getStoredSize()),
-	}
-	if b.count == 1 {
-		request.WriteId, request.BlockIndex = b.writeID[:], uint64(b.getSequenceIndex(0))
-	}
-	return request
-}
-
 // New returns a reader, and registers the handler that reports its pins.
 func New(config Config) *Reader {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
@@ -153,7 +141,14 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 		return fetchResult{blocks: [][]byte{block}}, nil
 	}
 	id := extent.ID(blocks.segment.ExtentId)
-	disks, preferred := r.findReplicas(blocks)
+	disks, found := r.locations.findDisks(id)
+	if !found {
+		disks = blocks.segment.Disks
+	}
+	preferred := disks
+	if blocks.isNew && !found {
+		preferred = disks[:min(len(disks), extent.Replicated.WriteCopyCount)]
+	}
 	verified := fetchResult{blocks: make([][]byte, blocks.count)}
 	// Only the fifth copy may lag, so two replicas without the bytes suggest that the extent moved.
 	err := r.readReplicas(ctx, blocks, preferred, &verified, 2)
@@ -181,18 +176,6 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 		err = extent.ErrUnavailable
 	}
 	return fetchResult{}, fmt.Errorf("read extent %v at offset %d: %w", id, blocks.segment.Offset, err)
-}
-
-// findReplicas returns the known disks of the extent, and those of them that probably have blocks.
-func (r *Reader) findReplicas(blocks blockRange) (disks, preferred []topology.DiskID) {
-	disks, found := r.locations.findDisks(extent.ID(blocks.segment.ExtentId))
-	if !found {
-		disks = blocks.segment.Disks
-	}
-	if blocks.isNew && !found {
-		return disks, disks[:min(len(disks), extent.Replicated.WriteCopyCount)]
-	}
-	return disks, disks
 }
 
 // readRecentBlock returns a single verified block (I11) from the memory of the node's own store, or nil.
@@ -253,7 +236,12 @@ type readResult struct {
 // its checksum (I11). It moves to the next replica after an error or a short delay, and gives up
 // once maxMissingCount replicas lack the range.
 func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []topology.DiskID, verified *fetchResult, maxMissingCount int) error {
-	request := blocks.newReadRequest()
+	request := &extent.ReadRequest{
+		ExtentId: blocks.segment.ExtentId, Offset: blocks.getStoredOffset(), Length: uint32(blocks.getStoredSize()),
+	}
+	if blocks.count == 1 {
+		request.WriteId, request.BlockIndex = blocks.writeID[:], uint64(blocks.getSequenceIndex(0))
+	}
 	method, meanLatency, margin := extent.ReadMethod, &r.smallLatency, smallHedgeMargin
 	isSmall := blocks.count <= extent.MaxSmallSize/extent.BlockSize
 	if !isSmall {

@@ -304,11 +304,6 @@ func (s *Store) InspectReplica(ctx context.Context, replica extent.Replica) (len
 
 // serveRead answers from memory on the connection's goroutine, and from a file on another.
 func (s *Store) serveRead(_ rpc.Peer, request *extent.ReadRequest, reply func(*extent.ReplicaResponse, error)) {
-	s.ReadRange(request, reply)
-}
-
-// ReadRange is extent.ReadMethod without an RPC. It does not block. The response is valid only until reply returns.
-func (s *Store) ReadRange(request *extent.ReadRequest, reply func(*extent.ReplicaResponse, error)) {
 	if request.Length > maxReadSize || request.Offset > maxReplicaLength {
 		reply(nil, fmt.Errorf("cannot read %d bytes at offset %d", request.Length, request.Offset))
 		return

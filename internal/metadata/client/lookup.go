@@ -29,7 +29,6 @@ type lookupClient struct {
 	gatewayID  uint64
 	records    *coherence.Cache[*metadata.Object]
 	blocks     *blockcache.Cache
-	oneWay     *oneWayLookups
 	// holders maps a topology.ShardID to its *coherence.Holder. Entries are never removed, because a
 	// Holder remembers which sessions have ended.
 	holders sync.Map
@@ -47,7 +46,6 @@ func newLookupClient(client *Client, config Config) *lookupClient {
 			return object, metadata.DecodeRecord(encoded, object)
 		}),
 		blocks:          config.BlockCache,
-		oneWay:          newOneWayLookups(config.Transport, config.Registerer),
 		hitCount:        metadata.NewCoherenceCounter(config.Registerer, "lease_hits_total", "Reads that this gateway answered under a key lease."),
 		validationCount: metadata.NewCoherenceCounter(config.Registerer, "validated_reads_total", "Reads that waited for a validation."),
 		bodyCount:       metadata.NewCoherenceCounter(config.Registerer, "delivered_bodies_total", "Blocks that arrived with a validation."),
@@ -60,10 +58,7 @@ func newLookupClient(client *Client, config Config) *lookupClient {
 	return c
 }
 
-func (c *lookupClient) close() {
-	metadata.InvalidateMethod.RemoveHandler(c.client.transport)
-	c.oneWay.close()
-}
+func (c *lookupClient) close() { metadata.InvalidateMethod.RemoveHandler(c.client.transport) }
 
 func (c *lookupClient) getHolder(shard topology.ShardID) *coherence.Holder {
 	holder, isFound := c.holders.Load(shard)

@@ -88,7 +88,7 @@ func (l *lookupLane) send(batch *recordBatch) {
 		timeout = routing.AttemptTimeout
 		route.BeginCall()
 	}
-	l.startCall(request, timeout, func(response *metadata.LookupResponse, err error) {
+	metadata.LookupMethod.Go(l.client.transport, l.client.view.GetAddress(l.node), request, timeout, func(response *metadata.LookupResponse, err error) {
 		now := l.client.leases.clock.Now()
 		switch {
 		case err != nil:
@@ -121,15 +121,6 @@ func (l *lookupLane) send(batch *recordBatch) {
 			l.finish(batch, l.client.leases.clock.Now())
 		})
 	})
-}
-
-func (l *lookupLane) startCall(request *metadata.LookupRequest, timeout time.Duration, done func(*metadata.LookupResponse, error)) {
-	address := l.client.view.GetAddress(l.node)
-	if isForwardable(request, l.client.view.Snapshot().FindNode(l.node)) {
-		l.oneWay.startCall(address, request, timeout, done)
-	} else {
-		metadata.LookupMethod.Go(l.client.transport, address, request, timeout, done)
-	}
 }
 
 func (l *lookupLane) finish(batch *recordBatch, now clock.Instant) {

@@ -26,14 +26,13 @@ const maxReleaseWait = 50 * time.Millisecond
 
 // lookupServer validates cached records and grants key leases for the shards that the node leads.
 type lookupServer struct {
-	server          *Server
-	grantsLeases    bool
-	records         recordTable
-	blocks          atomic.Pointer[BlockSource]
-	forwardedBlocks forwardedBlockTable
-	blockingSlots   *semaphore.Weighted
-	ctx             context.Context
-	cancel          context.CancelFunc
+	server        *Server
+	grantsLeases  bool
+	records       recordTable
+	blocks        atomic.Pointer[BlockSource]
+	blockingSlots *semaphore.Weighted
+	ctx           context.Context
+	cancel        context.CancelFunc
 
 	requestCount, keyCount, followerKeyCount, storageReadCount, grantCount prometheus.Counter
 }
@@ -68,15 +67,11 @@ func newLookupServer(server *Server, config Config) *lookupServer {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	metadata.LookupMethod.HandleInline(config.Transport, s.serve)
-	metadata.OneWayLookupMethod.HandleInline(config.Transport, s.serveOneWay)
-	metadata.ForwardLookupMethod.HandleInline(config.Transport, s.serveForward)
 	return s
 }
 
 func (s *lookupServer) close() {
 	metadata.LookupMethod.RemoveHandler(s.server.transport)
-	metadata.OneWayLookupMethod.RemoveHandler(s.server.transport)
-	metadata.ForwardLookupMethod.RemoveHandler(s.server.transport)
 	s.cancel()
 }
 
@@ -115,7 +110,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, rep
 	}
 }
 
-// finishBlocking runs read on another goroutine. It then forwards the response, or fetches the missing blocks and replies.
+// finishBlocking runs read, fetches the missing blocks and replies, on another goroutine.
 func (l *lookup) finishBlocking(reply func(*metadata.LookupResponse, error), read func() error) {
 	if !l.blockingSlots.TryAcquire(1) {
 		reply(nil, rpc.ErrOverloaded)
@@ -125,11 +120,7 @@ func (l *lookup) finishBlocking(reply func(*metadata.LookupResponse, error), rea
 		defer l.blockingSlots.Release(1)
 		response, err := l.finish(read())
 		if len(response.GetResults()) > 0 {
-			missing := l.attachCachedBlocks()
-			if l.forwardResponse(response, missing) {
-				return
-			}
-			l.fetchBlocks(missing)
+			l.runFetches(l.attachCachedBlocks())
 		}
 		reply(response, err)
 	}()

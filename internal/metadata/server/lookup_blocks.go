@@ -7,7 +7,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // A gateway that lacks a record usually lacks its bytes too. So the node that proves the record also returns
@@ -20,23 +19,13 @@ const blockFetchTimeout = 200 * time.Millisecond
 type BlockSource interface {
 	ReadCached(writeID extent.WriteID, offset, length int64) ([]byte, bool)
 	FetchRange(ctx context.Context, writeID extent.WriteID, segments []*extent.Segment, offset, length int64, age time.Duration) ([]byte, error)
-	ChooseReplica(segments []*extent.Segment, blockIndex int64, age time.Duration) (topology.DiskID, *topology.Node)
-	ReadLocalBlock(disk topology.DiskID, writeID extent.WriteID, segments []*extent.Segment, blockIndex int64, consume func(block []byte))
-}
-
-// missingBlock is a block that result should have, and that is not in memory.
-type missingBlock struct {
-	result *metadata.LookupResult
-	part   *metadata.Part
-	length int64
-	age    time.Duration
 }
 
 // SetBlockSource makes the server return blocks with records.
 func (s *Server) SetBlockSource(source BlockSource) { s.lookups.blocks.Store(&source) }
 
-// attachCachedBlocks adds the blocks that are in memory to the results, and returns the others.
-func (l *lookup) attachCachedBlocks() (missing []missingBlock) {
+// attachCachedBlocks adds the blocks that are in memory to the results, and returns a fetch for each other one.
+func (l *lookup) attachCachedBlocks() (fetches []func(context.Context)) {
 	source := l.blocks.Load()
 	for index, item := range l.request.Items {
 		result := &l.results[index]
@@ -56,26 +45,24 @@ func (l *lookup) attachCachedBlocks() (missing []missingBlock) {
 		result.BlockIndex = offset / extent.BlockSize
 		if result.Block, isCached = (*source).ReadCached(extent.WriteID(part.WriteId), offset, length); !isCached {
 			age := l.server.gate.clock.Wall().Sub(time.UnixMilli(object.ModifiedTime))
-			missing = append(missing, missingBlock{result: result, part: part, length: length, age: age})
+			fetches = append(fetches, func(ctx context.Context) {
+				result.Block, _ = (*source).FetchRange(ctx, extent.WriteID(part.WriteId), part.Segments, offset, length, age)
+			})
 		}
 	}
-	return missing
+	return fetches
 }
 
-func (l *lookup) fetchBlocks(missing []missingBlock) {
-	if len(missing) == 0 {
+func (l *lookup) runFetches(fetches []func(context.Context)) {
+	if len(fetches) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), blockFetchTimeout)
 	defer cancel()
-	fetchBlock := func(block missingBlock) {
-		offset := block.result.BlockIndex * extent.BlockSize
-		block.result.Block, _ = (*l.blocks.Load()).FetchRange(ctx, extent.WriteID(block.part.WriteId), block.part.Segments, offset, block.length, block.age)
-	}
 	var group sync.WaitGroup
-	for _, block := range missing[1:] {
-		group.Go(func() { fetchBlock(block) })
+	for _, fetch := range fetches[1:] {
+		group.Go(func() { fetch(ctx) })
 	}
-	fetchBlock(missing[0])
+	fetches[0](ctx)
 	group.Wait()
 }

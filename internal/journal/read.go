@@ -122,9 +122,6 @@ func (r *Replica) readState(view ReadView, read func(view ReadView) error, isSti
 	}
 	defer store.db.release()
 	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.load}
-	if r.LeaderTerm() != 0 {
-		reader.extraLoad = max(0, len(r.GetRoster())-1)
-	}
 	reader.keyBuffer, view.Reader = reader.initialBuffer[:0], reader
 	err := read(view)
 	if !isStillProven() || store.ctx.Err() != nil {

@@ -16,9 +16,7 @@ type stateReader struct {
 	source pebble.Reader
 	shard  *topology.Shard
 	// load is nil unless the accesses count as a leader's load.
-	load *loadMeter
-	// Each access stands for extraLoad more, which the other members of the roster answer.
-	extraLoad int
+	load      *loadMeter
 	keyBuffer []byte
 	// initialBuffer spares a read of a short key an allocation.
 	initialBuffer [128]byte
@@ -32,9 +30,7 @@ func (r *stateReader) encodeKey(table Table, key []byte) ([]byte, error) {
 		return nil, fmt.Errorf("journal: key %q of table %d is outside shard %d", key, table, r.shard.Id)
 	}
 	if r.load != nil && table == 0 {
-		for range 1 + r.extraLoad {
-			r.load.noteKey(key)
-		}
+		r.load.noteKey(key)
 	}
 	r.keyBuffer = appendTableKey(r.keyBuffer[:0], table, key)
 	return r.keyBuffer, nil
@@ -59,7 +55,7 @@ func (r *stateReader) GetLocal(key []byte) ([]byte, bool, error) {
 
 func (r *stateReader) NewIterator(table Table, lower, upper []byte) (Iterator, error) {
 	if r.load != nil {
-		r.load.scanCount.Add(uint64(1 + r.extraLoad))
+		r.load.scanCount.Add(1)
 	}
 	bounds := makeTableSpan(r.shard, table, lower, upper)
 	if bounds.isEmpty() {

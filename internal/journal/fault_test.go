@@ -92,6 +92,10 @@ func runSeeds(t *testing.T, injectFault func(*faultRun)) {
 			config := shortLog
 			config.SplitKeys, config.SpareNodeCount = [][]byte{[]byte(makeKey(keyCount / 2))}, 3
 			config.OnOpen = func(node *node) { run.stores[node.ID-1].Store(node.Store) }
+			config.Configure = func(node *node, config *journal.Config) {
+				shortLog.Configure(node, config)
+				config.RosterReadRate = 200
+			}
 			runFaults(t, run, config, seed, injectFault)
 		})
 	}

@@ -52,3 +52,13 @@ electing it would end that, and was not built.
 
 `spec/recovery.pml` has no violation in 390,328 states, and a counterexample with the former rule. `TestSeededFaultsWithZoneRollbacks`
 rolls back a zone behind splits, merges and replacements while another lags.
+
+## Two waits in series
+
+Simulation seed 202372, the one failure in 3,120, was not serving 30 s after its faults had stopped. A zone was lost, the other six
+nodes had restarted, and two of them had missed a split. They could take the new shard only after the parent had outwaited the lost zone, 16 s,
+and the new shard's own 15 s began only then, because silence counts from the first quorum of answers. Each further missed split would add 15 s.
+
+Silence is a property of a store and not of a shard. A store now remembers whom a recovery has outwaited, until that store sends anything or for
+15 s. Another replica then waits only 4 s for it, which lets the voters relay a log that only they can reach
+(`TestAbsentZoneIsOutwaitedOnceForAParentAndItsChild`).

@@ -69,6 +69,8 @@ type floorQuery struct {
 	self   topology.StoreID
 	now    clock.Instant
 	timing *Timing
+	// absenceTimes is Store.absenceTimes.
+	absenceTimes map[topology.StoreID]clock.Instant
 }
 
 func newFloorEvidence() floorEvidence {
@@ -152,11 +154,20 @@ func (e *floorEvidence) listSilentVoters(query floorQuery) []topology.StoreID {
 	})
 }
 
+// needsFullWait is false if another local replica has just outwaited store, which has been silent since.
+func (q floorQuery) needsFullWait(store topology.StoreID) bool {
+	absenceTime, isAbsent := q.absenceTimes[store]
+	return !isAbsent || q.now.Sub(absenceTime) >= q.timing.AbsenceTimeout || failpoint.IsEnabled("outwait-absent-store-again")
+}
+
 // hasTimedOut reports whether the replica has waited long enough for the silent voters.
 func (e *floorEvidence) hasTimedOut(query floorQuery) bool {
 	timeout := query.timing.AbsenceTimeout
 	if e.lastOpening != 0 && query.now.Sub(e.lastOpening) < query.timing.RecoveryWait && !failpoint.IsEnabled("recovery-ignores-opening-store") {
 		timeout *= openingTimeoutFactor
+	} else if !slices.ContainsFunc(e.listSilentVoters(query), query.needsFullWait) {
+		// A replica that gets its quorum only after its parent has recovered waits just for relayed logs.
+		timeout = min(timeout, 2*query.timing.RecoveryWait)
 	}
 	return query.now.Sub(e.quorumSince) >= timeout || failpoint.IsEnabled("recovery-ignores-silent-voters")
 }

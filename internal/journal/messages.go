@@ -94,6 +94,7 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 		return
 	}
 	s.update(func() {
+		delete(s.absenceTimes, envelope.FromStore)
 		for _, message := range envelope.Messages {
 			if message.Kind == Kind_KIND_PING || message.Kind == Kind_KIND_PONG {
 				s.handlePing(envelope.FromStore, message)

@@ -181,7 +181,7 @@ func (g *group) isLeaderless() bool {
 }
 
 func (g *group) getFloorQuery() floorQuery {
-	return floorQuery{state: g.getNewestState(), self: g.store.ID(), now: g.store.now, timing: g.getTiming()}
+	return floorQuery{state: g.getNewestState(), self: g.store.ID(), now: g.store.now, timing: g.getTiming(), absenceTimes: g.store.absenceTimes}
 }
 
 // adoptCommit commits the log up to the applied position of a newer membership, if the log has that
@@ -205,7 +205,14 @@ func (g *group) adoptCommit(from topology.StoreID, reported *ShardState) {
 func (g *group) completeRecovery(basis floorBasis) {
 	term, self := max(g.log.term, g.recovery.evidence.highestTerm), g.store.ID()
 	if basis == basisTimeout {
-		g.logger.Warn("recovering without the voters that do not answer", "stores", g.recovery.evidence.listSilentVoters(g.getFloorQuery()))
+		query := g.getFloorQuery()
+		silentVoters := g.recovery.evidence.listSilentVoters(query)
+		g.logger.Warn("recovering without the voters that do not answer", "stores", silentVoters)
+		for _, voter := range silentVoters {
+			if query.needsFullWait(voter) {
+				g.store.absenceTimes[voter] = g.store.now
+			}
+		}
 		if g.isLeaderless() {
 			_ = g.node.ForgetLeader() // Otherwise the library ignores the new term.
 			term += drawTermGap()

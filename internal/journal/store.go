@@ -62,6 +62,8 @@ type Store struct {
 	fences map[topology.ShardID][]*RebuildFence
 	// removedFloors keeps the recovery floor of each replica removed since the start, for its splits.
 	removedFloors map[topology.ShardID]position
+	// absenceTimes says when a recovery outwaited each store that has sent nothing since.
+	absenceTimes map[topology.StoreID]clock.Instant
 	// tombstones has the generation of each tombstone in the database.
 	tombstones         map[topology.ShardID]uint64
 	logQueue           logQueue
@@ -86,6 +88,7 @@ func Open(config Config) (*Store, error) {
 		failed:        make(chan struct{}),
 		stopped:       make(chan struct{}),
 		groups:        make(map[topology.ShardID]*group),
+		absenceTimes:  make(map[topology.StoreID]clock.Instant),
 		removedFloors: make(map[topology.ShardID]position),
 		logReadSlots:  make(chan struct{}, max(1, config.MaxOpenFiles/8)),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},

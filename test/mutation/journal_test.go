@@ -27,3 +27,7 @@ func TestLeaderLeaseRules(t *testing.T) {
 		{failpoint: "read-after-leader-lease", directory: "internal/journal"},
 	})
 }
+
+func TestAbsenceRules(t *testing.T) {
+	checkMutants(t, []mutant{{failpoint: "outwait-absent-store-again", directory: "internal/journal", run: "AbsentZoneIsOutwaitedOnce"}})
+}

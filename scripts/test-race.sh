@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Runs the tests of internal/ under the race detector, each in its own process.
+#
+# With several threads, the race detector itself crashes on the timers of testing/synctest (golang/go#78156).
+# It finds races by happens-before order, so one thread suffices, and the processes use the other cores.
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+run_test() {
+  local directory=$1 name=$2 output start=$SECONDS
+  cd "$directory"
+  if output=$("$binary_directory/${directory##*/}.test" -test.cpu 1 -test.timeout 40m -test.run "^$name\$" 2>&1); then
+    echo "ok   $((SECONDS - start)) s ${directory##*/} $name"
+  else
+    printf 'FAIL %s %s\n%s\n' "${directory##*/}" "$name" "$output"
+    return 1
+  fi
+}
+
+binary_directory=$(mktemp -d)
+trap 'rm -rf "$binary_directory"' EXIT
+export binary_directory
+export -f run_test
+CGO_ENABLED=1 go test -race -c -o "$binary_directory/" ./internal/... >/dev/null
+go list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' ./internal/... | while read -r directory; do
+  "$binary_directory/${directory##*/}.test" -test.list '^(Test|Fuzz|Example)' | sed "s|^|${directory#"$PWD/"} |"
+done | xargs -L 1 -P "$(nproc)" bash -euc 'run_test "$@"' run_test

@@ -34,6 +34,8 @@ for directory in . ../../scripts; do
 done
 
 for scheme in http https; do
-  run_pytest clients --scheme "$scheme" --ignore test_iceberg.py "$@"
+  run_pytest clients --scheme "$scheme" --ignore test_iceberg.py --ignore test_crt.py "$@"
+  # At exit, pyarrow waits for every thread of the AWS runtime in its process, and awscrt never ends its own.
+  run_pytest clients --scheme "$scheme" test_crt.py "$@"
   run_pytest iceberg --scheme "$scheme" test_iceberg.py "$@"
 done

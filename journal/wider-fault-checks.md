@@ -44,3 +44,15 @@ Its `rebuild` episode is not shown to find that defect: one run of six episodes 
 - **Any fault on the node that rebuilds** found 1 of 36. Sparing the survivors from other faults was a wrong guess, and also gave 1 of 36.
   The logs showed that the snapshots got through a stalled disk or a slow link before the old voters elected a leader. Faults that cut
   the node off for at least 3 s, with 4 s more of sparing, give 4 of 36.
+
+## The long runs
+
+| Seeds | Result |
+|---|---|
+| 1,008 from 100000, with rosters | All passed |
+| 3,120 from 200000 | Seed 202372 was not serving after 30 s: [two waits in series](zone-rollback.md#two-waits-in-series) |
+| 3,120 from 300000, after that fix | Seed 302447 panicked in the simulation's own code. Seed 202372 passed on each of 156 machines |
+
+In seed 302447 the last phase chose a machine that had no journal store, and indexed its disks with the result of the failed search. That seed has 21
+nodes and failed disks. A node now creates a missing store only after a survey, a second or more after its start, and the status is healthy meanwhile if
+it has no voters. That cause is inferred: the panic saved no log, and 20 replays passed. The phase now first requires every machine to have a store within 30 s.

@@ -1,5 +1,8 @@
 # Several appends in flight on one extent
 
+**Not in the product.** Commit `99fb826` has the code that this entry describes. It was reverted because it
+[lowered no p99 on 120 machines](read-designs.md#120-machines).
+
 ## Problem
 
 On 120 machines a gateway takes about 190 small PUTs a second, and its lane made about 30 appends a second: it had one in

@@ -1,5 +1,8 @@
 # Forwarded lookups
 
+**Not in the product.** Commit `4030678` has the code that this entry describes. It was reverted because it
+[lowered no p99 on 120 machines](read-designs.md#120-machines).
+
 ## Problem
 
 A voter that had not cached a block fetched it from a replica and then replied: four messages in series, two of them with the bytes.

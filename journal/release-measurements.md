@@ -389,3 +389,35 @@ Each ran once, with no wrong answer.
 | `ingest`, 16,200 connections, closed loop | 135,500 PUT/s, on about 20 shards, since each client has its own key sequence | |
 | The same at 40,000 PUT/s; one shard's leader is killed | The next leader serves after 0.86 s. The slowest PUT takes 1.97 s. The only errors are the killed node's 135 connections | 4,867,022 |
 | `mixed`, 16,200 connections, at its peak of 435,000/s; the 40 servers of a zone are killed | 309,000/s afterwards. The longest gap of 45 probed keys is 1.19 s, and the slowest request takes 2.2 s. The only errors are connections to the killed nodes | 4,843,616, with the zone still down |
+
+## Separate machines with cached data
+
+The zones have no added delay. Servers use `--cache-size 4GiB`. There are 6 clients for 12 servers, and 45 for 120.
+
+```sh
+tyto bench --endpoints ... --clients ... --client-index N --objects 50000 --connections 32400 --warmup 4s \
+  --rate max,max,max,max,max,max,max,445000,445000,50000    # 270 connections for each server
+```
+
+Each row is from **one run with steps of 10 s**, and a range covers consecutive steps. The 50,000 objects of `mixed` **fit in every
+gateway's cache**, which a real data lake does not. With 25,000 objects per server, 12 smaller machines
+[sustained much less](measurement.md#the-first-run-on-separate-machines).
+
+| Servers | Workload | Offered, requests/s | Served, requests/s | GET p99, ms | PUT p99, ms | LIST p99, ms | Result |
+|---|---|---|---|---|---|---|---|
+| 120 | `mixed` | 50,000 | **50,000** | 22 | 50 | 22 | **Within the limits** |
+| 120 | `mixed` | 445,000 | 445,200 | 105 to 113 | 332 to 344 | 108 to 112 | Outside the limits |
+| 120 | `mixed` | Peak | 635,500 to 636,500 | 162 | 532 to 578 | 157 to 165 | 66% of the rate per server on 12 |
+| 12 | `mixed` | 20,000 | 20,000 | 23 | 69 | 27 | Within the limits |
+| 12 | `mixed` | 44,500 | 44,400 | 45 | 111 | 47 | Outside the limits |
+| 12 | `mixed` | Peak | 95,100 to 97,100 | 106 to 115 | 264 to 270 | 92 to 131 | |
+| 120 | `hot-key` | 105,000 | 105,100 to 105,300 | 115 to 138 | 502 to 799 | | Outside the limits |
+| 120 | `ingest`, 16,200 connections | Peak | 135,500 | | | | On about 20 shards |
+| 120 | The same; a shard's leader is killed | 40,000 | | | | | New leader after 0.86 s; slowest request 1.97 s. Errors only at the killed node |
+| 120 | `mixed`, 16,200 connections; a zone is killed | Peak | 435,000 before, 309,000 after | | | | Keys unavailable for at most 1.19 s; slowest request 2.2 s. Errors only at the killed nodes |
+
+The tunnel's packet rate limits the peak, and neither CPU nor bandwidth does: a program without Tyto
+[meets the same delays](release-measurements.md#what-limits-the-rate) at the same packet rates. The loss per server is
+Tyto's own. With more peers, fewer requests share a message, and each gateway's cache sees less traffic.
+
+**A new bucket needs 60 to 90 s to reach the peak**, because it starts in one shard and splits into about 50. The table omits those steps.

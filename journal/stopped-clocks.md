@@ -58,3 +58,21 @@ of two zones, which I14 does not cover.
 **A step of the lease clock became a timer.** A read takes the time before it locks the validation queue. If the clock gained a minute in
 between, and another read's request was sent and answered, the queue set its only timer to a minute. Until then, a paced read of a hot key waited for
 the next read. The delay is now at most the pacing interval (`TestReadingFromBeforeAClockStepDoesNotLengthenTheFlushDelay`).
+
+## The cost by itself
+
+One build with and without `--trust-clocks`: nine nodes on one 32-core machine, disks in memory, three alternating runs in the order
+listed, steps of 4 to 5 s. The host was busy during the first.
+
+| | With I14 | Clocks trusted | The release |
+|---|---|---|---|
+| `mixed` peak, thousands/s | 119, 143, 155 | 139, 163, 172 | 121, 167, 179 |
+| CPU per request there, µs | 167, 150, 141 | 151, 138, 130 | 184, 134, 126 |
+| GET p50 at 50,000/s, ms | 2.5, 1.5, 1.7 | 1.3, 0.8, 0.8 | 1.0, 0.9, 0.7 |
+| GET p99 there, ms | 12.9, 8.4, 7.6 | 10.2, 5.8, 10.6 | 9.3, 6.4, 5.1 |
+| Calls per GET there | 0.68, 0.81, 0.76 | 0.57, 0.63, 0.62 | 0.62, 0.65, 0.69 |
+| `hot-key` GET p99, ms | 24.2, 10.2, 11.5 | 23.4, 9.5, 9.3 | 19.7, 14.6, 12.3 |
+
+So it costs 10 to 14% of the peak and 8 to 11% more CPU. On 60 machines with only cached GETs at 125,000/s, in one run each, it raised the median from 3.1 to 8.8 ms,
+the p99 from 18 to 28 ms, the calls per GET from 0.05 to 0.15, and the packets per request from 3.5 to 4.0. Probes are paced by time, so their share grows as the
+load falls: 0.06 per request at 250,000/s on 120 machines, and 0.3 at 80,000/s. Replies to other cross-zone calls could replace some; that was not built.

@@ -52,7 +52,9 @@ Its `rebuild` episode is not shown to find that defect: one run of six episodes 
 | 1,008 from 100000, with rosters | All passed |
 | 3,120 from 200000 | Seed 202372 was not serving after 30 s: [two waits in series](zone-rollback.md#two-waits-in-series) |
 | 3,120 from 300000, after that fix | Seed 302447 panicked in the simulation's own code. Seed 202372 passed on each of 156 machines |
+| 3,100 of the same seeds, with the wait below; one machine with the other 20 was lost | All passed |
 
 In seed 302447 the last phase chose a machine that had no journal store, and indexed its disks with the result of the failed search. That seed has 21
 nodes and failed disks. A node now creates a missing store only after a survey, a second or more after its start, and the status is healthy meanwhile if
-it has no voters. That cause is inferred: the panic saved no log, and 20 replays passed. The phase now first requires every machine to have a store within 30 s.
+it has no voters. That cause is inferred: the panic saved no log, and 20 replays passed. My first fix waited for every store, which
+gave repair extra time; a review caught that. The phase now fails a disk of such a machine at once.

@@ -62,3 +62,6 @@ and the new shard's own 15 s began only then, because silence counts from the fi
 Silence is a property of a store and not of a shard. A store now remembers whom a recovery has outwaited, until that store sends anything or for
 15 s. Another replica then waits only 4 s for it, which lets the voters relay a log that only they can reach
 (`TestAbsentZoneIsOutwaitedOnceForAParentAndItsChild`).
+
+The price, found in review: a holder that has been absent for over 15 s and returns 8 s after the parent's election is now too late for the child, and
+reports a divergence or, for its last commits, logs one. The second full wait would have kept its write.

@@ -119,7 +119,7 @@ func (s *simulation) destroyZoneAndDisk(isJournalDisk bool) {
 	zone := pick(s.random, zones...)
 	s.lostMachines = s.cluster.listZone(zone)
 	target := pick(s.random, slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool { return other.zone == zone })...)
-	diskIndex := slices.IndexFunc(target.disks, holdsJournal)
+	diskIndex := max(0, slices.IndexFunc(target.disks, holdsJournal)) // A node without voters may have no store yet.
 	if !isJournalDisk {
 		diskIndex = 1 - diskIndex
 	}

@@ -83,15 +83,6 @@ func (s *simulation) execute() {
 		s.checkGrowth()
 	}
 
-	// A node without voters can be healthy before it has replaced a lost journal store.
-	s.waitUntil("every storage machine has a journal store", progressTimeout, func() error {
-		for _, target := range s.cluster.listStorageMachines() {
-			if !slices.ContainsFunc(target.disks, holdsJournal) {
-				return fmt.Errorf("%s has none", target.name)
-			}
-		}
-		return nil
-	})
 	// A cluster that reports full redundancy must survive the largest promised loss again.
 	s.destroyZoneAndDisk(false)
 	s.restartAndRead()

@@ -151,3 +151,10 @@ The tests of `internal/` were also repeated: 2,630 runs of a package on 1, 2 and
 | `TestDefectsAreReported/stale_GET` | Once | The stale reads first showed as an impossible 412 (inferred). | The test runs until the expected kind is reported. Accepting the 412 instead was rejected in review: it passed without any check for staleness. |
 | `TestShutdownFinishesRequestsUntilItsContextEnds/tls` | Once | The server closed the idle connection before it had read the end of the handshake, which resets it (inferred). | That connection first completes a request, and an unused one may be reset. |
 | `TestPromises` | 2 in about 360 rounds | It asked a gateway-only node to delay its links while that node could not join, and took the refusal for a failure. | That one refusal skips the node. |
+
+## A revocation that reported an unknown key
+
+The rolling-upgrade test once got "access key does not exist" for a key that it had just created, at the moment of a transfer of the root shard's
+leadership. A revocation is retried after a lost reply, and the second attempt was refused. That this caused the event is inferred from its time;
+`TestRevocationThatArrivesTwiceSucceeds` reproduces the answer. The client now reads the keys first, so that a refusal of a key that existed counts as success
+and a mistyped ID is still an error.

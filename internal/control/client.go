@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -89,7 +90,18 @@ func (c *Client) GetReports(ctx context.Context) (*ReportsResponse, error) {
 
 // ChangeMap applies change, and waits briefly until the nodes that are up have the new map.
 func (c *Client) ChangeMap(ctx context.Context, change *ChangeRequest) error {
+	isKeyKnown := false
+	if id := change.GetRevokeAccessKey(); id != "" {
+		reports, err := c.GetReports(ctx)
+		if err != nil {
+			return err
+		}
+		isKeyKnown = slices.ContainsFunc(reports.Map.AccessKeys, func(key *topology.AccessKey) bool { return key.Id == id })
+	}
 	_, err := callController(ctx, c, operatorTimeout, change, changeMethod.Call)
+	if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal && isKeyKnown {
+		return nil // An earlier attempt, whose reply was lost, has revoked the key.
+	}
 	return err
 }
 

@@ -100,6 +100,8 @@ func TestFollowerShowsNoWriteBeforeTheLeaderDoes(t *testing.T) {
 
 func TestLeaderInAMinorityRenewsNoReadLease(t *testing.T) {
 	runWithRoster(t, func(t *testing.T, f *rosterFixture) {
+		time.Sleep(3 * time.Second) // A store that has not pinged every zone yet is excluded as partitioned.
+		f.waitForFullRoster()
 		f.isolate(f.leader, f.follower)
 		f.leader.Clock.SetDrift(-1)
 		var successor *node

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func TestRevocationThatArrivesTwiceSucceeds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addGateway("g1")
+		client, err := cluster.nodes["g1"].GetControlClient()
+		require.NoError(t, err)
+		addition := &control.ChangeRequest_AddAccessKey{AddAccessKey: &topology.AccessKey{Id: "key"}}
+		require.NoError(t, client.ChangeMap(t.Context(), &control.ChangeRequest{Change: addition}))
+		for _, name := range nineNodes {
+			cluster.network.SetConditions("g1", name, rpc.Conditions{Duplication: 1})
+		}
+		revocation := &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "key"}}
+		require.NoError(t, client.ChangeMap(t.Context(), revocation))
+		require.ErrorContains(t, client.ChangeMap(t.Context(), revocation), "does not exist")
+	})
+}

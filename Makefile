@@ -3,7 +3,7 @@ export AWS_EC2_METADATA_DISABLED := true
 INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
-RELEASE_COMMIT ?= b35770d
+RELEASE_COMMIT ?= b42705b
 
 .PHONY: bench release build test test-upgrade lint generate
 
@@ -33,7 +33,7 @@ test:
 test-upgrade: bin/tyto-$(RELEASE_COMMIT)
 	go test -count 1 -run 'TestRollingUpgrade|TestDowngrade' ./test/cluster -release-binary $(CURDIR)/$<
 
-# The executable of a commit, such as bin/tyto-b35770d. It is built outside the repository.
+# The executable of a commit, such as bin/tyto-b42705b. It is built outside the repository.
 bin/tyto-%:
 	set -e; directory=$$(mktemp -d); trap 'rm -rf $$directory' EXIT; \
 		git archive --output $$directory/source.tar $*; \

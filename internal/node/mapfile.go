@@ -20,10 +20,17 @@ const (
 	mapFileName        = "cluster-map"
 	mapDeltaFileName   = "cluster-map.delta"
 	minMapSaveInterval = 250 * time.Millisecond
-	// upgradedFormatVersion replaces topology.MapFormatVersion in a saved base whose nodes all have protocol version 2.
-	// A build of protocol version 1 then refuses the disk, whose delta and journal commands it would misread.
-	upgradedFormatVersion = 2
 )
+
+// getSavedFormatVersion replaces topology.MapFormatVersion in a saved base. It is the protocol version that all
+// nodes have, so an older build refuses the disk, whose delta and journal commands it would misread.
+func getSavedFormatVersion(clusterMap *topology.Map) uint32 {
+	version := uint32(topology.MapFormatVersion)
+	for version < topology.ProtocolVersion && clusterMap.HasProtocolVersion(version+1) {
+		version++
+	}
+	return version
+}
 
 // loadMap returns the newest map on any disk, or nil.
 func (n *Node) loadMap() (*topology.Map, error) {
@@ -34,9 +41,9 @@ func (n *Node) loadMap() (*topology.Map, error) {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			n.logger.Warn("ignoring a damaged copy of the cluster map", "disk", source.Path(), "error", err)
-		case stored.FormatVersion != topology.MapFormatVersion && stored.FormatVersion != upgradedFormatVersion:
-			return nil, fmt.Errorf("the cluster map on disk %s has format version %d: this build supports versions %d and %d",
-				source.Path(), stored.FormatVersion, topology.MapFormatVersion, upgradedFormatVersion)
+		case stored.FormatVersion < topology.MapFormatVersion || stored.FormatVersion > topology.ProtocolVersion:
+			return nil, fmt.Errorf("the cluster map on disk %s has format version %d: this build supports versions %d to %d",
+				source.Path(), stored.FormatVersion, topology.MapFormatVersion, topology.ProtocolVersion)
 		default:
 			stored.FormatVersion = topology.MapFormatVersion
 			if stored = applySavedDelta(source, stored); stored.Version > newest.GetVersion() {
@@ -81,9 +88,9 @@ func (n *Node) saveMapFile(target *nodeDisk, name string, message fileMessage) (
 }
 
 func (n *Node) saveMap(target *nodeDisk, clusterMap *topology.Map) (isSaved bool) {
-	if clusterMap.HasProtocolVersion(2) && !failpoint.IsEnabled("keep-map-format-after-upgrade") {
+	if !failpoint.IsEnabled("keep-map-format-after-upgrade") {
 		clusterMap = clusterMap.CloneSharingShards()
-		clusterMap.FormatVersion = upgradedFormatVersion
+		clusterMap.FormatVersion = getSavedFormatVersion(clusterMap)
 	}
 	return n.saveMapFile(target, mapFileName, clusterMap)
 }
@@ -97,9 +104,9 @@ type mapCopy struct {
 }
 
 // updateMapCopy writes a new base once the deltas have cost as much as one. A build of protocol version 1
-// reads only the base, so every map up to the one that completes the upgrade is a base.
+// reads only the base, so every map is a base while a node has that version. So is a map that completes an upgrade.
 func (n *Node) updateMapCopy(target *nodeDisk, saved mapCopy, next *topology.Map) mapCopy {
-	if saved.base != nil && saved.base.HasProtocolVersion(2) && next.HasProtocolVersion(2) {
+	if saved.base != nil && next.HasProtocolVersion(2) && getSavedFormatVersion(saved.base) == getSavedFormatVersion(next) {
 		delta := topology.ComputeDelta(saved.base, next)
 		if saved.deltaBytes += max(delta.SizeVT(), disk.Alignment); saved.deltaBytes < next.SizeVT() {
 			n.saveMapFile(target, mapDeltaFileName, delta)

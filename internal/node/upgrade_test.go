@@ -13,10 +13,10 @@ func TestSavedMapChangesItsFormatWhenTheUpgradeCompletes(t *testing.T) {
 	target := &nodeDisk{Disk: disk.NewMemory()}
 	n := &Node{disks: []*nodeDisk{target}}
 	var saved mapCopy
-	for index, version := range []uint32{1, 1, 2, 2} {
+	for index, version := range []uint32{1, 1, 2, 2, 3, 3} {
 		expected := &topology.Map{
 			FormatVersion: topology.MapFormatVersion, Version: uint64(index + 1),
-			Nodes:  []*topology.Node{{Id: 1, ProtocolVersion: 2}, {Id: 2, ProtocolVersion: version}},
+			Nodes:  []*topology.Node{{Id: 1, ProtocolVersion: 3}, {Id: 2, ProtocolVersion: version}},
 			Shards: []*topology.Shard{{Id: 1, EndKey: make([]byte, 100*disk.Alignment)}}, // Large enough for deltas.
 		}
 		saved = n.updateMapCopy(target, saved, expected)

@@ -27,7 +27,7 @@ const (
 	MapFormatVersion = 1
 	// ProtocolVersion increases when a release adds a journal command or a message that older builds would handle
 	// differently. It is sent only if Map.HasProtocolVersion.
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 
 	storeNonceBits = 40
 )

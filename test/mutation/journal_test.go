@@ -7,24 +7,24 @@ import "testing"
 // I3
 func TestRecoveryRules(t *testing.T) {
 	checkMutants(t, []mutant{
-		{failpoint: "poll-without-waiting", directory: "internal/journal"},
-		{failpoint: "answer-during-recovery", directory: "internal/journal"},
-		{failpoint: "recover-with-four-reports", directory: "internal/journal"},
-		{failpoint: "vote-below-floor", directory: "internal/journal"},
-		{failpoint: "campaign-below-floor", directory: "internal/journal"},
-		{failpoint: "commit-unverified-entries", directory: "internal/journal"},
-		{failpoint: "count-old-vote", directory: "internal/journal"},
-		{failpoint: "count-old-acknowledgment", directory: "internal/journal"},
+		{failpoint: "poll-without-waiting", directory: "internal/journal", run: "TestI3ReplicaWaitsBeforePolling"},
+		{failpoint: "answer-during-recovery", directory: "internal/journal", run: "TestI3ReplicaIsPassiveUntilFiveVotersReport"},
+		{failpoint: "recover-with-four-reports", directory: "internal/journal", run: "TestI3ReplicaIsPassiveUntilFiveVotersReport"},
+		{failpoint: "vote-below-floor", directory: "internal/journal", run: "TestI3ReplicaVotesOnlyFromTheFifthLowestReportUpwards"},
+		{failpoint: "campaign-below-floor", directory: "internal/journal", run: "TestI3ReplicaVotesOnlyFromTheFifthLowestReportUpwards"},
+		{failpoint: "commit-unverified-entries", directory: "internal/journal", run: "TestI3HeartbeatDoesNotCommitAnUnverifiedSuffix"},
+		{failpoint: "count-old-vote", directory: "internal/journal", run: "TestI3CandidateCountsNoOldVote"},
+		{failpoint: "count-old-acknowledgment", directory: "internal/journal", run: "TestI3LeaderCountsNoOldAcknowledgment"},
 	})
 }
 
 // I4
 func TestLeaderLeaseRules(t *testing.T) {
 	checkMutants(t, []mutant{
-		{failpoint: "serve-during-earlier-lease", directory: "internal/journal"},
-		{failpoint: "serve-before-first-entry", directory: "internal/journal"},
-		{failpoint: "ignore-voter-contact", directory: "internal/journal"},
-		{failpoint: "read-after-leader-lease", directory: "internal/journal"},
+		{failpoint: "serve-during-earlier-lease", directory: "internal/journal", run: "TestI4LeaderWaitsForEarlierLeases"},
+		{failpoint: "serve-before-first-entry", directory: "internal/journal", run: "TestI4LeaderFirstAppliesAnEntryOfItsTerm"},
+		{failpoint: "ignore-voter-contact", directory: "internal/journal", run: "TestI4LeaderWaitsForEarlierLeases"},
+		{failpoint: "read-after-leader-lease", directory: "internal/journal", run: "TestLeaseCountsFromTheSendingOfTheHeartbeat"},
 	})
 }
 

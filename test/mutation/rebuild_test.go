@@ -14,6 +14,6 @@ func TestRebuildRules(t *testing.T) {
 		{failpoint: "rollback-forgets-fence", directory: "internal/journal", run: "TestOldMembershipStaysFenced"},
 		{failpoint: "stop-for-outdated-rebuild", directory: "internal/journal", run: "RemovedTheFences"},
 		{failpoint: "resumption-waits-for-upgrade", directory: "internal/journal", run: "OfTheReleaseHaveReturned"},
-		{failpoint: "keep-rebuilt-absorbed-shard", directory: "internal/journal", run: "AbsorbedDuringItsRebuild"},
+		{failpoint: "keep-rebuilt-absorbed-shard", directory: "internal/journal", run: "AbsorbedShardWithARaisedGeneration"},
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"io"
 	"log"
 	"log/slog"
-	"math/rand/v2"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -87,7 +86,7 @@ type group struct {
 func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	g := &group{
 		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
-		state: state, log: log, leaseNonce: rand.Int64() | 1,
+		state: state, log: log, leaseNonce: newLeaseNonce(),
 		recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
 		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,8 @@ type readLease struct {
 	// awaitedIndex is the highest index for which a read has waited. The store's mutex guards it.
 	awaitedIndex uint64
 }
+
+func newLeaseNonce() int64 { return rand.Int64() | 1 }
 
 func (g *group) getReadLease() *readLease {
 	if g.replica == nil {

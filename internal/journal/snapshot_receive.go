@@ -183,6 +183,8 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 		if isInstallable = snapshot.state.AppliedIndex > previous.AppliedIndex && store.findOverlap(snapshot.state.Shard, g) == nil; isInstallable {
 			g.logDiscardedSuffix(snapshot.state.TermGaps...)
 			g.closeNode()
+			// The sender may have resigned and applied unreleased entries, so no earlier request may yield a read lease (I16).
+			g.leaseNonce = newLeaseNonce()
 		} else {
 			g.incoming = nil
 		}

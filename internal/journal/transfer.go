@@ -129,7 +129,14 @@ func (g *group) countHealthySuccessors() int {
 // unless no voter could take over and the handover is not required.
 func (g *group) startHandover(reason string, isRequired bool) {
 	l, replica := g.leadership, g.replica
-	if l.isHandingOver || replica == nil || !isRequired && len(g.listSuccessors(0)) == 0 {
+	if l.isHandingOver || !isRequired && len(g.listSuccessors(0)) == 0 {
+		return
+	}
+	if replica == nil {
+		// A split or a merge reopens the handle only after a write to the disk.
+		if g.store.isDiskStalled {
+			g.resign(0, reason)
+		}
 		return
 	}
 	l.isHandingOver = true

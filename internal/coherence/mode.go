@@ -7,15 +7,18 @@ import "fmt"
 type Mode uint8
 
 const (
+	// ModeQuorum validates every read with the shard leader, which confirms its
+	// leadership with a quorum. It makes no assumption about clocks.
+	ModeQuorum Mode = iota
 	// ModeLease serves keys that are read often and written rarely under key
-	// leases, and validates all other reads under the leader's lease.
-	ModeLease Mode = iota
+	// leases, and validates all other reads under the leader's lease. It is the
+	// fastest mode, but serves stale versions if clocks run slow or stop in two
+	// zones, as ModeValidate does. Use either only where that cannot happen.
+	// journal/two-stopped-clocks-stale-read.md has the figures.
+	ModeLease
 	// ModeValidate validates every read with the shard leader, which answers
 	// under its leader lease.
 	ModeValidate
-	// ModeQuorum validates every read with the shard leader, which confirms its
-	// leadership with a quorum. It makes no assumption about clocks.
-	ModeQuorum
 )
 
 var modeNames = [...]string{ModeLease: "lease", ModeValidate: "validate", ModeQuorum: "quorum"}

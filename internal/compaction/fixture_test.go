@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/extent/writer"
@@ -100,7 +101,7 @@ func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		splits := metadata.InitialSplitKeys()
 		f := &fixture{t: t, expected: make(map[string][]byte)}
-		f.shards = metadatatest.Start(t, metadatatest.Config{SplitKeys: [][]byte{splits[0], splits[2]}})
+		f.shards = metadatatest.Start(t, metadatatest.Config{SplitKeys: [][]byte{splits[0], splits[2]}, Coherence: coherence.ModeLease})
 		f.extents, f.gateway = extenttest.Start(t), f.shards.AddGateway()
 		f.records = &interceptedMetadata{Client: f.shards.AddGateway().Client, table: f.extents.Table}
 		var err error

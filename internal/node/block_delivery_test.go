@@ -9,11 +9,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
 func TestGatewayGetsTheSelectedBlockWithItsRecord(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+	runWithClusterInMode(t, coherence.ModeLease, func(t *testing.T, cluster *testCluster) {
 		registry, config := prometheus.NewRegistry(), cluster.newConfig("a9")
 		config.Disks, config.JournalDisk, config.Registerer = nil, nil, registry
 		cluster.addNode(config)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -21,10 +22,11 @@ import (
 
 // testCluster is a set of nodes in memory, under virtual time.
 type testCluster struct {
-	t       *testing.T
-	network *rpc.MemoryNetwork
-	configs map[string]Config
-	nodes   map[string]*Node
+	coherence coherence.Mode
+	t         *testing.T
+	network   *rpc.MemoryNetwork
+	configs   map[string]Config
+	nodes     map[string]*Node
 }
 
 var nineNodes = strings.Fields("a1 a2 a3 b1 b2 b3 c1 c2 c3")
@@ -46,8 +48,13 @@ func runWithNetwork(t *testing.T, test func(*testing.T, *testCluster)) {
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *testCluster)) {
+	runWithClusterInMode(t, coherence.ModeQuorum, test)
+}
+
+func runWithClusterInMode(t *testing.T, mode coherence.Mode, test func(*testing.T, *testCluster)) {
 	t.Parallel()
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		cluster.coherence = mode
 		for _, name := range nineNodes {
 			cluster.startNode(cluster.newConfig(name))
 		}
@@ -65,7 +72,7 @@ func (c *testCluster) getObjects(name string) *object.Service {
 func (c *testCluster) newConfig(name string) Config {
 	return Config{
 		Name: name, Zone: name[:1], ListenAddress: name, Join: []string{"a1", "b1", "c1"}, Token: "token",
-		Disks: []*disk.Disk{disk.NewMemory(), disk.NewMemory()}, JournalDisk: disk.NewMemory(), CacheBytes: 8 << 20,
+		Disks: []*disk.Disk{disk.NewMemory(), disk.NewMemory()}, JournalDisk: disk.NewMemory(), CacheBytes: 8 << 20, Coherence: c.coherence,
 	}
 }
 

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/coherence"
 )
 
 func TestGatewayThatResumesWithAStoppedClockServesTheNewVersion(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+	runWithClusterInMode(t, coherence.ModeLease, func(t *testing.T, cluster *testCluster) {
 		cluster.addGateway("g1")
 		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
 		require.NoError(t, cluster.putObject("a1", "bucket", "manifest", "version 1"))

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/blockcache"
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/extent/store"
@@ -46,6 +47,7 @@ func runInCluster(t *testing.T, test func(*fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{T: t}
 		f.cluster = metadatatest.Start(t, metadatatest.Config{
+			Coherence:       coherence.ModeLease,
 			SplitKeys:       metadata.InitialSplitKeys()[:1],
 			ConfigureClient: func(config *metadataclient.Config) { config.TrustsClocks = f.trustsClocks },
 		})

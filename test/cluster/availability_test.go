@@ -15,8 +15,17 @@ import (
 	"github.com/tyto-store/tyto/test/clustertest"
 )
 
+func runInDefaultAndLeaseMode(t *testing.T, test func(*testing.T, *clustertest.Cluster)) {
+	for name, arguments := range map[string][]string{"default": nil, "lease": {"--coherence", "lease"}} {
+		t.Run(name, func(t *testing.T) { test(t, clustertest.Start(t, devcluster.Config{ServerArguments: arguments})) })
+	}
+}
+
 func TestHistoryIsLinearizableThroughFailovers(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Config{})
+	runInDefaultAndLeaseMode(t, testFailovers)
+}
+
+func testFailovers(t *testing.T, cluster *clustertest.Cluster) {
 	load := cluster.StartLoad(workload.Config{})
 	allNodes := cluster.GetNodes(devcluster.AllNodes)
 
@@ -49,13 +58,14 @@ func TestHistoryIsLinearizableThroughFailovers(t *testing.T) {
 	load.Verify()
 }
 
-func TestRequestsFailWithoutMajority(t *testing.T) {
+func TestRequestsFailWithoutMajority(t *testing.T) { runInDefaultAndLeaseMode(t, testMajorityLoss) }
+
+func testMajorityLoss(t *testing.T, cluster *clustertest.Cluster) {
 	const (
 		errorDeadline = 5 * time.Second
 		// leaseLimit exceeds every lease. Until its lease ends, a node may still answer reads.
 		leaseLimit = 2 * time.Second
 	)
-	cluster := clustertest.Start(t, devcluster.Config{})
 	load := cluster.StartLoad(workload.Config{Mix: "4:2:2", Connections: 180})
 	survivors := cluster.GetNodes(cluster.GetNodes(cluster.GetObjectLeaders()...)[0].Zone)
 	var lostNodes []string

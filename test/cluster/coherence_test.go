@@ -15,7 +15,7 @@ import (
 )
 
 func TestPausedOrIsolatedGatewayNeverServesItsLeasedVersion(t *testing.T) {
-	cluster := clustertest.Start(t, devcluster.Config{})
+	cluster := clustertest.Start(t, devcluster.Config{ServerArguments: []string{"--coherence", "lease"}})
 	gateway, err := cluster.AddNode(t.Context(), "b", 0)
 	require.NoError(t, err)
 	session := &sdkSession{t, newDefaultSDKClient(t, cluster, "a1"), cluster.NewS3Client(gateway.Name), aws.String("lake")}

@@ -22,6 +22,7 @@ func TestCoherenceRules(t *testing.T) {
 func TestStoppedClockRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "trust-local-clock", directory: "internal/metadata/client", run: "StoppedClock"},
+		{failpoint: "accept-lease-in-quorum-mode", directory: "internal/metadata/client", run: "ClocksStopInTwoZones"},
 		{failpoint: "trust-leader-clock", directory: "internal/metadata/client", run: "StoppedClock"},
 		{failpoint: "session-outlasts-verified-lease", directory: "internal/metadata/client", run: "StoppedClock"},
 		{failpoint: "witness-in-own-zone", directory: "internal/witness"},

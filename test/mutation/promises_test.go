@@ -37,6 +37,6 @@ func TestPromiseChecks(t *testing.T) {
 func newPromiseMutant(failpoint, expected string, flags ...string) mutant {
 	return mutant{
 		failpoint: failpoint, directory: "test/promises", run: "TestPromises", expected: expected,
-		flags: append([]string{"-test.timeout=30m", "-duration=3m", "-rate=600"}, flags...),
+		flags: append([]string{"-test.timeout=30m", "-duration=3m", "-rate=600", "-server-flags=--coherence lease"}, flags...),
 	}
 }

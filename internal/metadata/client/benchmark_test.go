@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
@@ -28,6 +29,7 @@ type benchmarkCluster struct {
 
 func startBenchmarkCluster(b *testing.B) *benchmarkCluster {
 	cluster := metadatatest.Start(b, metadatatest.Config{
+		Coherence:      coherence.ModeLease,
 		SplitKeys:      metadata.InitialSplitKeys()[:1],
 		ConfigureStore: func(_ *journaltest.Node, config *journal.Config) { config.CacheBytes, config.MemtableBytes = 0, 0 },
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
@@ -41,7 +42,7 @@ func runInCluster(t *testing.T, splitKeys []string, test func(f *fixture)) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		f := &fixture{Cluster: metadatatest.Start(t, metadatatest.Config{SplitKeys: splits}), t: t, ctx: ctx}
+		f := &fixture{Cluster: metadatatest.Start(t, metadatatest.Config{SplitKeys: splits, Coherence: coherence.ModeLease}), t: t, ctx: ctx}
 		f.client, f.other = f.AddGateway().Client, f.AddGateway().Client
 		var err error
 		f.bucket, err = f.client.CreateBucketWithID(ctx, bucketName, bucketID)

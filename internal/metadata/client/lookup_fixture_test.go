@@ -39,15 +39,16 @@ type lookupFixture struct {
 	bucket         *metadata.Bucket
 	registries     []*prometheus.Registry
 	blocks         *blockcache.Cache
-	// trustsClocks applies to the gateways that are added later.
+	// trustsClocks and gatewayMode apply to the gateways that are added later.
 	trustsClocks bool
+	gatewayMode  coherence.Mode
 	// visibleVersion is the newest version that was acknowledged or read.
 	visibleVersion atomic.Int64
 }
 
 func runWithManifest(t *testing.T, mode coherence.Mode, test func(f *lookupFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &lookupFixture{t: t, blocks: blockcache.New(1 << 20)}
+		f := &lookupFixture{t: t, blocks: blockcache.New(1 << 20), gatewayMode: mode}
 		addRegistry := func() prometheus.Registerer {
 			f.registries = append(f.registries, prometheus.NewRegistry())
 			return f.registries[len(f.registries)-1]
@@ -58,6 +59,7 @@ func runWithManifest(t *testing.T, mode coherence.Mode, test func(f *lookupFixtu
 			ConfigureServer: func(_ *journaltest.Node, config *metadataserver.Config) { config.Registerer = addRegistry() },
 			ConfigureClient: func(config *metadataclient.Config) {
 				config.Registerer, config.BlockCache, config.TrustsClocks = addRegistry(), f.blocks, f.trustsClocks
+				config.Coherence = f.gatewayMode
 			},
 		})
 		f.Network.SetDefaultConditions(rpc.Conditions{Delay: oneWayDelay})

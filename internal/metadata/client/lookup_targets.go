@@ -61,7 +61,7 @@ func (t *readTargets) getLaneLocked(node topology.NodeID) *lookupLane {
 
 // observeRoster takes the roster in a reply.
 func (t *readTargets) observeRoster(nodes []topology.NodeID) {
-	if slices.Equal(nodes, t.roster.Load().nodes) {
+	if t.client.leases.refusesLeases || slices.Equal(nodes, t.roster.Load().nodes) {
 		return
 	}
 	t.mutex.Lock()

@@ -259,6 +259,26 @@ func TestLookupMessagesPerOverwriteDoNotGrowWithReaders(t *testing.T) {
 	require.InDelta(t, actual, countRequests(5_000), 2*gatewayCount)
 }
 
+func TestQuorumReadsOfAHotKeyDoNotGrowWithReaders(t *testing.T) {
+	const gatewayCount, duration = 3, 200 * time.Millisecond
+	for _, readerCount := range []int{500, 5_000} {
+		runWithManifest(t, coherence.ModeQuorum, func(f *lookupFixture) {
+			var reads []func()
+			for range gatewayCount {
+				gateway := f.AddGateway()
+				reads = append(reads, func() { assert.NoError(f.t, f.read(gateway)) })
+			}
+			f.runLoops(0, func() { f.overwrite() })
+			f.runLoops(100*time.Millisecond, slices.Repeat(reads, readerCount/gatewayCount)...)
+			time.Sleep(duration)
+			before := f.getCount("requests")
+			time.Sleep(duration)
+			require.InEpsilon(f.t, gatewayCount*int(duration/coherence.HotKeyInterval), f.getCount("requests")-before, 0.1, "%d readers", readerCount)
+			require.Zero(f.t, f.getCount("invalidations"))
+		})
+	}
+}
+
 func TestLookupsOfSeveralGatewaysShareOneStorageReadPerVersion(t *testing.T) {
 	runWithManifest(t, coherence.ModeLease, func(f *lookupFixture) {
 		for versionCount := 1; versionCount <= 3; versionCount++ {

@@ -27,6 +27,8 @@ type leaseVerifier struct {
 	// clock is the source of every Instant in this file.
 	clock        *witness.Clock
 	trustsClocks bool
+	// refusesLeases makes every read ask for a quorum, whatever the mode of the shard's leader.
+	refusesLeases bool
 	// peers maps a topology.NodeID to its *witness.Peer.
 	peers   sync.Map
 	upgrade atomic.Pointer[upgradeState]
@@ -47,7 +49,8 @@ type arrival struct {
 func newLeaseVerifier(config Config) *leaseVerifier {
 	return &leaseVerifier{
 		view: config.View, trustsClocks: config.TrustsClocks || failpoint.IsEnabled("trust-local-clock"),
-		clock: witness.NewClock(witness.Config{Transport: config.Transport, View: config.View, Local: config.Clock, Registerer: config.Registerer}),
+		refusesLeases: config.Coherence == coherence.ModeQuorum && !failpoint.IsEnabled("accept-lease-in-quorum-mode"),
+		clock:         witness.NewClock(witness.Config{Transport: config.Transport, View: config.View, Local: config.Clock, Registerer: config.Registerer}),
 	}
 }
 
@@ -57,7 +60,7 @@ func (v *leaseVerifier) isEnabled() bool {
 		state = &upgradeState{snapshot, witness.AwaitsUpgrade(snapshot, v.view.SelfID())}
 		v.upgrade.Store(state)
 	}
-	return !v.trustsClocks && !state.isAwaited
+	return !v.refusesLeases && !v.trustsClocks && !state.isAwaited
 }
 
 func (v *leaseVerifier) getPeer(node topology.NodeID) *witness.Peer {
@@ -73,9 +76,9 @@ func (v *leaseVerifier) isInOtherZone(id topology.NodeID) bool {
 	return node != nil && node.Zone != v.view.Self().GetZone()
 }
 
-// needsQuorum reports whether a lease of node could probably not be verified.
+// needsQuorum reports whether a lease of node is refused, or could probably not be verified.
 func (v *leaseVerifier) needsQuorum(node topology.NodeID, sendTime clock.Instant) bool {
-	return v.isEnabled() && !v.getPeer(node).IsKnown(sendTime)
+	return v.refusesLeases || v.isEnabled() && !v.getPeer(node).IsKnown(sendTime)
 }
 
 // convertProof takes the proof in the reply to a request that was sent at sendTime. The previous release sends none.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -97,6 +98,40 @@ func TestLeaderWithAStoppedClockGivesNoStaleAnswer(t *testing.T) {
 					})
 				})
 			}
+		}
+	}
+}
+
+func TestDefaultModeGivesNoStaleAnswerWhenClocksStopInTwoZones(t *testing.T) {
+	var defaultMode coherence.Mode
+	// Nodes in lease mode stand for those of the previous release during an upgrade.
+	for _, nodeMode := range []coherence.Mode{defaultMode, coherence.ModeLease} {
+		// One of these leaders is the reader's witness.
+		for _, leaderName := range []string{"b1", "b2", "b3"} {
+			t.Run(fmt.Sprint(nodeMode, " ", leaderName), func(t *testing.T) {
+				runWithManifest(t, nodeMode, func(f *lookupFixture) {
+					f.gatewayMode = defaultMode
+					f.reader = f.AddGateway()
+					clocks := map[string]*clock.Simulated{leaderName: f.moveLeader(leaderName).Clock, f.reader.Name: f.reader.Clock}
+					// This load gives a leader in lease mode a roster, whose members in the reader's zone stop too.
+					stop := f.runLoops(time.Millisecond, func() { assert.NoError(f.t, f.read(f.reader)) })
+					time.Sleep(2 * time.Second)
+					stop()
+					for _, node := range f.Nodes {
+						if node.Name[0] == 'a' {
+							clocks[node.Name] = node.Clock
+						}
+					}
+					f.stopClocks(clocks)
+					require.ErrorIs(f.t, f.read(f.reader), metadata.ErrUnavailable)
+					ctx, cancel := context.WithTimeout(f.t.Context(), requestTimeout)
+					defer cancel()
+					_, err := f.reader.ListObjects(ctx, bucketName, metadata.ListQuery{Limit: 1})
+					require.ErrorIs(f.t, err, metadata.ErrUnavailable)
+					f.Network.Heal()
+					require.NoError(f.t, f.read(f.reader))
+				})
+			})
 		}
 	}
 }

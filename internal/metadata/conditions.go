@@ -7,8 +7,13 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
+// RecordConditionVersion is the protocol version from which Conditions may have a write_id.
+const RecordConditionVersion = 3
+
 // IsEmpty reports whether the conditions hold for every version.
-func (c *Conditions) IsEmpty() bool { return len(c.GetIfMatch()) == 0 && len(c.GetIfNoneMatch()) == 0 }
+func (c *Conditions) IsEmpty() bool {
+	return len(c.GetIfMatch()) == 0 && len(c.GetIfNoneMatch()) == 0 && len(c.GetWriteId()) == 0
+}
 
 // Evaluate decides the conditions for current, which is nil if the key is absent.
 func (c *Conditions) Evaluate(current *Object) Status {
@@ -16,6 +21,8 @@ func (c *Conditions) Evaluate(current *Object) Status {
 		return tag.Any || (tag.PartCount == current.PartCount && bytes.Equal(tag.Md5, current.Md5))
 	}
 	switch hasIfMatch := len(c.IfMatch) > 0; {
+	case len(c.WriteId) > 0 && (!bytes.Equal(c.WriteId, current.GetWriteId()) || c.Revision != current.GetRevision()):
+		return Status_STATUS_OBJECT_REPLACED
 	case current == nil && hasIfMatch:
 		return Status_STATUS_NO_SUCH_KEY
 	case current == nil:

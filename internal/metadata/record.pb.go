@@ -512,9 +512,13 @@ func (x *ETag) GetPartCount() uint32 {
 
 // Conditions are decided in journal order. An empty list is no condition.
 type Conditions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IfMatch       []*ETag                `protobuf:"bytes,1,rep,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	IfNoneMatch   []*ETag                `protobuf:"bytes,2,rep,name=if_none_match,json=ifNoneMatch,proto3" json:"if_none_match,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IfMatch     []*ETag                `protobuf:"bytes,1,rep,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfNoneMatch []*ETag                `protobuf:"bytes,2,rep,name=if_none_match,json=ifNoneMatch,proto3" json:"if_none_match,omitempty"`
+	// If write_id is set, the current record must have it and revision. Older replicas ignore both
+	// fields, so they need protocol version 3.
+	WriteId       []byte `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Revision      uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +565,20 @@ func (x *Conditions) GetIfNoneMatch() []*ETag {
 		return x.IfNoneMatch
 	}
 	return nil
+}
+
+func (x *Conditions) GetWriteId() []byte {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+func (x *Conditions) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 var File_internal_metadata_record_proto protoreflect.FileDescriptor
@@ -612,11 +630,13 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\x03 \x01(\rR\tpartCount\"u\n" +
+	"part_count\x18\x03 \x01(\rR\tpartCount\"\xac\x01\n" +
 	"\n" +
 	"Conditions\x12.\n" +
 	"\bif_match\x18\x01 \x03(\v2\x13.tyto.metadata.ETagR\aifMatch\x127\n" +
-	"\rif_none_match\x18\x02 \x03(\v2\x13.tyto.metadata.ETagR\vifNoneMatchB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\rif_none_match\x18\x02 \x03(\v2\x13.tyto.metadata.ETagR\vifNoneMatch\x12\x19\n" +
+	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\rR\brevisionB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_record_proto_rawDescOnce sync.Once

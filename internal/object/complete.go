@@ -20,7 +20,7 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	for attempt := 1; ; attempt++ {
+	for {
 		page, err := s.metadata.ListParts(ctx, input.Bucket, input.Key, id, 0, MaxPartCount)
 		if err != nil {
 			return WriteOutput{}, translateError(err)
@@ -46,7 +46,7 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 		}
 		// A concurrent request replaced a part or ended the upload; the next listing tells which.
 		hasRaced := errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrNoSuchUpload)
-		if !hasRaced || attempt == maxAttempts {
+		if !hasRaced || !hasTimeForRetry(ctx) {
 			return WriteOutput{}, translateError(err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -16,14 +17,47 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (WriteOutput,
 	if err := validateObject(input.Key, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
-	if input.Source.Bucket == input.Bucket && input.Source.Key == input.Key && input.ChecksumAlgorithm == ChecksumNone {
+	switch {
+	case !input.isSelfCopy():
+		return s.copyCurrentVersion(ctx, &input)
+	case input.ChecksumAlgorithm == ChecksumNone:
 		return s.replaceAttributes(ctx, &input)
 	}
+	return s.rewriteObject(ctx, &input)
+}
+
+func (c *CopyInput) isSelfCopy() bool { return c.Source.Bucket == c.Bucket && c.Source.Key == c.Key }
+
+// rewriteObject copies an object onto itself, and starts again if the record changes before the commit.
+func (s *Service) rewriteObject(ctx context.Context, input *CopyInput) (WriteOutput, error) {
+	if !s.metadata.SupportsRecordConditions() {
+		return WriteOutput{}, ErrUnavailable.withMessage("A copy of an object to itself with a checksum algorithm needs protocol version %d on every node; finish the upgrade.",
+			metadata.RecordConditionVersion)
+	}
+	if input.Source.OnTransferStart != nil {
+		input.Source.OnTransferStart = sync.OnceFunc(input.Source.OnTransferStart)
+	}
+	// Each attempt has its own deadlines. This one only ends the retries.
+	retryContext, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	for attempt := 1; ; attempt++ {
+		output, err := s.copyCurrentVersion(ctx, input)
+		if !errors.Is(err, metadata.ErrObjectReplaced) || attempt >= maxAttempts && !hasTimeForRetry(retryContext) {
+			return output, translateWriteRace(err)
+		}
+	}
+}
+
+func (s *Service) copyCurrentVersion(ctx context.Context, input *CopyInput) (WriteOutput, error) {
 	source, err := s.openCopySource(ctx, input.Source, Range{})
 	if err != nil {
 		return WriteOutput{}, err
 	}
 	target := &destination{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions(), onTransferStart: input.Source.OnTransferStart}
+	if input.isSelfCopy() {
+		target.conditions = cmp.Or(target.conditions, &metadata.Conditions{})
+		target.conditions.WriteId, target.conditions.Revision = source.record.WriteId, source.record.Revision
+	}
 	target.readsStoredTime = true
 	target.headers, target.tags = input.selectAttributes(&source.Info)
 	return s.copyBytes(ctx, &source, cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm), target)
@@ -60,7 +94,7 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (outp
 		output.ModificationTime = toTime(s.readStoredTime(ctx, input.Bucket, input.Key, update))
 		return nil
 	})
-	return output, err
+	return output, translateWriteRace(err)
 }
 
 // readStoredTime returns the time that the shard gave to a committed record. If the record is no longer

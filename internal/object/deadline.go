@@ -15,6 +15,9 @@ const (
 	stepTimeout = 4500 * time.Millisecond
 	// deadlineGranularity is how long requests keep joining one shared deadline.
 	deadlineGranularity = 100 * time.Millisecond
+	// minRetryTime is the time that must remain for another attempt after a lost race, so that the
+	// request ends with a definite error and not with a commit whose outcome is unknown.
+	minRetryTime = 1500 * time.Millisecond
 )
 
 // deadlines hands out contexts that expire after about stepTimeout. Requests that cannot be canceled
@@ -48,6 +51,12 @@ func (d *deadlines) limit(parent context.Context) (context.Context, context.Canc
 		return next.ctx, func() {}
 	}
 	return next.ctx, next.cancel
+}
+
+// hasTimeForRetry expects a context from deadlines.limit.
+func hasTimeForRetry(ctx context.Context) bool {
+	deadline, _ := ctx.Deadline()
+	return time.Until(deadline) > minRetryTime
 }
 
 // stallTimer cancels a transfer that waits for the cluster for stepTimeout at a stretch. It is paused

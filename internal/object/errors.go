@@ -71,6 +71,7 @@ var (
 	ErrBucketExists       = &Error{Code: "BucketAlreadyOwnedByYou", Message: "The bucket already exists."}
 	ErrBucketNotEmpty     = &Error{Code: "BucketNotEmpty", Message: "The bucket is not empty."}
 	ErrPreconditionFailed = &Error{Code: "PreconditionFailed", Message: "A precondition of the request does not hold."}
+	ErrConflict           = &Error{Code: "ConditionalRequestConflict", Message: "Concurrent requests kept changing the key; retry the request."}
 	ErrInvalidRange       = &Error{Code: "InvalidRange", Message: "The range starts beyond the end of the object."}
 	ErrInvalidBucketName  = &Error{Code: "InvalidBucketName", Message: "The bucket name is not valid."}
 	ErrKeyTooLong         = &Error{Code: "KeyTooLongError", Message: "The key is longer than 1024 bytes."}

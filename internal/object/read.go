@@ -108,20 +108,23 @@ func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, by
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	for attempt := 1; ; attempt++ {
+	for {
 		record, err := s.metadata.GetObjectForRange(ctx, bucket, key, byteRange)
 		if err == nil {
 			err = read(ctx, record)
 		}
-		if !errors.Is(err, metadata.ErrObjectReplaced) || attempt == maxAttempts {
+		if !errors.Is(err, metadata.ErrObjectReplaced) {
 			return translateError(err)
+		}
+		if !hasTimeForRetry(ctx) {
+			return ErrOverloaded.withMessage("The object was replaced during each attempt to read it; retry the request.").withCause(err)
 		}
 	}
 }
 
 // selectBytes applies the conditions, and then the range or the part number, to record.
 func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *metadata.Object, output *GetOutput) error {
-	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size)}
+	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record}
 	if failpoint.IsEnabled("omit-last-byte") {
 		output.Length = max(0, output.Length-1)
 	}

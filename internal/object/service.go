@@ -67,6 +67,7 @@ var clientErrors = []struct {
 	{metadata.ErrNoSuchUpload, ErrNoSuchUpload},
 	{metadata.ErrBucketExists, ErrBucketExists},
 	{metadata.ErrBucketNotEmpty, ErrBucketNotEmpty},
+	{metadata.ErrPartChanged, ErrConflict},
 }
 
 // translateError converts an error of the metadata or extent layer to an *Error, and nil to nil.
@@ -86,6 +87,14 @@ func translateError(err error) error {
 		}
 	}
 	return toStorageFailure(err)
+}
+
+// translateWriteRace returns ErrConflict if a write failed because the version that it read was replaced.
+func translateWriteRace(err error) error {
+	if errors.Is(err, metadata.ErrObjectReplaced) {
+		return ErrConflict
+	}
+	return err
 }
 
 // toStorageFailure returns a server-side *Error, whatever err wraps.

@@ -3,6 +3,8 @@ package object
 import (
 	"io"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/metadata"
 )
 
 // The limits of S3.
@@ -92,6 +94,9 @@ type GetOutput struct {
 	Data []byte
 	// Body, if not nil, yields the whole body and must be closed. Its first bytes are already verified.
 	Body Body
+
+	// record is the version that was read. It must not be modified.
+	record *metadata.Object
 }
 
 // Body streams the verified bytes of one version. After an error, the caller must abort the response.

@@ -28,6 +28,11 @@ func (c *Client) getGatewayTime(unixMilliseconds int64) int64 {
 	return unixMilliseconds
 }
 
+// SupportsRecordConditions reports whether every replica evaluates Conditions.write_id.
+func (c *Client) SupportsRecordConditions() bool {
+	return c.view.Snapshot().HasProtocolVersion(metadata.RecordConditionVersion)
+}
+
 func (c *Client) newDeleteCommand(conditions *metadata.Conditions) *metadata.Command {
 	return &metadata.Command{Operation: metadata.Operation_OPERATION_DELETE_OBJECT, Conditions: conditions, GatewayTime: c.getGatewayTime(c.clock.Wall().UnixMilli())}
 }

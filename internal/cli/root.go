@@ -23,8 +23,12 @@ const exitCodeRefused = 78
 func Run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "tyto:", err)
+	command, err := newRootCommand().ExecuteContextC(ctx)
+	if queue, isQueue := command.ErrOrStderr().(*logQueue); isQueue {
+		defer queue.flush()
+	}
+	if err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "tyto:", err)
 		if _, isRefusal := errors.AsType[*control.RefusalError](err); isRefusal {
 			return exitCodeRefused
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -60,7 +61,11 @@ func newServerCommand() *cobra.Command {
 		Example: "  tyto server --zone a --disk /mnt/d0 --disk /mnt/d1 --journal-disk /mnt/ssd \\\n    --token-file /etc/tyto/token --join host1:9300,host4:9300,host7:9300",
 		Args:    cobra.NoArgs,
 		PreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command.Flags()) },
-		RunE:    func(command *cobra.Command, _ []string) error { return options.runServer(command.Context()) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			log := &logQueue{output: command.ErrOrStderr()}
+			command.SetErr(log)
+			return options.runServer(command.Context(), log)
+		},
 	}
 	flags, config := command.Flags(), &options.config
 	flags.String(configFlag, "", "YAML file whose keys are the names of these flags")
@@ -138,10 +143,13 @@ func (o *serverOptions) completeConfig() (err error) {
 	if config.CacheBytes = int64(cacheBytes); err != nil || config.CacheBytes < minCacheBytes {
 		return fmt.Errorf("--cache-size=%q: expected a size of at least %s", o.cacheSize, humanize.IBytes(minCacheBytes))
 	}
-	// The Go runtime has already raised the soft limit to the hard limit.
 	var openFiles syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
 		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	// The Go runtime has raised the soft limit to one below the hard limit. macOS can refuse more.
+	if raised := (syscall.Rlimit{Cur: openFiles.Max, Max: openFiles.Max}); syscall.Setrlimit(syscall.RLIMIT_NOFILE, &raised) == nil {
+		openFiles = raised
 	}
 	if config.Descriptors, err = descriptors.NewBudget(openFiles.Cur, len(o.diskPaths)); err != nil {
 		return err
@@ -183,7 +191,9 @@ func (o *serverOptions) openDisks() (err error) {
 	return nil
 }
 
-func (o *serverOptions) runServer(ctx context.Context) error {
+func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
+	// A log collector that exits, or a hook that expects a reload, would otherwise stop every node at once.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	// The disks hold objects and secret keys.
 	syscall.Umask(0o077)
 	if err := o.completeConfig(); err != nil {
@@ -208,9 +218,13 @@ func (o *serverOptions) runServer(ctx context.Context) error {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	o.config.Registerer, o.config.Gatherer = registry, registry
 	logOptions := &slog.HandlerOptions{Level: o.logLevel}
-	if o.config.Logger = slog.New(slog.NewTextHandler(os.Stderr, logOptions)); o.logAsJSON {
-		o.config.Logger = slog.New(slog.NewJSONHandler(os.Stderr, logOptions))
+	if o.config.Logger = slog.New(slog.NewTextHandler(log, logOptions)); o.logAsJSON {
+		o.config.Logger = slog.New(slog.NewJSONHandler(log, logOptions))
 	}
+	slog.SetDefault(o.config.Logger) // Libraries log through package log.
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tyto_log_dropped_lines_total", Help: "Log lines that were lost because standard error was blocked or closed.",
+	}, func() float64 { return float64(log.droppedLines.Load()) }))
 	setTimerSlack(serverTimerSlack)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 

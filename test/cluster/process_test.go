@@ -1,0 +1,69 @@
+package cluster_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/test/clustertest"
+)
+
+// startLoneServer runs shellPrefix and then a server, and returns once that has dialed its seed, which never answers.
+func startLoneServer(t *testing.T, shellPrefix string, stderr io.Writer) *exec.Cmd {
+	seed, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	t.Cleanup(func() { seed.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	t.Cleanup(cancel)
+	server := exec.CommandContext(ctx, "sh", "-c", shellPrefix+` exec "$0" "$@"`, clustertest.Binary, "server", "--zone", "a",
+		"--join", seed.Addr().String(), "--s3-listen", "127.0.0.1:0", "--listen", "127.0.0.1:0", "--admin-listen", "127.0.0.1:0")
+	server.Env, server.Stderr = append(os.Environ(), "TYTO_TOKEN=the token of a cluster that does not exist"), stderr
+	require.NoError(t, server.Start())
+	require.NoError(t, seed.SetDeadline(time.Now().Add(30*time.Second)))
+	connection, err := seed.Accept()
+	require.NoError(t, err)
+	connection.Close()
+	return server
+}
+
+// checkCleanStop makes the server log a line, too.
+func checkCleanStop(t *testing.T, server *exec.Cmd) {
+	require.NoError(t, server.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, server.Wait())
+}
+
+func TestServerOutlastsTheReaderOfItsLog(t *testing.T) {
+	for _, fault := range []string{"closed", "blocked"} {
+		t.Run(fault, func(t *testing.T) {
+			reader, writer, err := os.Pipe()
+			require.NoError(t, err)
+			defer reader.Close()
+			defer writer.Close()
+			require.NoError(t, writer.SetWriteDeadline(time.Now().Add(time.Second)))
+			_, err = writer.Write(make([]byte, 4<<20))
+			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+			if fault == "closed" {
+				reader.Close()
+			}
+			checkCleanStop(t, startLoneServer(t, "", writer))
+		})
+	}
+}
+
+func TestServerIgnoresSIGHUP(t *testing.T) {
+	server := startLoneServer(t, "", t.Output())
+	require.NoError(t, server.Process.Signal(syscall.SIGHUP))
+	time.Sleep(100 * time.Millisecond) // A later signal could overtake it.
+	checkCleanStop(t, server)
+}
+
+func TestServerAcceptsTheMinimumHardDescriptorLimit(t *testing.T) {
+	checkCleanStop(t, startLoneServer(t, "ulimit -Sn 512 && ulimit -Hn 1024 &&", t.Output()))
+}

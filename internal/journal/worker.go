@@ -14,6 +14,10 @@ import (
 // larger batches cost fewer wake-ups and commits.
 const lazyApplyBytes = 64 << 10
 
+// maxApplyBatchBytes is the size at which a batch takes no more entries. An entry can write much more than its
+// own size, and Pebble panics on a batch of 4 GiB.
+const maxApplyBatchBytes = 4 << 20
+
 // worker does all the I/O on one group's state, on one goroutine: it applies entries, installs
 // snapshots and removes the replica. It is the only writer of group.state, so it reads that without
 // the mutex.
@@ -169,7 +173,7 @@ func (w *worker) applyPrefix(entries []*raftpb.Entry) (int, error) {
 	case w.group.state.IsFrozen || first.GetType() == raftpb.EntryNormal && count == 0 && first.Data[0] == freezeEntry:
 		return 1, w.applyFreeze(first)
 	case count > 0:
-		return count, w.applyCommands(entries[:count])
+		return w.applyCommands(entries[:count])
 	case first.GetType() == raftpb.EntryConfChangeV2:
 		return 1, w.applyMembershipChange(first)
 	case first.GetType() == raftpb.EntryNormal && first.Data[0] == splitEntry:
@@ -201,17 +205,21 @@ func (w *worker) storeState(state *ShardState) error {
 	return batch.Commit(pebble.NoSync)
 }
 
-func (w *worker) applyCommands(entries []*raftpb.Entry) error {
+// applyCommands applies at least one of entries in one batch, and returns how many.
+func (w *worker) applyCommands(entries []*raftpb.Entry) (int, error) {
 	g, machine := w.group, w.replica.machine
-	state := w.advanceState(entries[len(entries)-1])
-	batch := newStateBatch(g.store.db.DB, state.Shard)
+	batch := newStateBatch(g.store.db.DB, g.state.Shard)
 	defer batch.batch.Close()
 	if w.replica.LeaderTerm() != 0 {
 		batch.load = &w.replica.load
 	}
 	clear(w.results)
 	w.results, w.resultStarts = w.results[:0], w.resultStarts[:0]
-	for _, entry := range entries {
+	for index, entry := range entries {
+		if batch.batch.Len() >= maxApplyBatchBytes {
+			entries = entries[:index]
+			break
+		}
 		w.resultStarts = append(w.resultStarts, len(w.results))
 		if len(entry.Data) == 0 {
 			continue
@@ -222,17 +230,18 @@ func (w *worker) applyCommands(entries []*raftpb.Entry) error {
 			return err
 		})
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
+	state := w.advanceState(entries[len(entries)-1])
 	if err := machine.Flush(batch); err != nil {
-		return err
+		return 0, err
 	}
 	if err := setShardState(batch.batch, state); err != nil {
-		return err
+		return 0, err
 	}
 	if err := batch.batch.Commit(pebble.NoSync); err != nil {
-		return err
+		return 0, err
 	}
 	machine.Committed()
 
@@ -250,7 +259,7 @@ func (w *worker) applyCommands(entries []*raftpb.Entry) error {
 			proposal.done(results[index], nil)
 		}
 	}
-	return nil
+	return len(entries), nil
 }
 
 func (g *group) noteApplied(state *ShardState, entries []*raftpb.Entry) {

@@ -21,6 +21,9 @@ import (
 // maxParallelShards bounds the concurrent requests of one liveness check.
 const maxParallelShards = 16
 
+// maxAbortsPerEntry bounds the work of one journal entry: the expiry of an upload reads up to 10,000 rows.
+const maxAbortsPerEntry = 8
+
 // FindLiveFrames reports for each frame of extent id whether a record references it now. A frame
 // that is not live can still become so.
 func (c *Client) FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
@@ -111,11 +114,16 @@ func (c *Client) ExpireUploads(ctx context.Context, shard *topology.Shard, idleS
 	request := newRowPageRequest(metadata.UploadTable, keys.GetObjectSpan().Intersect(routing.GetSpan(shard)))
 	err = c.readPages(ctx, request, func(response *metadata.ReadResponse) error {
 		commands, err := c.buildAborts(ctx, response.Rows, idleSince)
-		for _, result := range c.commitAll(ctx, commands) {
-			if result == nil {
-				abortedCount++
-			} else if !errors.Is(result, metadata.ErrConflict) && !errors.Is(result, metadata.ErrNoSuchUpload) {
-				err = result
+		for chunk := range slices.Chunk(commands, maxAbortsPerEntry) {
+			for _, result := range c.commitAll(ctx, chunk) {
+				if result == nil {
+					abortedCount++
+				} else if !errors.Is(result, metadata.ErrConflict) && !errors.Is(result, metadata.ErrNoSuchUpload) {
+					err = result
+				}
+			}
+			if err != nil {
+				break
 			}
 		}
 		return err

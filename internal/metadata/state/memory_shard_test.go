@@ -28,6 +28,8 @@ type memoryShard struct {
 	state  *Machine
 	// readCount and writeCount count operations on rows of any table.
 	readCount, writeCount int
+	// stepCount counts the moves of iterators.
+	stepCount int
 	// onRead, if set, runs once before the operation that makes readCount reach onReadAt.
 	onRead   func()
 	onReadAt int
@@ -156,16 +158,18 @@ func (m *memoryShard) NewIterator(table journal.Table, lower, upper []byte) (jou
 	span := routing.GetSpan(m.shard).Intersect(keys.Span{Start: lower, End: upper})
 	rows := maps.Clone(m.tables[table])
 	maps.DeleteFunc(rows, func(key string, _ []byte) bool { return !span.Contains([]byte(key)) })
-	return &memoryIterator{rows: rows, keys: slices.Sorted(maps.Keys(rows))}, nil
+	return &memoryIterator{shard: m, rows: rows, keys: slices.Sorted(maps.Keys(rows))}, nil
 }
 
 type memoryIterator struct {
+	shard *memoryShard
 	rows  map[string][]byte
 	keys  []string
 	index int
 }
 
 func (i *memoryIterator) moveTo(index int) bool {
+	i.shard.stepCount++
 	i.index = index
 	return i.Valid()
 }

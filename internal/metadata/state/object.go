@@ -89,11 +89,7 @@ func writeLayout(batch journal.Batch, objectKey []byte, parts []*metadata.Part) 
 }
 
 func truncateLayout(batch journal.Batch, objectKey []byte, partCount uint32) error {
-	rows, err := loadPartRows(batch, metadata.LayoutTable, getLayoutSpan(objectKey, partCount))
-	if err != nil {
-		return err
-	}
-	return deletePartRows(batch, metadata.LayoutTable, rows)
+	return deleteRows(batch, metadata.LayoutTable, getLayoutSpan(objectKey, partCount))
 }
 
 func getLayoutSpan(objectKey []byte, firstIndex uint32) keys.Span {

@@ -35,14 +35,15 @@ func openLivenessReader(reader journal.Reader, startKey []byte) (*livenessReader
 
 func (r *livenessReader) close() error { return errors.Join(r.objects.Close(), r.parts.Close()) }
 
-// getParts returns the parts of the key's uploads and of its object.
-func (r *livenessReader) getParts(objectKey []byte) (parts []*metadata.Part, err error) {
+// visitParts visits the parts of the key's uploads and of its object. Each is valid only during its visit.
+func (r *livenessReader) visitParts(objectKey []byte, visit func(*metadata.Part)) (err error) {
 	span := keys.GetRowSpan(objectKey)
 	for isValid := r.parts.SeekGE(span.Start); isValid && span.IsBeforeEnd(r.parts.Key()); isValid = r.parts.Next() {
-		parts = append(parts, &metadata.Part{})
-		if err := decodeCurrentRow(r.parts, parts[len(parts)-1]); err != nil {
-			return nil, err
+		part := &metadata.Part{}
+		if err := decodeCurrentRow(r.parts, part); err != nil {
+			return err
 		}
+		visit(part)
 	}
 	object := &metadata.Object{}
 	if r.objects.SeekGE(objectKey) && bytes.Equal(r.objects.Key(), objectKey) {
@@ -50,13 +51,18 @@ func (r *livenessReader) getParts(objectKey []byte) (parts []*metadata.Part, err
 	}
 	// A failed seek must not pass for an absent row, and the next seek would clear its error.
 	if err = errors.Join(err, r.parts.Error(), r.objects.Error()); err != nil {
-		return nil, err
+		return err
 	}
-	layout, err := loadLayout(r.reader, objectKey, object)
-	for _, row := range layout {
-		parts = append(parts, row.part)
+	for _, part := range object.Parts {
+		visit(part)
 	}
-	return append(parts, object.Parts...), err
+	if object.ExternalPartCount == 0 {
+		return nil
+	}
+	return scanParts(r.reader, metadata.LayoutTable, getLayoutSpan(objectKey, 0), func(_ []byte, part *metadata.Part) error {
+		visit(part)
+		return nil
+	})
 }
 
 func decodeCurrentRow(iterator journal.Iterator, record metadata.Message) error {
@@ -65,14 +71,6 @@ func decodeCurrentRow(iterator journal.Iterator, record metadata.Message) error 
 		return err
 	}
 	return metadata.DecodeRecord(bytes.Clone(value), record)
-}
-
-// loadLayout returns no rows if object, which may be nil, does not use the layout table.
-func loadLayout(reader journal.Reader, objectKey []byte, object *metadata.Object) ([]partRow, error) {
-	if object.GetExternalPartCount() == 0 {
-		return nil, nil
-	}
-	return loadPartRows(reader, metadata.LayoutTable, getLayoutSpan(objectKey, 0))
 }
 
 func findSegment(part *metadata.Part, extentID, offset uint64) int {
@@ -95,19 +93,25 @@ func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (respons
 
 	response = &metadata.ReadResponse{}
 	span := routing.GetSpan(reader.Shard()).Intersect(request.GetSpan())
-	var parts []*metadata.Part
+	liveOffsets := make(map[uint64]bool)
+	collectOffsets := func(part *metadata.Part) {
+		for _, segment := range part.Segments {
+			if segment.ExtentId == request.ExtentId {
+				liveOffsets[segment.Offset] = true
+			}
+		}
+	}
 	for index, frame := range request.Frames {
 		if !span.Contains(frame.Key) {
 			break
 		}
 		if index == 0 || !bytes.Equal(frame.Key, request.Frames[index-1].Key) {
-			if parts, err = rows.getParts(frame.Key); err != nil {
+			clear(liveOffsets)
+			if err := rows.visitParts(frame.Key, collectOffsets); err != nil {
 				return nil, err
 			}
 		}
-		response.IsLive = append(response.IsLive, slices.ContainsFunc(parts, func(part *metadata.Part) bool {
-			return findSegment(part, request.ExtentId, frame.Offset) >= 0
-		}))
+		response.IsLive = append(response.IsLive, liveOffsets[frame.Offset])
 	}
 	return response, nil
 }
@@ -123,15 +127,13 @@ func applyMoves(part *metadata.Part, moves []*metadata.SegmentMove) (movedCount 
 	return movedCount
 }
 
-func moveRowSegments(batch journal.Batch, table journal.Table, rows []partRow, moves []*metadata.SegmentMove) error {
-	for _, row := range rows {
-		if applyMoves(row.part, moves) > 0 {
-			if err := batch.Set(table, row.key, metadata.EncodeRecord(row.part)); err != nil {
-				return err
-			}
+func moveRowSegments(batch journal.Batch, table journal.Table, span keys.Span, moves []*metadata.SegmentMove) error {
+	return scanParts(batch, table, span, func(key []byte, part *metadata.Part) error {
+		if applyMoves(part, moves) == 0 {
+			return nil
 		}
-	}
-	return nil
+		return batch.Set(table, key, metadata.EncodeRecord(part))
+	})
 }
 
 // moveSegments is a compare-and-set on each location: a frame that is no longer referenced, or was
@@ -152,12 +154,12 @@ func moveSegments(batch journal.Batch, command *metadata.Command) error {
 			return err
 		}
 	}
-	layout, layoutErr := loadLayout(batch, command.Key, object)
-	uploadParts, err := loadPartRows(batch, metadata.PartTable, keys.GetRowSpan(command.Key))
-	if err = errors.Join(layoutErr, err); err != nil {
-		return err
+	if object.GetExternalPartCount() > 0 {
+		if err := moveRowSegments(batch, metadata.LayoutTable, getLayoutSpan(command.Key, 0), command.Moves); err != nil {
+			return err
+		}
 	}
-	return errors.Join(moveRowSegments(batch, metadata.LayoutTable, layout, command.Moves), moveRowSegments(batch, metadata.PartTable, uploadParts, command.Moves))
+	return moveRowSegments(batch, metadata.PartTable, keys.GetRowSpan(command.Key), command.Moves)
 }
 
 // readUnusedLayouts examines up to request.Limit keys that have layout rows.

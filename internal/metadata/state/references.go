@@ -47,18 +47,19 @@ func readReferencePage(reader journal.Reader, request *metadata.ReadRequest) (re
 			position = getResumeKey(reader, request, nil)
 			break
 		}
-		parts, err := rows.getParts(objectKey)
-		if err != nil {
-			return nil, err
-		}
-		for _, part := range parts {
+		keyPartCount := 0
+		err = rows.visitParts(objectKey, func(part *metadata.Part) {
+			keyPartCount++
 			for _, segment := range part.Segments {
 				if end, isRequested := referenceEnds[segment.ExtentId]; isRequested {
 					referenceEnds[segment.ExtentId] = max(end, segment.Offset+uint64(segment.Length))
 				}
 			}
+		})
+		if err != nil {
+			return nil, err
 		}
-		partCount += max(1, len(parts))
+		partCount += max(1, keyPartCount)
 		position = keys.GetRowSpan(objectKey).End
 	}
 	response = &metadata.ReadResponse{ResumeKey: position}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -77,29 +78,37 @@ func scanRows(reader journal.Reader, table journal.Table, span keys.Span, visit 
 	return errors.Join(err, iterator.Close())
 }
 
-// partRow is a row of the part table or the layout table.
-type partRow struct {
-	key  []byte
-	part *metadata.Part
-}
-
-func loadPartRows(reader journal.Reader, table journal.Table, span keys.Span) ([]partRow, error) {
-	var rows []partRow
-	err := scanRows(reader, table, span, func(key, value []byte) error {
-		row := partRow{append([]byte(nil), key...), &metadata.Part{}}
-		rows = append(rows, row)
-		return metadata.DecodeRecord(append([]byte(nil), value...), row.part)
-	})
-	return rows, err
-}
-
-func deletePartRows(batch journal.Batch, table journal.Table, rows []partRow) error {
-	for _, row := range rows {
-		if err := batch.Delete(table, row.key); err != nil {
+// scanParts visits the rows in span of the part table or the layout table. It holds one row at a time, because
+// the uploads of one key can have millions. The arguments of visit are valid only during the visit.
+func scanParts(reader journal.Reader, table journal.Table, span keys.Span, visit func(key []byte, part *metadata.Part) error) error {
+	return scanRows(reader, table, span, func(key, value []byte) error {
+		part := &metadata.Part{}
+		if err := metadata.DecodeRecord(value, part); err != nil {
 			return err
 		}
+		return visit(key, part)
+	})
+}
+
+// maxPointDeletes is the most rows that deleteRows deletes one by one. A range tombstone slows down later reads.
+const maxPointDeletes = 64
+
+// deleteRows deletes the rows in span with a bounded number of reads and writes.
+func deleteRows(batch journal.Batch, table journal.Table, span keys.Span) error {
+	var rowKeys [][]byte
+	err := scanRows(batch, table, span, func(key, _ []byte) error {
+		if rowKeys = append(rowKeys, bytes.Clone(key)); len(rowKeys) > maxPointDeletes {
+			return errStopScan
+		}
+		return nil
+	})
+	if err == nil && len(rowKeys) > maxPointDeletes {
+		return batch.DeleteRange(table, span.Start, span.End)
 	}
-	return nil
+	for index := 0; index < len(rowKeys) && err == nil; index++ {
+		err = batch.Delete(table, rowKeys[index])
+	}
+	return err
 }
 
 func swapRow(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {

@@ -2,7 +2,7 @@ package state
 
 import (
 	"bytes"
-	"slices"
+	"math"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -22,11 +22,15 @@ func (s *Machine) putPart(batch journal.Batch, command *metadata.Command) (metad
 	return metadata.Status_STATUS_OK, batch.Set(metadata.PartTable, keys.EncodePart(command.Key, command.UploadId, command.PartNumber), command.Value)
 }
 
-func (s *Machine) deleteUpload(batch journal.Batch, command *metadata.Command, rows []partRow) error {
-	s.uploads.remove(command)
-	if err := deletePartRows(batch, metadata.PartTable, rows); err != nil {
+func getPartSpan(command *metadata.Command) keys.Span {
+	return keys.GetPrefixSpan(keys.EncodePartPrefix(command.Key, command.UploadId))
+}
+
+func (s *Machine) deleteUpload(batch journal.Batch, command *metadata.Command) error {
+	if err := s.uploads.deleteParts(batch, command); err != nil {
 		return err
 	}
+	s.uploads.remove(command)
 	return batch.Delete(metadata.UploadTable, keys.EncodeUpload(command.Key, command.UploadId))
 }
 
@@ -57,11 +61,11 @@ func (s *Machine) completeUpload(batch journal.Batch, command *metadata.Command)
 		}
 		return metadata.Status_STATUS_OK, nil
 	}
-	rows, err := s.uploads.loadParts(batch, command)
+	stored, err := s.uploads.loadParts(batch, command)
 	if err != nil {
 		return 0, err
 	}
-	parts, isComplete := selectParts(rows, command.Parts)
+	parts, isComplete := selectParts(stored, command.Parts)
 	if !isComplete {
 		return metadata.Status_STATUS_PART_CHANGED, nil
 	}
@@ -77,29 +81,28 @@ func (s *Machine) completeUpload(batch journal.Batch, command *metadata.Command)
 			return 0, err
 		}
 	}
-	if err := s.deleteUpload(batch, command, rows); err != nil {
+	if err := s.deleteUpload(batch, command); err != nil {
 		return 0, err
 	}
 	return s.storeVersion(batch, command, metadata.EncodeRecord(object))
 }
 
-// selectParts returns the stored parts that selection names, as parts of an object. Both lists
-// ascend by number.
-func selectParts(rows []partRow, selection []*metadata.Part) (parts []*metadata.Part, isComplete bool) {
+// selectParts returns the stored parts that selection names, as parts of an object. stored is parallel to
+// selection, which must ascend by number.
+func selectParts(stored, selection []*metadata.Part) (parts []*metadata.Part, isComplete bool) {
+	if len(stored) < len(selection) {
+		return nil, false
+	}
 	var offset uint64
-	for _, selected := range selection {
-		for len(rows) > 0 && rows[0].part.Number < selected.Number {
-			rows = rows[1:]
-		}
-		if len(rows) == 0 || rows[0].part.Number != selected.Number || !bytes.Equal(rows[0].part.WriteId, selected.WriteId) {
+	for index, selected := range selection {
+		part := stored[index]
+		if part.Number != selected.Number || !bytes.Equal(part.WriteId, selected.WriteId) || index > 0 && part.Number <= stored[index-1].Number {
 			return nil, false
 		}
-		part := rows[0].part
 		part.Offset, part.Md5, part.ModifiedTime, part.Epoch = offset, nil, 0, 0
 		offset += part.Size
-		parts, rows = append(parts, part), rows[1:]
 	}
-	return parts, true
+	return stored[:len(selection)], true
 }
 
 func (s *Machine) abortUpload(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
@@ -107,15 +110,26 @@ func (s *Machine) abortUpload(batch journal.Batch, command *metadata.Command) (m
 	if err != nil || upload == nil {
 		return metadata.Status_STATUS_NO_SUCH_UPLOAD, err
 	}
-	rows, err := s.uploads.loadParts(batch, command)
-	if err != nil {
-		return 0, err
+	if isActive, err := isUploadActive(batch, command, upload); err != nil || isActive {
+		return metadata.Status_STATUS_CONFLICT, err
 	}
-	isRecent := func(row partRow) bool { return command.IdleSince.IsBefore(row.part.ModifiedTime, row.part.Epoch) }
-	if command.IdleSince != nil && (command.IdleSince.IsBefore(upload.CreatedTime, upload.Epoch) || slices.ContainsFunc(rows, isRecent)) {
-		return metadata.Status_STATUS_CONFLICT, nil
+	return metadata.Status_STATUS_OK, s.deleteUpload(batch, command)
+}
+
+// isUploadActive reports whether upload was created, or got a part, after command.IdleSince. It reads no part
+// if IdleSince is absent or, as in a deleted bucket, precedes no time.
+func isUploadActive(reader journal.Reader, command *metadata.Command, upload *metadata.Upload) (isActive bool, err error) {
+	if command.IdleSince == nil || !command.IdleSince.IsBefore(math.MaxInt64, math.MaxUint32) {
+		return false, nil
 	}
-	return metadata.Status_STATUS_OK, s.deleteUpload(batch, command, rows)
+	isActive = command.IdleSince.IsBefore(upload.CreatedTime, upload.Epoch)
+	err = scanParts(reader, metadata.PartTable, getPartSpan(command), func(_ []byte, part *metadata.Part) error {
+		if isActive = isActive || command.IdleSince.IsBefore(part.ModifiedTime, part.Epoch); isActive {
+			return errStopScan
+		}
+		return nil
+	})
+	return isActive, err
 }
 
 // readPartPage reads the upload after its parts: if it still exists, no completion or abort has

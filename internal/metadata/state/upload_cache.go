@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -63,11 +64,34 @@ func (c uploadCache) hasUpload(reader journal.Reader, command *metadata.Command)
 	return found, err
 }
 
-func (c uploadCache) loadParts(reader journal.Reader, command *metadata.Command) ([]partRow, error) {
-	upload := c.find(command)
-	if upload == nil || upload.part == nil {
-		return loadPartRows(reader, metadata.PartTable, keys.GetPrefixSpan(keys.EncodePartPrefix(command.Key, command.UploadId)))
+// loadParts returns the stored parts with the numbers of command.Parts, up to the first that is absent.
+func (c uploadCache) loadParts(reader journal.Reader, command *metadata.Command) (parts []*metadata.Part, err error) {
+	if upload := c.find(command); upload != nil && upload.part != nil {
+		part := &metadata.Part{}
+		return []*metadata.Part{part}, metadata.DecodeRecord(upload.part, part)
 	}
-	row := partRow{keys.EncodePart(command.Key, command.UploadId, upload.partNumber), &metadata.Part{}}
-	return []partRow{row}, metadata.DecodeRecord(upload.part, row.part)
+	span := getPartSpan(command)
+	iterator, err := reader.NewIterator(metadata.PartTable, span.Start, span.End)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	for _, selected := range command.Parts {
+		key := keys.EncodePart(command.Key, command.UploadId, selected.Number)
+		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+			break
+		}
+		parts = append(parts, &metadata.Part{})
+		if err := decodeCurrentRow(iterator, parts[len(parts)-1]); err != nil {
+			return nil, err
+		}
+	}
+	return parts, nil
+}
+
+func (c uploadCache) deleteParts(batch journal.Batch, command *metadata.Command) error {
+	if upload := c.find(command); upload != nil && upload.part != nil {
+		return batch.Delete(metadata.PartTable, keys.EncodePart(command.Key, command.UploadId, upload.partNumber))
+	}
+	return deleteRows(batch, metadata.PartTable, getPartSpan(command))
 }

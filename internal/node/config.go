@@ -19,6 +19,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/s3"
 )
 
 const (
@@ -101,6 +102,11 @@ func (c *Config) applyDefaults() (err error) {
 		return errors.New("--join is missing: expected the RPC addresses of the seed nodes")
 	case c.JournalDisk != nil && len(c.Disks) == 0:
 		return errors.New("--journal-disk needs at least one --disk")
+	}
+	for _, domain := range c.Domains {
+		if err := s3.CheckDomain(domain); err != nil {
+			return fmt.Errorf("--domain=%q: %w", domain, err)
+		}
 	}
 	c.Region = cmp.Or(c.Region, DefaultRegion)
 	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)

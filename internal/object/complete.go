@@ -30,10 +30,7 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 			return WriteOutput{}, err
 		}
 		if page.Completed != nil {
-			if output := toWriteOutput(page.Completed); output.ETag == etag {
-				return output, nil
-			}
-			return WriteOutput{}, ErrNoSuchUpload
+			return s.verifyRepeatedCompletion(ctx, &input, page.Completed, etag)
 		}
 		record, parts, err := assembleObject(&input, page, etag)
 		if err != nil {
@@ -50,6 +47,56 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 			return WriteOutput{}, translateError(err)
 		}
 	}
+}
+
+// verifyRepeatedCompletion checks input against the object that the first completion created. It skips the
+// conditions, which that object itself would fail.
+func (s *Service) verifyRepeatedCompletion(ctx context.Context, input *CompleteUploadInput, completed *metadata.Object, etag ETag) (WriteOutput, error) {
+	output := toWriteOutput(completed)
+	if output.ETag != etag {
+		return WriteOutput{}, ErrNoSuchUpload
+	}
+	parts, err := s.metadata.ReadPartsByIndex(ctx, input.Bucket, input.Key, completed, 0, len(input.Parts))
+	if errors.Is(err, metadata.ErrObjectReplaced) {
+		return WriteOutput{}, ErrNoSuchUpload
+	} else if err != nil {
+		return WriteOutput{}, translateError(err)
+	}
+	for index, part := range parts {
+		if requested := input.Parts[index]; !requested.matchesNumberAndChecksum(toPart(part)) {
+			return WriteOutput{}, newInvalidPartError(requested)
+		}
+	}
+	if err := input.verifySize(output.Size); err != nil {
+		return WriteOutput{}, err
+	}
+	if output.Checksum.Algorithm != ChecksumNone {
+		if err := input.verifyChecksumType(output.Checksum.Type()); err != nil {
+			return WriteOutput{}, err
+		}
+	}
+	if input.Checksum.Digest != nil {
+		return output, output.Checksum.verify(input.Checksum)
+	}
+	return output, nil
+}
+
+func (p CompletedPart) matchesNumberAndChecksum(part Part) bool {
+	return p.PartNumber == part.PartNumber && (p.Checksum.Digest == nil || part.Checksum.verify(p.Checksum) == nil)
+}
+
+func (input *CompleteUploadInput) verifySize(size int64) error {
+	if input.ObjectSize != nil && *input.ObjectSize != size {
+		return ErrInvalidRequest.withMessage("The object size is declared as %d, but the parts have %d bytes.", *input.ObjectSize, size)
+	}
+	return nil
+}
+
+func (input *CompleteUploadInput) verifyChecksumType(checksumType ChecksumType) error {
+	if input.ChecksumType != ChecksumTypeDefault && input.ChecksumType != checksumType {
+		return ErrBadDigest.withMessage("The upload was created with the checksum type %s, not %s.", checksumType, input.ChecksumType)
+	}
+	return nil
 }
 
 // computeMultipartETag also checks the form of the part list.
@@ -90,7 +137,7 @@ func assembleObject(input *CompleteUploadInput, page *metadata.PartPage, etag ET
 		}
 		part := toPart(page.Parts[position])
 		requestedETag, _ := parseETag(requested.ETag)
-		if requestedETag != part.ETag || requested.Checksum.Digest != nil && part.Checksum.verify(requested.Checksum) != nil {
+		if requestedETag != part.ETag || !requested.matchesNumberAndChecksum(part) {
 			return nil, nil, newInvalidPartError(requested)
 		}
 		records[index], parts[index] = page.Parts[position], part
@@ -103,8 +150,8 @@ func assembleObject(input *CompleteUploadInput, page *metadata.PartPage, etag ET
 				WithField("PartNumber", part.PartNumber).WithField("ETag", trimETag(part.ETag.String()))
 		}
 	}
-	if input.ObjectSize != nil && *input.ObjectSize != size {
-		return nil, nil, ErrInvalidRequest.withMessage("The object size is declared as %d, but the parts have %d bytes.", *input.ObjectSize, size)
+	if err := input.verifySize(size); err != nil {
+		return nil, nil, err
 	}
 	checksum, err := computeObjectChecksum(input, page.Upload.Id, parts)
 	if err != nil {
@@ -135,8 +182,8 @@ func computeObjectChecksum(input *CompleteUploadInput, id uploadID, parts []Part
 			return Checksum{}, err
 		}
 	}
-	if input.ChecksumType != ChecksumTypeDefault && input.ChecksumType != checksumType {
-		return Checksum{}, ErrBadDigest.withMessage("The upload was created with the checksum type %s, not %s.", checksumType, input.ChecksumType)
+	if err := input.verifyChecksumType(checksumType); err != nil {
+		return Checksum{}, err
 	}
 	for _, part := range parts {
 		if part.Checksum.Algorithm != algorithm {

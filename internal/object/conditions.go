@@ -17,7 +17,7 @@ func (c *Conditions) findFailedCondition(info *Info) (header string, failure *Er
 		return "If-Match", ErrPreconditionFailed
 	case c.IfMatch == "" && !c.IfUnmodifiedSince.IsZero() && info.isModifiedSince(c.IfUnmodifiedSince):
 		return "If-Unmodified-Since", ErrPreconditionFailed
-	case c.IfNoneMatch != "" && matchesETag(removeWeakPrefixes(c.IfNoneMatch), info.ETag):
+	case c.IfNoneMatch != "" && matchesETag(normalizeIfNoneMatch(c.IfNoneMatch), info.ETag):
 		return "If-None-Match", ErrNotModified
 	case c.IfNoneMatch == "" && !c.IfModifiedSince.IsZero() && !info.isModifiedSince(c.IfModifiedSince):
 		return "If-Modified-Since", ErrNotModified
@@ -52,8 +52,11 @@ func (i *Info) isModifiedSince(date time.Time) bool {
 	return i.ModificationTime.After(date)
 }
 
-// removeWeakPrefixes gives the weak comparison, which If-None-Match uses.
-func removeWeakPrefixes(list string) string { return strings.ReplaceAll(list, "W/", "") }
+// normalizeIfNoneMatch gives the weak comparison, which If-None-Match uses. It also unquotes the wildcard, which
+// some clients quote like an ETag: as an ETag it would match nothing, and the write would overwrite the key.
+func normalizeIfNoneMatch(list string) string {
+	return strings.ReplaceAll(strings.ReplaceAll(list, "W/", ""), `"*"`, "*")
+}
 
 func matchesETag(list string, actual ETag) bool {
 	for text := range strings.SplitSeq(list, ",") {
@@ -64,14 +67,14 @@ func matchesETag(list string, actual ETag) bool {
 	return false
 }
 
-func isWildcard(text string) bool { return trimETag(text) == "*" }
+func isWildcard(text string) bool { return strings.Trim(text, " \t\r\n") == "*" }
 
 // toRecordConditions returns the conditions that the journal decides for a write, or nil for none.
 func (c *Conditions) toRecordConditions() *metadata.Conditions {
 	if c.IfMatch == "" && c.IfNoneMatch == "" {
 		return nil
 	}
-	return &metadata.Conditions{IfMatch: toRecordETags(c.IfMatch), IfNoneMatch: toRecordETags(removeWeakPrefixes(c.IfNoneMatch))}
+	return &metadata.Conditions{IfMatch: toRecordETags(c.IfMatch), IfNoneMatch: toRecordETags(normalizeIfNoneMatch(c.IfNoneMatch))}
 }
 
 func toRecordETags(list string) []*metadata.ETag {

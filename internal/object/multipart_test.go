@@ -132,3 +132,32 @@ func TestListAndAbortUploads(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedCompletionIsVerified(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		data := generateBytes(3)
+		valid := f.uploadParts(CreateUploadInput{Key: "key", ChecksumAlgorithm: ChecksumCRC32, ChecksumType: ChecksumTypeFullObject}, data)
+		valid.Checksum, valid.ChecksumType, valid.ObjectSize = computeChecksum(ChecksumCRC32, data), ChecksumTypeFullObject, new(int64(len(data)))
+		valid.Conditions.IfNoneMatch = "*"
+		written := f.complete(valid)
+		part, wrongChecksum := valid.Parts[0], computeChecksum(ChecksumCRC32, nil)
+		for index, testCase := range []struct {
+			change   func(*CompleteUploadInput)
+			expected error
+		}{
+			{func(input *CompleteUploadInput) { input.Checksum = wrongChecksum }, ErrBadDigest},
+			{func(input *CompleteUploadInput) { input.ChecksumType = ChecksumTypeComposite }, ErrBadDigest},
+			{func(input *CompleteUploadInput) { input.ObjectSize = new(int64(99)) }, ErrInvalidRequest},
+			{func(input *CompleteUploadInput) { input.Parts = []CompletedPart{{1, part.ETag, wrongChecksum}} }, ErrInvalidPart},
+			{func(input *CompleteUploadInput) { input.Parts = []CompletedPart{{2, part.ETag, part.Checksum}} }, ErrInvalidPart},
+		} {
+			input := valid
+			testCase.change(&input)
+			require.ErrorIs(f, getError(f.writer.CompleteUpload(background, input)), testCase.expected, "case %d", index)
+		}
+		require.Equal(f, written, f.complete(valid))
+
+		empty := f.uploadParts(CreateUploadInput{Key: "empty", ChecksumAlgorithm: ChecksumSHA1}, nil)
+		require.Equal(f, f.complete(empty), f.complete(empty))
+	})
+}

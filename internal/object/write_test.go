@@ -85,7 +85,7 @@ func TestConditionalPutAndDelete(t *testing.T) {
 		require.ErrorIs(f, putIf(Conditions{IfMatch: "*"}), ErrNoSuchKey)
 		require.NoError(f, putIf(Conditions{IfNoneMatch: "*"}))
 		etag := ETag{MD5: md5.Sum([]byte("a"))}.String()
-		for _, conditions := range []Conditions{{IfNoneMatch: "*"}, {IfNoneMatch: etag}, {IfNoneMatch: "W/" + etag}, {IfMatch: "malformed"}, {IfMatch: ETag{}.String()}} {
+		for _, conditions := range []Conditions{{IfNoneMatch: "*"}, {IfNoneMatch: etag}, {IfNoneMatch: "W/" + etag}, {IfNoneMatch: `"*"`}, {IfMatch: `"*"`}, {IfMatch: "malformed"}, {IfMatch: ETag{}.String()}} {
 			require.ErrorIs(f, putIf(conditions), ErrPreconditionFailed, "%+v", conditions)
 		}
 		for _, conditions := range []Conditions{{IfMatch: "*"}, {IfMatch: strings.Trim(etag, `"`)}, {IfMatch: `"other", ` + etag}, {IfNoneMatch: "malformed"}} {

@@ -36,21 +36,14 @@ type body struct {
 
 // openBody checks what the headers declare about the body, and reads none of it.
 func (c *call) openBody() (*body, error) {
-	opened := &body{source: c.exchange, size: max(c.exchange.ContentLength, 0)}
-	opened.trailer = ascii.ToLower(c.getHeader("x-amz-trailer"))
-	if c.exchange.ContentLength == httpserver.LengthChunked {
-		opened.size = object.UnknownSize
+	mode, err := c.resolvePayloadMode()
+	if err != nil {
+		return nil, err
 	}
-	switch mode := c.authorization.PayloadHash; {
+	opened := &body{source: c.exchange, trailer: ascii.ToLower(c.getHeader("x-amz-trailer"))}
+	switch {
 	case mode == sigv4.UnsignedPayload:
 	case sigv4.IsStreaming(mode):
-		text := c.getHeader("x-amz-decoded-content-length")
-		size, err := strconv.ParseUint(text, 10, 63)
-		if opened.size = int64(size); text == "" {
-			opened.size = object.UnknownSize
-		} else if err != nil {
-			return nil, object.NewArgumentError("x-amz-decoded-content-length", text, "x-amz-decoded-content-length is %q; expected a number of bytes.", text)
-		}
 		opened.chunks = sigv4.NewChunkReader(c.exchange, &c.authorization)
 		opened.source = opened.chunks
 	case strings.HasPrefix(mode, "STREAMING-"):
@@ -62,7 +55,50 @@ func (c *call) openBody() (*body, error) {
 		}
 		opened.digest, opened.expectedDigest = sha256.New(), digest
 	}
-	return opened, nil
+	opened.size, err = c.resolveDecodedSize(opened.chunks != nil)
+	return opened, err
+}
+
+// resolvePayloadMode returns the mode of the signature. If that is UNSIGNED-PAYLOAD, a presigned URL can still
+// declare a SHA-256, in a query parameter that has become a header.
+func (c *call) resolvePayloadMode() (string, error) {
+	mode := c.authorization.PayloadHash
+	for _, header := range c.request.Headers {
+		if header.Name != "x-amz-content-sha256" || header.Value == mode || header.Value == sigv4.UnsignedPayload || header.Value == "" {
+			continue
+		}
+		if mode != sigv4.UnsignedPayload || strings.HasPrefix(header.Value, "STREAMING-") {
+			return "", object.NewArgumentError(header.Name, header.Value, "%s is %q, but the request is signed with %q.", header.Name, header.Value, mode)
+		}
+		mode = header.Value
+	}
+	return mode, nil
+}
+
+// resolveDecodedSize returns the number of bytes that the decoded body must have, or object.UnknownSize.
+func (c *call) resolveDecodedSize(isStreaming bool) (int64, error) {
+	size := max(c.exchange.ContentLength, 0)
+	switch isChunked := c.exchange.ContentLength == httpserver.LengthChunked; {
+	case isChunked && c.authorization.IsSigned("content-length"):
+		// Transfer-Encoding frames the body, but it needs no signature and so cannot override a signed length.
+		size, _ = parseOffset(c.getHeader("content-length"))
+	case isChunked || isStreaming:
+		size = object.UnknownSize
+	}
+	const name = "x-amz-decoded-content-length"
+	text := c.getHeader(name)
+	if text == "" {
+		return size, nil
+	}
+	decodedSize, err := strconv.ParseUint(text, 10, 63)
+	switch {
+	case err != nil:
+		return 0, object.NewArgumentError(name, text, "%s is %q; expected a number of bytes.", name, text)
+	case !isStreaming && size != object.UnknownSize && size != int64(decodedSize):
+		return 0, newError("InvalidRequest", "%s is %d, but the body has %d bytes. An aws-chunked body needs a STREAMING-* mode in x-amz-content-sha256.",
+			name, decodedSize, size)
+	}
+	return int64(decodedSize), nil
 }
 
 func (b *body) Read(buffer []byte) (int, error) {

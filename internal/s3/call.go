@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -13,7 +12,6 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -124,10 +122,7 @@ func (c *call) findHostBucket() string {
 	if len(c.server.config.Domains) == 0 {
 		return ""
 	}
-	host := ascii.ToLower(c.getHeader("host"))
-	if name, _, err := net.SplitHostPort(host); err == nil {
-		host = name
-	}
+	host := normalizeHost(c.getHeader("host"))
 	bucket := ""
 	for _, domain := range c.server.config.Domains {
 		if host == domain {

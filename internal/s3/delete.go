@@ -15,27 +15,32 @@ func (c *call) deleteObject() error {
 }
 
 type deleteRequest struct {
+	knownContentOnly
 	XMLName xml.Name `xml:"Delete"`
-	Quiet   bool
+	Quiet   leafElement[bool]
 	Objects []deleteRequestEntry `xml:"Object"`
 }
 
 type deleteRequestEntry struct {
-	Key       string
-	VersionID string `xml:"VersionId"`
-	ETag      string
+	Key       leafElement[string]
+	VersionID leafElement[string] `xml:"VersionId"`
+	ETag      leafElement[string]
+	Text      whiteSpace     `xml:",chardata"`
 	Others    []otherElement `xml:",any"`
 }
 
 // checkDeletion returns the reason for not attempting entry, or nil.
 func (c *call) checkDeletion(entry *deleteRequestEntry) error {
-	if !c.accessKey.AllowsKey(c.bucket, entry.Key, true) {
+	if !c.accessKey.AllowsKey(c.bucket, entry.Key.value, true) {
 		return errAccessDenied
 	}
 	if err := rejectOtherElements(entry.Others); err != nil {
 		return err
 	}
-	return checkVersionID(entry.VersionID)
+	if entry.ETag.isPresent && entry.ETag.value == "" {
+		return newEmptyConditionError("ETag")
+	}
+	return checkVersionID(entry.VersionID.value)
 }
 
 func (c *call) deleteObjects() error {
@@ -51,7 +56,7 @@ func (c *call) deleteObjects() error {
 	for index := range request.Objects {
 		entry := &request.Objects[index]
 		if refusals[index] = c.checkDeletion(entry); refusals[index] == nil {
-			deletions = append(deletions, object.Deletion{Key: entry.Key, IfMatch: entry.ETag})
+			deletions = append(deletions, object.Deletion{Key: entry.Key.value, IfMatch: entry.ETag.value})
 		}
 	}
 	var outcomes []error
@@ -71,10 +76,10 @@ func (c *call) deleteObjects() error {
 		}
 		if err != nil {
 			classified := classifyError(err)
-			result = result.open("Error").text("Key", entry.Key).optionalText("VersionId", entry.VersionID)
+			result = result.open("Error").text("Key", entry.Key.value).optionalText("VersionId", entry.VersionID.value)
 			result = result.text("Code", classified.Code).text("Message", classified.Message).close("Error")
-		} else if !request.Quiet {
-			result = result.open("Deleted").text("Key", entry.Key).optionalText("VersionId", entry.VersionID).close("Deleted")
+		} else if !request.Quiet.value {
+			result = result.open("Deleted").text("Key", entry.Key.value).optionalText("VersionId", entry.VersionID.value).close("Deleted")
 		}
 	}
 	return c.respondResult(root, result)

@@ -28,7 +28,7 @@ func (c *call) getObject() error {
 		}
 	}
 	output, err := c.readObject(input)
-	if validator := c.getHeader("if-range"); validator != "" && input.Range.Kind != object.RangeNone &&
+	if validator, hasValidator := c.findHeader("if-range"); hasValidator && input.Range.Kind != object.RangeNone &&
 		(err == nil || errors.Is(err, object.ErrInvalidRange)) && validator != output.ETag.String() {
 		// A date never matches: one second can hold thousands of versions.
 		if output.Body != nil {

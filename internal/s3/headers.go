@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"net/mail"
 	"slices"
 	"strconv"
 	"strings"
@@ -118,12 +119,19 @@ func (c *call) parseConditions(names *conditionHeaders) object.Conditions {
 	}
 }
 
-// parseDate returns the zero time for an invalid date, since HTTP ignores such a condition.
+// parseDate returns the zero time, which is no condition, only for an invalid date. Like the recipients that
+// RFC 9110 recommends, it also accepts the dates of RFC 5322, such as one with a one-digit day.
 func parseDate(text string) time.Time {
 	if text == "" {
 		return time.Time{}
 	}
-	date, _ := http.ParseTime(text)
+	date, err := http.ParseTime(text)
+	if err != nil {
+		date, err = mail.ParseDate(text)
+	}
+	if err == nil && date.IsZero() {
+		return date.Add(time.Nanosecond)
+	}
 	return date
 }
 

@@ -87,11 +87,13 @@ func (c *call) uploadPartCopy() (err error) {
 
 func (c *call) readCompletedParts() ([]object.CompletedPart, error) {
 	var request struct {
+		knownContentOnly
 		XMLName xml.Name `xml:"CompleteMultipartUpload"`
 		Parts   []struct {
-			PartNumber int
-			ETag       string
-			Checksums  []otherElement `xml:",any"`
+			PartNumber leafElement[int]
+			ETag       leafElement[string]
+			NestedPart unexpectedElement `xml:"Part"`
+			Checksums  []otherElement    `xml:",any"`
 		} `xml:"Part"`
 	}
 	if err := c.decodeDocument(maxLargeDocumentSize, object.MaxPartCount, &request); err != nil {
@@ -102,7 +104,7 @@ func (c *call) readCompletedParts() ([]object.CompletedPart, error) {
 	}
 	parts := make([]object.CompletedPart, len(request.Parts))
 	for index, part := range request.Parts {
-		parts[index] = object.CompletedPart{PartNumber: part.PartNumber, ETag: part.ETag}
+		parts[index] = object.CompletedPart{PartNumber: part.PartNumber.value, ETag: part.ETag.value}
 		for _, element := range part.Checksums {
 			algorithm := slices.Index(checksumElements[:], element.XMLName.Local)
 			value := strings.Trim(element.Value, " \t\r\n")
@@ -114,7 +116,7 @@ func (c *call) readCompletedParts() ([]object.CompletedPart, error) {
 				return nil, rejectOtherElements([]otherElement{element})
 			}
 			if parts[index].Checksum.Algorithm != object.ChecksumNone {
-				return nil, newError("InvalidRequest", "Part %d has more than one checksum.", part.PartNumber)
+				return nil, newError("InvalidRequest", "Part %d has more than one checksum.", part.PartNumber.value)
 			}
 			var err error
 			if parts[index].Checksum, err = object.ParseChecksum(object.ChecksumAlgorithm(algorithm), value); err != nil {

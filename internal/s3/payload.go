@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
-	"encoding/xml"
 	"errors"
 
 	"github.com/tyto-store/tyto/internal/httpserver"
@@ -171,21 +170,8 @@ func unmarshalDocument(data []byte, maxEntryCount int, target any) error {
 	if err := checkDocumentStructure(data, maxEntryCount); err != nil {
 		return err
 	}
-	if err := xml.Unmarshal(data, target); err != nil {
+	if err := decodeRootElement(data, target); err != nil {
 		return newError("MalformedXML", "The body is not the XML document of this operation: %v.", err)
-	}
-	return nil
-}
-
-// otherElement collects a child element that a request struct has no field for.
-type otherElement struct {
-	XMLName xml.Name
-	Value   string `xml:",chardata"`
-}
-
-func rejectOtherElements(elements []otherElement) error {
-	if len(elements) > 0 {
-		return newNotImplementedError("The XML element %s", elements[0].XMLName.Local)
 	}
 	return nil
 }

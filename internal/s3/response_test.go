@@ -88,6 +88,7 @@ func TestIfRangeNeverSplicesVersions(t *testing.T) {
 		object.ETag{}.String():             object.RangeFrom,
 		object.ETag{PartCount: 1}.String(): object.RangeNone,
 		time.Now().Format(http.TimeFormat): object.RangeNone,
+		"":                                 object.RangeNone,
 	} {
 		server.send(testRequest{line: "GET /lake/key", headers: []string{"range: bytes=5-", "if-range: " + validator}})
 		calls := store.takeCalls()

@@ -164,6 +164,9 @@ func (c *call) checkParameters(selected *operation) error {
 				return object.NewArgumentError(name, parameter.Value, "The query parameter %s is repeated.", name)
 			}
 			if name == "versionId" {
+				if parameter.Value == "" && selected.isWrite() {
+					return object.NewArgumentError(name, "", "versionId is empty; expected %s.", nullVersionID)
+				}
 				if err := checkVersionID(parameter.Value); err != nil {
 					return err
 				}

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,7 @@ type Config struct {
 	Credentials func(accessKey string) (*topology.AccessKey, bool)
 	// Region is the location of every bucket. Signatures for other regions are accepted too.
 	Region string
-	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket.
+	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket. See CheckDomain.
 	Domains []string
 	// TLS, if not nil, makes the server speak HTTPS.
 	TLS *tls.Config
@@ -76,6 +77,10 @@ type Server struct {
 func NewServer(config Config) *Server {
 	config.Region = cmp.Or(config.Region, DefaultRegion)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Domains = slices.Clone(config.Domains)
+	for index, domain := range config.Domains {
+		config.Domains[index] = normalizeHost(domain)
+	}
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
 	s.readGate, s.writeGate = newGates(slotsPerThread * runtime.GOMAXPROCS(0))

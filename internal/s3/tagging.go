@@ -35,15 +35,25 @@ func (c *call) getObjectTagging() error {
 
 func (c *call) putObjectTagging() error {
 	var request struct {
-		XMLName xml.Name                      `xml:"Tagging"`
-		Tags    []struct{ Key, Value string } `xml:"TagSet>Tag"`
+		knownContentOnly
+		XMLName xml.Name `xml:"Tagging"`
+		TagSets []struct {
+			knownContentOnly
+			Tags []struct {
+				knownContentOnly
+				Key, Value leafElement[string]
+			} `xml:"Tag"`
+		} `xml:"TagSet"`
 	}
 	if err := c.decodeDocument(maxSmallDocumentSize, maxSmallDocumentEntries, &request); err != nil {
 		return err
 	}
+	if len(request.TagSets) != 1 {
+		return newError("MalformedXML", "The request has %d TagSet elements; expected 1.", len(request.TagSets))
+	}
 	var tags object.Pairs
-	for _, tag := range request.Tags {
-		tags = object.AppendPair(tags, tag.Key, tag.Value)
+	for _, tag := range request.TagSets[0].Tags {
+		tags = object.AppendPair(tags, tag.Key.value, tag.Value.value)
 	}
 	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, tags); err != nil {
 		return err

@@ -218,19 +218,33 @@ func (a *Authorization) checkSignedHeaders(headers []Field) error {
 }
 
 func (a *Authorization) listUnsignedHeaders(headers []Field) (names []string) {
-	if !a.isSigned("host") {
+	if !a.IsSigned("host") {
 		names = append(names, "host")
 	}
 	for index := range headers {
 		name := headers[index].Name
-		if strings.HasPrefix(name, "x-amz-") && name != payloadHashHeader && !a.isSigned(name) {
+		if a.requiresSignature(name) && !a.IsSigned(name) {
 			names = append(names, name)
 		}
 	}
 	return names
 }
 
-func (a *Authorization) isSigned(name string) bool {
+// requiresSignature includes each header that HTTP lets override another, if that one is signed.
+func (a *Authorization) requiresSignature(name string) bool {
+	switch name {
+	case "if-range":
+		return a.IsSigned("range")
+	case "if-match":
+		return a.IsSigned("if-unmodified-since")
+	case "if-none-match":
+		return a.IsSigned("if-modified-since")
+	}
+	return strings.HasPrefix(name, "x-amz-") && name != payloadHashHeader
+}
+
+// IsSigned reports whether the signature covers the header with the given lower-case name.
+func (a *Authorization) IsSigned(name string) bool {
 	for signed := range strings.SplitSeq(a.signedHeaders, ";") {
 		if signed == name {
 			return true

@@ -81,7 +81,7 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 		s.Redundancy.RebalanceBytesPerSecond = summary.BytesPerSecond
 	}
 	if summary.UnrecoverableCount > 0 {
-		s.addProblem("%d extents have a block that is damaged in every copy", summary.UnrecoverableCount)
+		s.addProblem("%d extents have a block that is missing or damaged in every copy", summary.UnrecoverableCount)
 	}
 	if summary.UnderReplicatedBytes > 0 {
 		s.addProblem("%s have fewer than %d well-placed copies", humanize.IBytes(summary.UnderReplicatedBytes), extent.Replicated.CopyCount)

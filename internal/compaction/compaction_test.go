@@ -300,6 +300,14 @@ func TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn(t *testing.T) {
 				time.Sleep(10 * testInterval)
 				require.True(t, f.hasRow(id))
 				endWait(f, id)
+				if name != "examined" {
+					time.Sleep(10 * testInterval)
+					require.True(t, f.hasRow(id), "no reference scan has covered the bytes beyond the length")
+					require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
+						row.ReferenceEnd = &row.Length
+						return row, nil
+					}))
+				}
 				f.extents.WaitUntil(waitTimeout, func() bool { return !f.hasRow(id) }) // The failed disk may keep a file.
 			})
 		})

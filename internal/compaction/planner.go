@@ -68,11 +68,14 @@ func (s *Service) examineExtent(row *extent.Row) error {
 	return nil
 }
 
-// mayGrow reports whether records can reference bytes beyond the length of row: it is open, or a replica
-// that its seal did not reach can still return (I10).
+// mayGrow reports whether records can reference bytes beyond the length of row, or a replica that its seal did
+// not reach can still return (I10).
 func (s *Service) mayGrow(row *extent.Row) bool {
 	snapshot := s.config.View.Snapshot()
-	return row.State == extent.State_STATE_OPEN || slices.ContainsFunc(row.UnexaminedDisks, func(id topology.DiskID) bool {
+	if row.State == extent.State_STATE_OPEN || row.LacksReferencedBytes() || len(row.UnexaminedDisks) > 0 && !row.IsTailUnreferenced() {
+		return true
+	}
+	return slices.ContainsFunc(row.UnexaminedDisks, func(id topology.DiskID) bool {
 		disk, _ := snapshot.FindDisk(id)
 		if disk == nil {
 			return id > snapshot.LastDiskId // Otherwise its node was removed.

@@ -77,7 +77,7 @@ func TestI14OldSealTimeAloneDoesNotEndTheWaitForAFailedDisk(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, 1)
 		require.True(t, NewService(f.getConfig(1)).mayGrow(&extent.Row{
-			Id: uint64(extent.NewID(1)), State: extent.State_STATE_SEALED,
+			Id: uint64(extent.NewID(1)), State: extent.State_STATE_SEALED, ReferenceEnd: new(uint64),
 			UnexaminedDisks: []topology.DiskID{1}, ClosedTime: time.Now().Add(-2 * failedDiskWait).Unix(),
 		}))
 	})

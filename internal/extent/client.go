@@ -179,25 +179,6 @@ func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) er
 	return visitFrames(ctx, &Scanner{ID: ID(row.Id), Limit: row.Length, Sources: c.OpenSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
 }
 
-// ListDamagedFrames returns the data frames from start, where a batch begins, to end, continuing
-// beyond units that no disk verifies. Their keys and payloads may be damaged.
-func (c *Client) ListDamagedFrames(ctx context.Context, id ID, disks []topology.DiskID, start, end uint64) (frames []*Frame, err error) {
-	sources := c.OpenSources(id, disks)
-	err = visitFrames(ctx, &Scanner{ID: id, Offset: start, Limit: end, SkipBelow: end, Sources: sources}, func(frame *Frame) error {
-		frames = append(frames, frame)
-		return nil
-	})
-	for _, source := range sources {
-		if source.err != nil {
-			return nil, source.err
-		}
-	}
-	if errors.Is(err, ErrCorrupt) {
-		err = nil // The last frame is incomplete.
-	}
-	return frames, err
-}
-
 func visitFrames(ctx context.Context, frames *Scanner, visit func(*Frame) error) error {
 	defer frames.Close()
 	ctx, cancel := context.WithCancel(ctx)

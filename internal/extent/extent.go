@@ -106,6 +106,14 @@ type Replica struct {
 // grow when one of UnexaminedDisks returns.
 func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.Stopped }
 
+// IsTailUnreferenced reports whether it is proven that no record references bytes beyond Length, or ever will (I12).
+func (r *Row) IsTailUnreferenced() bool { return r.ReferenceEnd != nil && *r.ReferenceEnd <= r.Length }
+
+// LacksReferencedBytes reports whether the last reference scan found a segment beyond the final length.
+func (r *Row) LacksReferencedBytes() bool {
+	return r.HasFinalLength() && r.GetReferenceEnd() > r.Length
+}
+
 // Table is the extent table. Its operations are linearizable.
 type Table interface {
 	// CreateExtent inserts row, or returns ErrExists.

@@ -188,8 +188,13 @@ type Row struct {
 	// The disks that the seal could not fence. If the others had been rolled back, these have acknowledged
 	// bytes beyond length. So their files are kept, also once they have left disks, until they are fenced.
 	UnexaminedDisks []uint32 `protobuf:"varint,17,rep,packed,name=unexamined_disks,json=unexaminedDisks,proto3" json:"unexamined_disks,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks repair to set reference_end, because frames whose header or key is damaged may be referenced.
+	NeedsReferenceScan bool `protobuf:"varint,18,opt,name=needs_reference_scan,json=needsReferenceScan,proto3" json:"needs_reference_scan,omitempty"`
+	// The highest offset plus length of a segment in the extent, at the last scan of all records. That scan has
+	// fenced the extent in every shard, so the true value can only decrease (I12).
+	ReferenceEnd  *uint64 `protobuf:"varint,19,opt,name=reference_end,json=referenceEnd,proto3,oneof" json:"reference_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -339,6 +344,20 @@ func (x *Row) GetUnexaminedDisks() []uint32 {
 		return x.UnexaminedDisks
 	}
 	return nil
+}
+
+func (x *Row) GetNeedsReferenceScan() bool {
+	if x != nil {
+		return x.NeedsReferenceScan
+	}
+	return false
+}
+
+func (x *Row) GetReferenceEnd() uint64 {
+	if x != nil && x.ReferenceEnd != nil {
+		return *x.ReferenceEnd
+	}
+	return 0
 }
 
 // Batch lists every data frame from the offset of the first one to end. The frames have no weights.
@@ -518,7 +537,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xe8\x04\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xd6\x05\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -540,7 +559,10 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\astopped\x18\x0e \x01(\bR\astopped\x12%\n" +
 	"\x0eexamined_disks\x18\x0f \x03(\rR\rexaminedDisks\x12?\n" +
 	"\x11unconfirmed_batch\x18\x10 \x01(\v2\x12.tyto.extent.BatchR\x10unconfirmedBatch\x12)\n" +
-	"\x10unexamined_disks\x18\x11 \x03(\rR\x0funexaminedDisks\"L\n" +
+	"\x10unexamined_disks\x18\x11 \x03(\rR\x0funexaminedDisks\x120\n" +
+	"\x14needs_reference_scan\x18\x12 \x01(\bR\x12needsReferenceScan\x12(\n" +
+	"\rreference_end\x18\x13 \x01(\x04H\x00R\freferenceEnd\x88\x01\x01B\x10\n" +
+	"\x0e_reference_end\"L\n" +
 	"\x05Batch\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\";\n" +
@@ -597,6 +619,7 @@ func file_internal_extent_extent_proto_init() {
 	if File_internal_extent_extent_proto != nil {
 		return
 	}
+	file_internal_extent_extent_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

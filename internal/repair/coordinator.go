@@ -54,6 +54,8 @@ type coordinator struct {
 	// transfers counts the running copies that each node takes part in.
 	transfers map[topology.NodeID]int
 	summaries map[topology.ShardID]*Summary
+	// rowsAwaitingReferences has the rows of the last scan that need a reference scan.
+	rowsAwaitingReferences []*extent.Row
 	// nextScan is closed when a scan that has not started yet has ended.
 	nextScan         chan struct{}
 	mustCheckLengths bool
@@ -92,6 +94,7 @@ func (c *coordinator) run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { c.scanContinuously(ctx) })
+	tasks.Go(func() { c.scanReferencesContinuously(ctx) })
 	for {
 		select {
 		case <-c.taskSignal:
@@ -134,6 +137,7 @@ func (c *coordinator) installScan(result *scan) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queue, c.moves, c.summaries = result.candidates, result.moves, result.summaries
+	c.rowsAwaitingReferences = result.rowsAwaitingReferences
 	maps.DeleteFunc(c.failures, func(id extent.ID, _ failure) bool { return !result.retried[id] })
 	for _, task := range c.running {
 		if !slices.ContainsFunc(result.shards, func(shard *topology.Shard) bool { return shard.Id == task.shard }) {

@@ -313,7 +313,7 @@ func (unfenceableTable) FenceAndFindLiveFrames(context.Context, extent.ID, []*ex
 func (f *fixture) restartLeaderWithUnfenceableTable() {
 	f.stops[f.leader]()
 	config := f.services[f.leader].config
-	config.Table = unfenceableTable{scannedTable{f.Table, &f.committedOffsets}}
+	config.Table = unfenceableTable{scannedTable{f.Table, &f.committedOffsets, &f.describedExtents}}
 	service := NewService(config)
 	ctx, cancel := context.WithCancel(f.t.Context())
 	var group sync.WaitGroup

@@ -25,7 +25,9 @@ func (c *coordinator) examineLateReplicas(ctx context.Context, plan *planner, ro
 		}
 	}
 	err := c.updateRow(ctx, row, func(row *extent.Row) {
-		row.UnexaminedDisks = lengths.listUnfenced(row.UnexaminedDisks)
+		if row.NeedsReferenceScan = prefix.needsReferenceScan; !row.NeedsReferenceScan {
+			row.UnexaminedDisks = lengths.listUnfenced(row.UnexaminedDisks)
+		}
 		// A replica that adds no length may still have the only intact copy of a unit. So one that has been replaced is
 		// listed again, and dropped like any other once five copies are complete (I12).
 		if unlisted := subtractDisks(late, row.Disks); max(row.Length, prefix.length) > 0 {

@@ -66,6 +66,7 @@ func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.
 func newSummary(mapVersion uint64) *Summary {
 	return &Summary{
 		MapVersion: mapVersion, BytesByCopyCount: make([]uint64, extent.Replicated.CopyCount+1), DrainingReplicaCounts: make(map[uint32]uint64),
+		DrainingLastCopyCounts: make(map[uint32]uint64),
 	}
 }
 
@@ -73,6 +74,9 @@ func (s *Summary) add(other *Summary) {
 	s.MapVersion = min(s.MapVersion, other.MapVersion)
 	for node, count := range other.DrainingReplicaCounts {
 		s.DrainingReplicaCounts[node] += count
+	}
+	for node, count := range other.DrainingLastCopyCounts {
+		s.DrainingLastCopyCounts[node] += count
 	}
 	for count, byteCount := range other.BytesByCopyCount {
 		s.BytesByCopyCount[min(count, extent.Replicated.CopyCount)] += byteCount

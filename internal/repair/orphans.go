@@ -145,12 +145,27 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	return err
 }
 
-// checkTail has repair lengthen the extent if a record references a frame of replica from row.Length to end.
-// A nil result does not prove those bytes unreferenced.
+// checkTail has repair examine replica if a record may reference one of its frames from row.Length to end.
 func (s *Service) checkTail(ctx context.Context, row *extent.Row, replica extent.Replica, end uint64) error {
-	_, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, row.Length, end)
-	if errors.Is(err, errLiveFrame) {
+	err := s.checkTailReferences(ctx, row, []topology.DiskID{replica.Disk}, row.Length, end)
+	if errors.Is(err, errLiveFrame) || errors.Is(err, errUnknownOwner) {
 		return s.listReplica(ctx, row, replica, true, 0)
+	}
+	return err
+}
+
+// checkTailReferences returns errLiveFrame if a record references a frame from start to end on disks, and
+// errUnknownOwner if that takes a reference scan. A frame whose header or key lies beyond end is a torn write.
+func (s *Service) checkTailReferences(ctx context.Context, row *extent.Row, disks []topology.DiskID, start, end uint64) error {
+	if row.ReferenceEnd != nil {
+		if *row.ReferenceEnd > start {
+			return errLiveFrame
+		}
+		return nil
+	}
+	damageEnd, err := s.checkOwners(ctx, extent.ID(row.Id), disks, start, end)
+	if err == nil && damageEnd > 0 && damageEnd <= end && !failpoint.IsEnabled("restore-row-without-damaged-frame") {
+		return errUnknownOwner
 	}
 	return err
 }

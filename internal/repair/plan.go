@@ -128,6 +128,11 @@ func (p *planner) listKeptDisks(row *extent.Row) []topology.DiskID {
 	})
 }
 
+// listDurableDisks returns the kept disks that have every byte of row.
+func (p *planner) listDurableDisks(row *extent.Row) []topology.DiskID {
+	return subtractDisks(p.listKeptDisks(row), row.IncompleteDisks)
+}
+
 func (p *planner) isFullyReplicated(disks []topology.DiskID) bool {
 	if failpoint.IsEnabled("accept-four-copies") {
 		return extent.Replicated.CountPlacedCopies(p.snapshot, disks) >= extent.Replicated.CopyCount-1
@@ -144,7 +149,7 @@ func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.D
 		if next := p.planCopy(row, cost); next.kind != stepNone {
 			return next
 		}
-		if slices.ContainsFunc(row.UnexaminedDisks, p.isReachable) {
+		if !row.NeedsReferenceScan && slices.ContainsFunc(row.UnexaminedDisks, p.isReachable) {
 			return step{kind: stepExamine}
 		}
 		return p.planDrop(row)
@@ -157,7 +162,7 @@ func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.D
 	if len(row.ExaminedDisks) == 0 {
 		candidates = row.Disks
 	}
-	if slices.ContainsFunc(candidates, func(disk topology.DiskID) bool {
+	if row.ReferenceEnd != nil || slices.ContainsFunc(candidates, func(disk topology.DiskID) bool {
 		return p.isReachable(disk) && !slices.Contains(row.ExaminedDisks, disk)
 	}) {
 		return step{kind: stepSeal}
@@ -212,8 +217,7 @@ func (p *planner) planDrop(row *extent.Row) step {
 	if len(row.Disks) <= extent.Replicated.CopyCount {
 		return step{}
 	}
-	kept := p.listKeptDisks(row)
-	durable := filterDisks(kept, func(disk topology.DiskID) bool { return isComplete(row, disk) })
+	durable := p.listDurableDisks(row)
 	reachable := filterDisks(durable, p.isReachable)
 	// The last go first: a move lists its source last, and otherwise the hints in records name the first.
 	for _, disk := range slices.Backward(row.Disks) {

@@ -18,8 +18,8 @@ func (t scannedTable) FenceAndFindReferences(_ context.Context, ids []extent.ID,
 		return referenceEnds, nil, nil
 	}
 	for offset, state := range t.committedOffsets.Range {
-		for index := range ids {
-			if state == nil {
+		for index, id := range ids {
+			if _, isDescribed := t.describedExtents.Load(id); isDescribed && state == nil {
 				referenceEnds[index] = max(referenceEnds[index], offset.(uint64)+1)
 			}
 		}

@@ -33,7 +33,7 @@ type Summary struct {
 	PendingBytes uint64 `protobuf:"varint,3,opt,name=pending_bytes,json=pendingBytes,proto3" json:"pending_bytes,omitempty"`
 	// Extents of unknown length whose writer has died, or that are on a failed disk.
 	UnsealedCount uint64 `protobuf:"varint,4,opt,name=unsealed_count,json=unsealedCount,proto3" json:"unsealed_count,omitempty"`
-	// Extents with a block that every replica has lost.
+	// Extents with a block that every replica has lost, or with referenced bytes beyond their length.
 	UnrecoverableCount uint64 `protobuf:"varint,5,opt,name=unrecoverable_count,json=unrecoverableCount,proto3" json:"unrecoverable_count,omitempty"`
 	// Recent progress on pending_bytes and rebalance_bytes.
 	BytesPerSecond float64 `protobuf:"fixed64,6,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
@@ -45,8 +45,10 @@ type Summary struct {
 	DrainingReplicaCounts map[uint32]uint64 `protobuf:"bytes,9,rep,name=draining_replica_counts,json=drainingReplicaCounts,proto3" json:"draining_replica_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The bytes that are to move to emptier disks; an estimate.
 	RebalanceBytes uint64 `protobuf:"varint,10,opt,name=rebalance_bytes,json=rebalanceBytes,proto3" json:"rebalance_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The extents of which each draining node may have referenced bytes that no reachable disk has.
+	DrainingLastCopyCounts map[uint32]uint64 `protobuf:"bytes,11,rep,name=draining_last_copy_counts,json=drainingLastCopyCounts,proto3" json:"draining_last_copy_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -147,6 +149,13 @@ func (x *Summary) GetRebalanceBytes() uint64 {
 		return x.RebalanceBytes
 	}
 	return 0
+}
+
+func (x *Summary) GetDrainingLastCopyCounts() map[uint32]uint64 {
+	if x != nil {
+		return x.DrainingLastCopyCounts
+	}
+	return nil
 }
 
 type SummaryRequest struct {
@@ -385,7 +394,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xc4\x04\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xfc\x05\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -398,8 +407,12 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"mapVersion\x12g\n" +
 	"\x17draining_replica_counts\x18\t \x03(\v2/.tyto.repair.Summary.DrainingReplicaCountsEntryR\x15drainingReplicaCounts\x12'\n" +
 	"\x0frebalance_bytes\x18\n" +
-	" \x01(\x04R\x0erebalanceBytes\x1aH\n" +
+	" \x01(\x04R\x0erebalanceBytes\x12k\n" +
+	"\x19draining_last_copy_counts\x18\v \x03(\v20.tyto.repair.Summary.DrainingLastCopyCountsEntryR\x16drainingLastCopyCounts\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
+	"\x1bDrainingLastCopyCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"5\n" +
 	"\x0eSummaryRequest\x12#\n" +
@@ -432,7 +445,7 @@ func file_internal_repair_repair_proto_rawDescGZIP() []byte {
 	return file_internal_repair_repair_proto_rawDescData
 }
 
-var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_repair_repair_proto_goTypes = []any{
 	(*Summary)(nil),             // 0: tyto.repair.Summary
 	(*SummaryRequest)(nil),      // 1: tyto.repair.SummaryRequest
@@ -440,17 +453,19 @@ var file_internal_repair_repair_proto_goTypes = []any{
 	(*IncarnationResponse)(nil), // 3: tyto.repair.IncarnationResponse
 	(*ScrubReport)(nil),         // 4: tyto.repair.ScrubReport
 	nil,                         // 5: tyto.repair.Summary.DrainingReplicaCountsEntry
-	nil,                         // 6: tyto.repair.SummaryResponse.ShardsEntry
+	nil,                         // 6: tyto.repair.Summary.DrainingLastCopyCountsEntry
+	nil,                         // 7: tyto.repair.SummaryResponse.ShardsEntry
 }
 var file_internal_repair_repair_proto_depIdxs = []int32{
 	5, // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
-	6, // 1: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
-	0, // 2: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 1: tyto.repair.Summary.draining_last_copy_counts:type_name -> tyto.repair.Summary.DrainingLastCopyCountsEntry
+	7, // 2: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
+	0, // 3: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_repair_repair_proto_init() }
@@ -464,7 +479,7 @@ func file_internal_repair_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_repair_repair_proto_rawDesc), len(file_internal_repair_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,8 @@ type scannedTable struct {
 	*extenttest.Table
 	// committedOffsets has the offsets of the frames that a record references.
 	committedOffsets *sync.Map
+	// describedExtents has the IDs of the extents that those offsets apply to in a reference scan. Standbys are not among them.
+	describedExtents *sync.Map
 }
 
 // errFencedFrame is the value in committedOffsets of a frame that can no longer be committed.
@@ -56,6 +58,7 @@ type fixture struct {
 	stops            map[*extenttest.Node]func()
 	downSince        map[*extenttest.Node]time.Time
 	committedOffsets sync.Map
+	describedExtents sync.Map
 }
 
 func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -84,7 +87,7 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 func (f *fixture) startService(node *extenttest.Node, isLeader bool) {
 	view := node.View
 	service := NewService(Config{
-		Transport: node.Transport, View: view, Clock: node.Clock, Table: scannedTable{f.Table, &f.committedOffsets}, Store: node.Store,
+		Transport: node.Transport, View: view, Clock: node.Clock, Table: scannedTable{f.Table, &f.committedOffsets, &f.describedExtents}, Store: node.Store,
 		Incarnation: view.Self().Incarnation, GracePeriod: time.Minute, RebalanceMinAge: time.Second,
 		RotateExtents: func() {
 			if node == f.gateway {
@@ -189,6 +192,7 @@ func (f *fixture) waitUntilRepaired(timeout time.Duration, id extent.ID, expecte
 
 func (f *fixture) describe(object *extenttest.Object) (id extent.ID, disks []topology.DiskID, content []byte) {
 	id, disks = object.GetExtent(), object.Segments[0].Disks
+	f.describedExtents.Store(id, nil)
 	return id, disks, f.ReadReplica(disks[0], id)
 }
 

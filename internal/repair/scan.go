@@ -39,6 +39,8 @@ type scan struct {
 	moves      []move
 	retried    map[extent.ID]bool
 	summaries  map[topology.ShardID]*Summary // Lacks a shard whose scan failed.
+
+	rowsAwaitingReferences []*extent.Row
 }
 
 func (s *scan) getCost() time.Duration { return time.Duration(s.rowCount) * rowCost }
@@ -105,21 +107,29 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if !s.plan.isFullyReplicated(intact) {
 		summary.UnderReplicatedBytes += row.Length
 	}
-	late := filterDisks(row.UnexaminedDisks, s.plan.isReachable)
-	needed := late
-	if row.Length > 0 || !row.HasFinalLength() {
-		needed = appendMissingDisks(row.Disks, late)
-	}
-	for _, disk := range needed {
+	for _, disk := range s.plan.listNeededDisks(row) {
 		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
 			summary.DrainingReplicaCounts[node.Id]++
+			if row.LacksReferencedBytes() && slices.Contains(row.UnexaminedDisks, disk) && !s.plan.isReachable(disk) {
+				summary.DrainingLastCopyCounts[node.Id]++
+			}
 		}
 	}
+	if row.LacksReferencedBytes() {
+		summary.BytesByCopyCount[0] += row.GetReferenceEnd() - row.Length
+		summary.UnderReplicatedBytes += row.GetReferenceEnd() - row.Length
+		summary.UnrecoverableCount++
+	}
 	writer := s.writers.getStatus(ctx, row)
-	next := s.plan.planStep(row, writer, func(*topology.Node, *topology.Disk) int { return 0 })
-	if len(late) > 0 || !row.HasFinalLength() && (next.kind == stepSeal || len(row.ExaminedDisks) == 0 && (writer != writerAlive || hasLostCopy(s.plan.snapshot, row))) {
+	needsReferenceScan := s.plan.needsReferenceScan(row, writer)
+	if needsReferenceScan {
+		s.rowsAwaitingReferences = append(s.rowsAwaitingReferences, row)
+	}
+	if slices.ContainsFunc(row.UnexaminedDisks, s.plan.isReachable) || needsReferenceScan && row.ReferenceEnd == nil ||
+		!row.HasFinalLength() && (len(row.ExaminedDisks) > 0 || writer != writerAlive || hasLostCopy(s.plan.snapshot, row)) {
 		summary.UnsealedCount++
 	}
+	next := s.plan.planStep(row, writer, func(*topology.Node, *topology.Disk) int { return 0 })
 	if next.kind == stepNone {
 		return
 	}
@@ -137,7 +147,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if hasFailed {
 		s.retried[id] = true
 	}
-	if lastFailure.isUnrecoverable {
+	if lastFailure.isUnrecoverable && !row.LacksReferencedBytes() {
 		summary.UnrecoverableCount++
 	}
 	if time.Now().Before(lastFailure.retryAt) {

@@ -41,6 +41,8 @@ type verifiedPrefix struct {
 	intactDisk topology.DiskID
 	// unconfirmedBatch is the last batch, if it may never have been acknowledged.
 	unconfirmedBatch *extent.Batch
+	// needsReferenceScan means that a frame beyond length has an unknown owner, so length may be too short.
+	needsReferenceScan bool
 }
 
 func (p verifiedPrefix) record(row *extent.Row) {
@@ -65,7 +67,15 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	}
 	lengths := c.fenceReplicas(ctx, plan, row)
 	examined := lengths.listLongestFirst()
-	if !slices.ContainsFunc(examined, func(disk topology.DiskID) bool {
+	// After a reference scan no write into the extent can be committed, however few replicas are fenced.
+	isFencedInShards := row.ReferenceEnd != nil
+	if isFencedInShards && len(examined) == 0 {
+		return c.updateRow(ctx, row, func(row *extent.Row) {
+			row.UnexaminedDisks = row.Disks
+			finish(row)
+		})
+	}
+	if !isFencedInShards && !slices.ContainsFunc(examined, func(disk topology.DiskID) bool {
 		return !slices.Contains(row.ExaminedDisks, disk) && (len(row.ExaminedDisks) == 0 || slices.Contains(row.WriteDisks, disk))
 	}) {
 		return fmt.Errorf("no further replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
@@ -77,10 +87,10 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 	if err := c.extendWriteReplicas(ctx, plan, row, lengths, examined, prefix.length); err != nil {
 		return err
 	}
-	isFinal := isLengthFinal(plan.snapshot, row, lengths, prefix.length)
+	isFinal := isFencedInShards || !prefix.needsReferenceScan && isLengthFinal(plan.snapshot, row, lengths, prefix.length)
 	err = c.updateRow(ctx, row, func(row *extent.Row) {
 		// Finality is decided within one pass, so a disk that this pass missed causes another when it returns.
-		row.ExaminedDisks = examined
+		row.ExaminedDisks, row.NeedsReferenceScan = examined, prefix.needsReferenceScan
 		if isFinal || prefix.length > row.Length {
 			prefix.record(row)
 		}
@@ -108,7 +118,7 @@ func (c *coordinator) verifyLongestPrefix(
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 		return verifiedPrefix{}, err
 	}
-	prefix := verifiedPrefix{length: length}
+	prefix := verifiedPrefix{length: length, needsReferenceScan: errors.Is(err, errUnknownOwner)}
 	if !errors.Is(err, extent.ErrUnitSkipped) {
 		prefix.intactDisk = examined[0]
 	}
@@ -119,7 +129,8 @@ func (c *coordinator) verifyLongestPrefix(
 }
 
 // restoreLongestReplica returns the results of Restore for examined[0]. That stops at a torn write,
-// and continues beyond damage to acknowledged bytes.
+// and continues beyond damage to acknowledged bytes. The error also matches errUnknownOwner if only a
+// reference scan can tell which of them it has stopped at.
 func (c *coordinator) restoreLongestReplica(
 	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID,
 	onProgress func(extent.RestoreStep),
@@ -128,22 +139,17 @@ func (c *coordinator) restoreLongestReplica(
 	request := &extent.RestoreRequest{Disk: examined[0], ExtentId: row.Id, Length: end, Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths)}
 	length, restoreError := c.client.Restore(ctx, request, onProgress)
 	if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) ||
-		countNodesEndingWithin(plan.snapshot, row, lengths, length) >= sealQuorum || !mayBeTornWrite(row, lengths, length) {
+		row.ReferenceEnd == nil && !row.HasFinalLength() && !isLengthFinal(plan.snapshot, row, lengths, length) {
 		return length, restoreError
 	}
 	// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
-	frames, err := c.client.ListDamagedFrames(ctx, id, examined, length, end)
-	var isLive []bool
-	if err == nil {
-		lookupContext, cancel := context.WithTimeout(ctx, tableTimeout)
-		defer cancel()
-		isLive, err = c.config.Table.FenceAndFindLiveFrames(lookupContext, id, frames)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
-	}
-	if !slices.Contains(isLive, true) {
+	switch err := c.checkTailReferences(ctx, row, examined, length, end); {
+	case err == nil:
 		return length, restoreError
+	case errors.Is(err, errUnknownOwner):
+		return length, errors.Join(restoreError, err)
+	case !errors.Is(err, errLiveFrame):
+		return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
 	}
 	request.SkipBelow = end
 	return c.client.Restore(ctx, request, onProgress)

@@ -15,7 +15,9 @@ const (
 	// deadWriterDowntime is the downtime after which an upload through a node is given up. Before it,
 	// the node's extents are only stopped, so that a pause fails no upload.
 	deadWriterDowntime = time.Minute
-	incarnationTimeout = time.Second
+	// drainingWriterDowntime replaces it for a node that is being decommissioned.
+	drainingWriterDowntime = 10 * time.Second
+	incarnationTimeout     = time.Second
 	// closeTimeout is how long a live writer has to close an extent that has lost a copy or has one on a
 	// draining node. It may have abandoned the extent, if a call that created or closed the row failed.
 	closeTimeout = 45 * time.Second
@@ -84,7 +86,8 @@ func (w *writerChecker) getProcessStatus(ctx context.Context, row *extent.Row) w
 	snapshot := config.View.Snapshot()
 	node, downtime := snapshot.FindNode(row.WriterNode), config.View.GetDowntime(row.WriterNode)
 	switch {
-	case row.State != extent.State_STATE_OPEN, extent.ID(row.Id).Epoch() < snapshot.OldestActiveEpoch, downtime > deadWriterDowntime:
+	case row.State != extent.State_STATE_OPEN, extent.ID(row.Id).Epoch() < snapshot.OldestActiveEpoch, downtime > deadWriterDowntime,
+		node.GetDraining() && downtime > drainingWriterDowntime:
 		return writerDead
 	case node == nil && row.WriterNode <= snapshot.LastNodeId:
 		return writerDead // It was removed. A higher ID is of a node that has just joined.

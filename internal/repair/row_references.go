@@ -1,0 +1,98 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// mayReturn reports whether disk is reachable or is expected to become so: it has not failed, and its node has
+// not been removed and is not being decommissioned while down.
+func (p *planner) mayReturn(id topology.DiskID) bool {
+	disk, node := p.snapshot.FindDisk(id)
+	if disk == nil {
+		return id > p.snapshot.LastDiskId
+	}
+	return disk.State != topology.DiskState_DISK_STATE_FAILED && (p.isReachable(id) || !node.Draining)
+}
+
+// needsReferenceScan reports whether only the records can show how long the extent of row must be.
+func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool {
+	switch {
+	case row.NeedsReferenceScan, row.LacksReferencedBytes():
+		return true
+	case row.ReferenceEnd != nil, writer != writerDead:
+		return false
+	case row.HasFinalLength():
+		return len(filterDisks(row.UnexaminedDisks, p.mayReturn)) < len(row.UnexaminedDisks)
+	default:
+		return !slices.ContainsFunc(subtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn)
+	}
+}
+
+// listNeededDisks returns the disks whose removal could lose bytes of row, or leave them with too few copies (I12).
+func (p *planner) listNeededDisks(row *extent.Row) []topology.DiskID {
+	needed := row.UnexaminedDisks
+	if row.IsTailUnreferenced() && (row.Length == 0 || p.isFullyReplicated(p.listDurableDisks(row))) {
+		needed = filterDisks(needed, p.isReachable)
+	}
+	if row.Length > 0 || !row.HasFinalLength() {
+		return appendMissingDisks(row.Disks, needed)
+	}
+	return needed
+}
+
+// scanReferencesContinuously sets ReferenceEnd in the rows that need it. A row that lacks referenced bytes is
+// scanned again after each passInterval, because its records may have been deleted.
+func (c *coordinator) scanReferencesContinuously(ctx context.Context) {
+	references := newReferenceScanner(c.config)
+	var nextRescan time.Time
+	for clock.Sleep(ctx, scanInterval) {
+		c.mutex.Lock()
+		rows := c.rowsAwaitingReferences
+		c.mutex.Unlock()
+		isRescanDue := time.Now().After(nextRescan)
+		var replicas []extent.Replica
+		for _, row := range rows {
+			if isRescanDue || row.NeedsReferenceScan || row.ReferenceEnd == nil {
+				replicas = append(replicas, extent.Replica{Extent: extent.ID(row.Id)})
+				references.enqueueReplica(replicas[len(replicas)-1])
+			}
+		}
+		references.retainReplicas(replicas)
+		references.scanQueuedReplicas(ctx)
+		if err := c.recordReferenceEnds(ctx, references, replicas); err != nil {
+			c.config.Logger.Debug("cannot record the references of an extent", "error", err)
+			clock.Sleep(ctx, tableTimeout)
+		} else if isRescanDue {
+			nextRescan = time.Now().Add(passInterval)
+		}
+	}
+}
+
+func (c *coordinator) recordReferenceEnds(ctx context.Context, references *referenceScanner, replicas []extent.Replica) error {
+	for _, replica := range replicas {
+		referenceEnd, state := references.takeResult(replica)
+		if state != scanFinished {
+			return errUnknownOwner
+		}
+		updateContext, cancel := context.WithTimeout(ctx, tableTimeout)
+		err := c.config.Table.UpdateExtent(updateContext, replica.Extent, func(row *extent.Row) (*extent.Row, error) {
+			if !row.NeedsReferenceScan && row.ReferenceEnd != nil && *row.ReferenceEnd <= referenceEnd {
+				return nil, errUnchanged
+			}
+			row.NeedsReferenceScan, row.ReferenceEnd = false, &referenceEnd
+			return row, nil
+		})
+		cancel()
+		if err != nil && !errors.Is(err, errUnchanged) && !errors.Is(err, extent.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package repair
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func (f *fixture) drainNodes(nodes ...*extenttest.Node) {
+	f.UpdateMap(func(snapshot *topology.Snapshot) {
+		for _, node := range nodes {
+			snapshot.FindNode(node.View.SelfID()).Draining = true
+		}
+	})
+}
+
+func TestDownNodeWithTheOnlyCopyOfReferencedBytesIsNotDrained(t *testing.T) {
+	for _, length := range []int64{0, 8192} {
+		for _, isDeleted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("length=%d,deleted=%t", length, isDeleted), func(t *testing.T) {
+				runFixture(t, func(t *testing.T, f *fixture) {
+					last, id, disks, content := f.sealRolledBack(3, length)
+					node := f.GetOwner(disks[3])
+					f.drainNodes(node)
+					for range 90 {
+						f.advance(time.Second)
+						require.NotZero(t, f.getSummary().DrainingReplicaCounts[node.View.SelfID()])
+					}
+					require.NotZero(t, f.getSummary().UnrecoverableCount)
+					require.NotZero(t, f.getSummary().DrainingLastCopyCounts[node.View.SelfID()])
+
+					if isDeleted {
+						f.committedOffsets.Clear()
+					} else {
+						f.restart(node)
+					}
+					f.WaitUntil(time.Minute, func() bool {
+						summary := f.getSummary()
+						return len(summary.DrainingReplicaCounts) == 0 && summary.UnrecoverableCount == 0
+					})
+					if !isDeleted {
+						require.Equal(t, extent.Replicated.CopyCount, f.countCopies(id, content))
+						f.leader.RequireReadable(last)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestReferencedBytesThatOnlyFailedDisksHaveAreReported(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, _ := f.writeTwoBatches()
+		f.committedOffsets.Store(last.Segments[0].Offset, nil)
+		f.kill(f.gateway)
+		for _, disk := range disks[:2] {
+			f.TruncateReplica(disk, id, 8192)
+		}
+		f.failDisks(disks[2:4]...)
+		f.restart(f.gateway)
+		f.WaitUntil(time.Minute, func() bool { return f.getSummary().BytesByCopyCount[0] > 0 && f.getSummary().UnrecoverableCount > 0 })
+	})
+}
+
+func TestExtentIsSealedAfterThePermanentLossOfItsWriteReplicas(t *testing.T) {
+	for _, failedCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("failed=", failedCount), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				last, id, disks, content := f.writeTwoBatches()
+				f.committedOffsets.Store(last.Segments[0].Offset, nil)
+				f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+				lost := f.getOwners(disks[:2])
+				f.kill(append(lost, f.gateway)...)
+				f.failDisks(disks[2 : 2+failedCount]...)
+				f.restart(f.gateway)
+				f.advance(5 * time.Second)
+				require.False(t, f.GetRow(id).HasFinalLength())
+				require.NotZero(t, f.getSummary().UnsealedCount)
+
+				f.drainNodes(lost...)
+				f.WaitUntil(time.Minute, func() bool { return len(f.getSummary().DrainingReplicaCounts) == 0 })
+				f.waitUntilRepaired(0, id, content)
+				require.Equal(t, extent.State_STATE_SEALED, f.GetRow(id).State)
+			})
+		})
+	}
+}
+
+func TestSealKeepsDamagedBytesThatARecordReferences(t *testing.T) {
+	for unit, offset := range map[string]int64{"header": 8192 + 20, "block": 8192 + 1000, "key": 8192 + 5060} {
+		for _, damagedCount := range []int{4, 2, 1} {
+			t.Run(fmt.Sprintf("%s,copies=%d", unit, damagedCount), func(t *testing.T) {
+				runFixture(t, func(t *testing.T, f *fixture) {
+					last, id, disks, content := f.writeTwoBatches()
+					f.committedOffsets.Store(last.Segments[0].Offset, nil)
+					f.kill(f.gateway)
+					content[offset] ^= 1
+					for index, disk := range disks[:4] {
+						if index < damagedCount {
+							require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), offset))
+						} else {
+							f.TruncateReplica(disk, id, 8192)
+						}
+					}
+					f.restart(f.gateway)
+					f.WaitUntil(10*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+					require.Len(t, content, int(f.GetRow(id).Length))
+					f.WaitUntil(10*time.Second, func() bool { return f.countCopies(id, content) == 5 && f.getSummary().UnrecoverableCount == 1 })
+				})
+			})
+		}
+	}
+}
+
+// A previous release has sealed the extent before the damaged header.
+func TestListedTailWithAnUnknownOwnerLengthensTheExtentOnlyIfItIsReferenced(t *testing.T) {
+	for _, isReferenced := range []bool{true, false} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			id, disks, content := f.describe(f.writeReferencedSecondBatch())
+			expected := len(content)
+			if !isReferenced {
+				f.committedOffsets.Clear()
+				expected = 8192
+			}
+			row := f.GetRow(id)
+			row.State, row.Length = extent.State_STATE_SEALED, 8192
+			f.replaceRow(id, row)
+			for _, disk := range disks {
+				require.NoError(t, f.GetDisk(disk).FlipBits(f.GetPath(disk, id), 8192+20))
+			}
+			f.advance(2*passInterval + 10*time.Second)
+			require.EqualValues(t, expected, f.GetRow(id).Length)
+			require.Empty(t, f.GetRow(id).UnexaminedDisks)
+		})
+	}
+}

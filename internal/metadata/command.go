@@ -13,6 +13,10 @@ import (
 // TimeOrderingVersion is the protocol version from which a command may have a gateway_time.
 const TimeOrderingVersion = 2
 
+// TimeFloorVersion is the protocol version from which a shard keeps the time of every deleted version, however far
+// ahead, and passes it on to the next bucket of the same name.
+const TimeFloorVersion = 3
+
 // commandsField is the number of CommandBatch.commands.
 const commandsField = 5
 

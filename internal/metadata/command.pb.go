@@ -40,7 +40,7 @@ const (
 	Operation_OPERATION_COMPLETE_UPLOAD Operation = 6
 	// Uses upload_id and idle_since.
 	Operation_OPERATION_ABORT_UPLOAD Operation = 7
-	// value: the row. Also uses expected_version, new_version and attachment.
+	// value: the row. Also uses expected_version, new_version, attachment and time_floor.
 	Operation_OPERATION_SWAP_ROW Operation = 8
 	// Makes the shard refuse the bucket's requests up to bucket_generation. Also uses may_prune_markers.
 	Operation_OPERATION_CLOSE_BUCKET Operation = 9
@@ -326,8 +326,14 @@ type Command struct {
 	GatewayTime int64 `protobuf:"varint,17,opt,name=gateway_time,json=gatewayTime,proto3" json:"gateway_time,omitempty"`
 	// Every node has protocol version 1, so the shard may replace its markers of closed buckets with a floor.
 	MayPruneMarkers bool `protobuf:"varint,20,opt,name=may_prune_markers,json=mayPruneMarkers,proto3" json:"may_prune_markers,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// 3 once every node has that protocol version, and 0 before. It selects the rules by which the shard applies
+	// the command.
+	ProtocolVersion uint32 `protobuf:"varint,21,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	// In Unix milliseconds, from protocol version 3. In a command that creates a version or a bucket's row, it is
+	// Bucket.time_floor. In one that deletes a bucket's row, it is the latest time of any version under that name.
+	TimeFloor     int64 `protobuf:"varint,22,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -486,6 +492,20 @@ func (x *Command) GetMayPruneMarkers() bool {
 	return false
 }
 
+func (x *Command) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *Command) GetTimeFloor() int64 {
+	if x != nil {
+		return x.TimeFloor
+	}
+	return 0
+}
+
 // ActivityTime is one moment on two scales. An upload is idle only if both say so, so a step of a
 // wall clock cannot end an upload in progress.
 type ActivityTime struct {
@@ -612,7 +632,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
-	"\bcommands\x18\x05 \x03(\fR\bcommands\"\xce\x05\n" +
+	"\bcommands\x18\x05 \x03(\fR\bcommands\"\x98\x06\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -640,7 +660,10 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"attachment\x18\x10 \x01(\fR\n" +
 	"attachment\x12!\n" +
 	"\fgateway_time\x18\x11 \x01(\x03R\vgatewayTime\x12*\n" +
-	"\x11may_prune_markers\x18\x14 \x01(\bR\x0fmayPruneMarkers\"Q\n" +
+	"\x11may_prune_markers\x18\x14 \x01(\bR\x0fmayPruneMarkers\x12)\n" +
+	"\x10protocol_version\x18\x15 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
+	"\n" +
+	"time_floor\x18\x16 \x01(\x03R\ttimeFloor\"Q\n" +
 	"\fActivityTime\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"\x80\x01\n" +

@@ -66,6 +66,8 @@ func (m *Command) CloneVT() *Command {
 	r.IdleSince = m.IdleSince.CloneVT()
 	r.GatewayTime = m.GatewayTime
 	r.MayPruneMarkers = m.MayPruneMarkers
+	r.ProtocolVersion = m.ProtocolVersion
+	r.TimeFloor = m.TimeFloor
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -290,6 +292,12 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.MayPruneMarkers != that.MayPruneMarkers {
 		return false
 	}
+	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
+	if this.TimeFloor != that.TimeFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -443,6 +451,20 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.ProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.MayPruneMarkers {
 		i--
@@ -792,6 +814,12 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.MayPruneMarkers {
 		n += 3
+	}
+	if m.ProtocolVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
+	}
+	if m.TimeFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1518,6 +1546,44 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayPruneMarkers = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2419,6 +2485,44 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayPruneMarkers = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -384,7 +384,9 @@ type Bucket struct {
 	CreatedTime int64 `protobuf:"varint,3,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
 	// Odd during an attempt to delete the bucket, and even otherwise. A shard that an attempt has
 	// closed serves only requests with a higher generation (I13).
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// No version in an earlier bucket of this name had a later modified_time.
+	TimeFloor     int64 `protobuf:"varint,5,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *Bucket) GetCreatedTime() int64 {
 func (x *Bucket) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Bucket) GetTimeFloor() int64 {
+	if x != nil {
+		return x.TimeFloor
 	}
 	return 0
 }
@@ -618,14 +627,16 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\aheaders\x18\x03 \x01(\fR\aheaders\x12\x12\n" +
 	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\fR\bchecksum\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"o\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"\x8e\x01\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
 	"\fcreated_time\x18\x03 \x01(\x03R\vcreatedTime\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"I\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"time_floor\x18\x05 \x01(\x03R\ttimeFloor\"I\n" +
 	"\x04ETag\x12\x10\n" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +

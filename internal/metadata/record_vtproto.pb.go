@@ -175,6 +175,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Id = m.Id
 	r.CreatedTime = m.CreatedTime
 	r.Generation = m.Generation
+	r.TimeFloor = m.TimeFloor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -425,6 +426,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.Generation != that.Generation {
+		return false
+	}
+	if this.TimeFloor != that.TimeFloor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -844,6 +848,11 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Generation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Generation))
 		i--
@@ -1151,6 +1160,9 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.Generation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Generation))
+	}
+	if m.TimeFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2229,6 +2241,25 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3540,6 +3571,25 @@ func (m *Bucket) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Generation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -26,7 +26,8 @@ type Query int32
 
 const (
 	Query_QUERY_UNSPECIFIED Query = 0
-	// Uses table. Returns value: a versioned row or its attachment, or nothing.
+	// Uses table. Returns value: a versioned row or its attachment, or nothing. For the absent row of a bucket,
+	// it returns the time_floor of that name.
 	Query_QUERY_ROW Query = 1
 	// Uses table, end_key and limit. Returns rows and resume_key.
 	Query_QUERY_ROW_PAGE Query = 2
@@ -35,7 +36,7 @@ const (
 	// Only checks bucket_generation.
 	Query_QUERY_BUCKET_IS_OPEN Query = 4
 	// Checks that the shard is closed for bucket_generation and has no object from key to end_key.
-	// Returns resume_key.
+	// Returns resume_key, and the time_floor of the bucket in this shard.
 	Query_QUERY_BUCKET_IS_DRAINED Query = 5
 	// These two use end_key, limit, prefix_size and delimiter. They return value, which holds the
 	// encoded entries, and resume_key.
@@ -488,7 +489,9 @@ type ReadResponse struct {
 	// The number of entries in value.
 	EntryCount uint32 `protobuf:"varint,10,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	// For each of extent_ids, the highest offset plus length of a segment in the page, or 0 if it has none.
-	ReferenceEnds []uint64    `protobuf:"varint,11,rep,packed,name=reference_ends,json=referenceEnds,proto3" json:"reference_ends,omitempty"`
+	ReferenceEnds []uint64 `protobuf:"varint,11,rep,packed,name=reference_ends,json=referenceEnds,proto3" json:"reference_ends,omitempty"`
+	// An upper bound on the modified_time of deleted versions, in Unix milliseconds.
+	TimeFloor     int64       `protobuf:"varint,12,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	Proof         *LeaseProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -601,6 +604,13 @@ func (x *ReadResponse) GetReferenceEnds() []uint64 {
 	return nil
 }
 
+func (x *ReadResponse) GetTimeFloor() int64 {
+	if x != nil {
+		return x.TimeFloor
+	}
+	return 0
+}
+
 func (x *ReadResponse) GetProof() *LeaseProof {
 	if x != nil {
 		return x.Proof
@@ -698,7 +708,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xf1\x03\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x90\x04\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +
@@ -713,7 +723,9 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\ventry_count\x18\n" +
 	" \x01(\rR\n" +
 	"entryCount\x12%\n" +
-	"\x0ereference_ends\x18\v \x03(\x04R\rreferenceEnds\x12/\n" +
+	"\x0ereference_ends\x18\v \x03(\x04R\rreferenceEnds\x12\x1d\n" +
+	"\n" +
+	"time_floor\x18\f \x01(\x03R\ttimeFloor\x12/\n" +
 	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

@@ -167,6 +167,7 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 	r.Upload = m.Upload.CloneVT()
 	r.Completed = m.Completed.CloneVT()
 	r.EntryCount = m.EntryCount
+	r.TimeFloor = m.TimeFloor
 	r.Proof = m.Proof.CloneVT()
 	if rhs := m.Hint; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *routing.Hint }); ok {
@@ -497,6 +498,9 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TimeFloor != that.TimeFloor {
+		return false
 	}
 	if !this.Proof.EqualVT(that.Proof) {
 		return false
@@ -912,6 +916,11 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if m.TimeFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.ReferenceEnds) > 0 {
 		var pksize2 int
 		for _, num := range m.ReferenceEnds {
@@ -1280,6 +1289,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.TimeFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
 	}
 	if m.Proof != nil {
 		l = m.Proof.SizeVT()
@@ -2672,6 +2684,25 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReferenceEnds", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 15:
 			if wireType != 2 {
@@ -4188,6 +4219,25 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReferenceEnds", wireType)
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeFloor", wireType)
+			}
+			m.TimeFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeFloor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 15:
 			if wireType != 2 {

@@ -84,15 +84,29 @@ func (c *Client) CreateBucket(ctx context.Context, name string) (*metadata.Bucke
 }
 
 func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*metadata.Bucket, error) {
-	bucket := &metadata.Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli()}
-	switch err := c.commit(ctx, newRowSwap(keys.EncodeBucket(name), 0, bucket)); {
-	case errors.Is(err, metadata.ErrConflict):
-		return nil, metadata.ErrBucketExists
-	case err != nil:
-		return nil, err
+	for {
+		row, err := c.read(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Table: uint32(metadata.MainTable), Key: keys.EncodeBucket(name)})
+		if err != nil {
+			return nil, err
+		}
+		if len(row.Value) > 0 {
+			return nil, metadata.ErrBucketExists
+		}
+		// Every version from the floor's second would have a shared date, and never get a 304 for its own.
+		if delay := time.UnixMilli(row.TimeFloor).Truncate(time.Second).Add(time.Second).Sub(c.clock.Wall()); delay > 0 && delay <= time.Second {
+			clock.Sleep(ctx, delay)
+		}
+		bucket := &metadata.Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli(), TimeFloor: row.TimeFloor}
+		command := newRowSwap(keys.EncodeBucket(name), 0, bucket)
+		command.TimeFloor = bucket.TimeFloor
+		if err := c.commit(ctx, command); errors.Is(err, metadata.ErrConflict) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		c.buckets.set(name, bucket)
+		return bucket, nil
 	}
-	c.buckets.set(name, bucket)
-	return bucket, nil
 }
 
 // ListBuckets returns all buckets in the order of their names.
@@ -134,7 +148,7 @@ func newRead(bucket *metadata.Bucket, query metadata.Query, key string) *metadat
 }
 
 func newCommand(bucket *metadata.Bucket, operation metadata.Operation, key string) *metadata.Command {
-	return &metadata.Command{Operation: operation, Key: keys.EncodeObject(bucket.Id, key), BucketGeneration: bucket.Generation}
+	return &metadata.Command{Operation: operation, Key: keys.EncodeObject(bucket.Id, key), BucketGeneration: bucket.Generation, TimeFloor: bucket.TimeFloor}
 }
 
 func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Bucket, uint64, error) {
@@ -258,7 +272,8 @@ func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	switch err := c.drainBucket(ctx, bucket); {
+	timeFloor, err := c.drainBucket(ctx, bucket)
+	switch {
 	case errors.Is(err, metadata.ErrBucketNotEmpty):
 		// If this fails, the next request that a closed shard refuses cancels the attempt.
 		_, _ = c.advanceGeneration(ctx, bucket, version)
@@ -267,23 +282,29 @@ func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	c.buckets.set(name, nil)
-	return c.commit(ctx, newRowDeletion(keys.EncodeBucket(name), version))
+	command := newRowDeletion(keys.EncodeBucket(name), version)
+	command.TimeFloor = max(timeFloor, bucket.TimeFloor)
+	return c.commit(ctx, command)
 }
 
-func (c *Client) drainBucket(ctx context.Context, bucket *metadata.Bucket) error {
+// drainBucket returns an upper bound on the times of the versions that bucket had.
+func (c *Client) drainBucket(ctx context.Context, bucket *metadata.Bucket) (timeFloor int64, err error) {
 	span := keys.GetBucketContentSpan(bucket.Id)
 	request := &metadata.ReadRequest{Query: metadata.Query_QUERY_BUCKET_IS_DRAINED, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation}
 	for {
-		err := c.readPages(ctx, request, func(*metadata.ReadResponse) error { return nil })
+		err := c.readPages(ctx, request, func(response *metadata.ReadResponse) error {
+			timeFloor = max(timeFloor, response.TimeFloor)
+			return nil
+		})
 		if !errors.Is(err, metadata.ErrConflict) {
-			return err
+			return timeFloor, err
 		}
 		err = c.commit(ctx, &metadata.Command{
 			Operation: metadata.Operation_OPERATION_CLOSE_BUCKET, Key: request.Key, BucketGeneration: bucket.Generation,
 			MayPruneMarkers: c.view.Snapshot().HasProtocolVersion(markerPruningVersion),
 		})
 		if err != nil {
-			return err
+			return 0, err
 		}
 	}
 }

@@ -52,8 +52,12 @@ func (c *Client) beginWrite(w *write, route *routing.Route, expired *session.Ses
 	}
 	w.session = state.session
 	state.mutex.Unlock()
+	var protocolVersion uint32
+	if c.view.Snapshot().HasProtocolVersion(metadata.TimeFloorVersion) {
+		protocolVersion = metadata.TimeFloorVersion
+	}
 	for index, command := range w.commands {
-		command.Sequence = w.firstSequence + uint64(index)
+		command.Sequence, command.ProtocolVersion = w.firstSequence+uint64(index), protocolVersion
 	}
 }
 

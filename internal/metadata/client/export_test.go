@@ -25,7 +25,8 @@ func (c *Client) StartBucketDeletion(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return c.drainBucket(ctx, bucket)
+	_, err = c.drainBucket(ctx, bucket)
+	return err
 }
 
 // FillBucketMarkers closes so many absent buckets that the shard of firstID prunes its markers.
@@ -38,7 +39,8 @@ func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
 	if err := getFirstError(c.commitAll(ctx, commands)); err != nil {
 		return err
 	}
-	return c.drainBucket(ctx, &metadata.Bucket{Id: firstID + state.MaxBucketMarkers, Generation: 1})
+	_, err := c.drainBucket(ctx, &metadata.Bucket{Id: firstID + state.MaxBucketMarkers, Generation: 1})
+	return err
 }
 
 // ForgetSession makes the next write to the shard of key start a new session.

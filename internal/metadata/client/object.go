@@ -61,7 +61,7 @@ func (c *Client) PutObject(ctx context.Context, bucket *metadata.Bucket, key str
 // commitByName resolves the bucket and commits command for key.
 func (c *Client) commitByName(ctx context.Context, bucketName, key string, command *metadata.Command) error {
 	return c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) error {
-		command.Key, command.BucketGeneration = keys.EncodeObject(bucket.Id, key), bucket.Generation
+		command.Key, command.BucketGeneration, command.TimeFloor = keys.EncodeObject(bucket.Id, key), bucket.Generation, bucket.TimeFloor
 		return c.commit(ctx, command)
 	})
 }

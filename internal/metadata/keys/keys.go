@@ -44,6 +44,9 @@ func EncodeRootRow(name string) []byte { return append([]byte{rootSpace, 'r'}, n
 // EncodeBucket returns the key of a bucket's row. The empty name gives the prefix of all of them.
 func EncodeBucket(name string) []byte { return append([]byte{rootSpace, 'b'}, name...) }
 
+// IsBucket reports whether encoded is the key of a bucket's row.
+func IsBucket(encoded []byte) bool { return bytes.HasPrefix(encoded, EncodeBucket("")) }
+
 // EncodeExtent returns the key of an extent's row.
 func EncodeExtent(id uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{extentSpace}, id*fibonacciMultiplier)

@@ -98,6 +98,18 @@ func (s *Machine) pruneBucketMarkers(batch journal.Batch) error {
 	return err
 }
 
+// swapBucketRow keeps the time floor of a deleted bucket, and refuses to create one of its name with a lower floor.
+func (s *Machine) swapBucketRow(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	if command.ExpectedVersion == 0 && command.TimeFloor < s.tombstones.getTime(hashRoutingKey(command.Key), command) {
+		return metadata.Status_STATUS_CONFLICT, nil
+	}
+	status, err := swapRow(batch, command)
+	if err != nil || status != metadata.Status_STATUS_OK || command.NewVersion != 0 {
+		return status, err
+	}
+	return status, s.tombstones.add(batch, command, command.TimeFloor)
+}
+
 // isClosureStored reads the stored rows and not the closedBucketSet. The floor is read last because it
 // replaces markers.
 func isClosureStored(reader journal.Reader, id, generation uint64) (bool, error) {
@@ -115,7 +127,11 @@ func readBucketIsDrained(reader journal.Reader, request *metadata.ReadRequest) (
 	if isClosed, err := isClosureStored(reader, id, request.BucketGeneration); !isClosed {
 		return &metadata.ReadResponse{Status: metadata.Status_STATUS_CONFLICT}, err
 	}
-	response := &metadata.ReadResponse{ResumeKey: getResumeKey(reader, request, nil)}
+	timeFloor, err := readBucketTimeFloor(reader, request.Key)
+	if err != nil {
+		return nil, err
+	}
+	response := &metadata.ReadResponse{ResumeKey: getResumeKey(reader, request, nil), TimeFloor: timeFloor}
 	return response, scanRows(reader, metadata.MainTable, request.GetSpan(), func(_, _ []byte) error {
 		response.Status = metadata.Status_STATUS_BUCKET_NOT_EMPTY
 		return errStopScan

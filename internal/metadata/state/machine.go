@@ -121,6 +121,9 @@ func (s *Machine) executeOnce(batch journal.Batch, entry *session.Entry, command
 
 func (s *Machine) execute(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
 	if command.Operation == metadata.Operation_OPERATION_SWAP_ROW {
+		if keys.IsBucket(command.Key) && command.ProtocolVersion >= metadata.TimeFloorVersion {
+			return s.swapBucketRow(batch, command)
+		}
 		return swapRow(batch, command)
 	}
 	bucketID, isObjectKey := keys.GetBucketID(command.Key)

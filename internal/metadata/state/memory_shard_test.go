@@ -35,10 +35,12 @@ type memoryShard struct {
 	onReadAt int
 	// lastSequence is the sequence number of the last command of applyAt.
 	lastSequence uint64
+	// protocolVersion is that of the commands of applyAt.
+	protocolVersion uint32
 }
 
 func newMemoryShard(t *testing.T) *memoryShard {
-	shard := &memoryShard{t: t, shard: &topology.Shard{Id: 1}}
+	shard := &memoryShard{t: t, protocolVersion: metadata.TimeFloorVersion, shard: &topology.Shard{Id: 1}}
 	for table := range shard.tables {
 		shard.tables[table] = make(map[string][]byte)
 	}
@@ -54,7 +56,7 @@ func (m *memoryShard) reopen() {
 }
 
 func (m *memoryShard) split(key []byte) (right *memoryShard) {
-	right = &memoryShard{t: m.t, lastSequence: m.lastSequence, shard: &topology.Shard{Id: m.shard.Id + 1, StartKey: key, EndKey: m.shard.EndKey}}
+	right = &memoryShard{t: m.t, lastSequence: m.lastSequence, protocolVersion: m.protocolVersion, shard: &topology.Shard{Id: m.shard.Id + 1, StartKey: key, EndKey: m.shard.EndKey}}
 	m.shard = &topology.Shard{Id: m.shard.Id, StartKey: m.shard.StartKey, EndKey: key}
 	for table := range m.tables {
 		right.tables[table] = maps.Clone(m.tables[table])
@@ -67,7 +69,7 @@ func (m *memoryShard) split(key []byte) (right *memoryShard) {
 // mergeIntoEmptyShard returns a neighbor without a history that has absorbed m.
 func (m *memoryShard) mergeIntoEmptyShard() *memoryShard {
 	merged := newMemoryShard(m.t)
-	merged.lastSequence = m.lastSequence
+	merged.lastSequence, merged.protocolVersion = m.lastSequence, m.protocolVersion
 	copy(merged.tables[:localTable], m.tables[:localTable])
 	require.NoError(m.t, merged.state.MergeLocal(merged, m))
 	merged.reopen()

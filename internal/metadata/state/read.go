@@ -16,7 +16,11 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 	}
 	switch request.Query {
 	case metadata.Query_QUERY_ROW:
-		value, _, err := reader.Get(journal.Table(request.Table), request.Key)
+		value, found, err := reader.Get(journal.Table(request.Table), request.Key)
+		if err == nil && !found && keys.IsBucket(request.Key) {
+			timeFloor, err := readDeletedTime(reader, request.Key)
+			return &metadata.ReadResponse{TimeFloor: timeFloor}, err
+		}
 		return &metadata.ReadResponse{Value: value}, err
 	case metadata.Query_QUERY_ROW_PAGE:
 		return readRowPage(reader, request)

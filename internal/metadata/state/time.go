@@ -35,7 +35,10 @@ func (s *Machine) storeVersion(batch journal.Batch, command *metadata.Command, v
 		return 0, err
 	}
 	keyHash, modifiedTime := hashRoutingKey(command.Key), command.GatewayTime
-	deletedTime := s.tombstones.getTime(keyHash, command.GatewayTime)
+	deletedTime := s.tombstones.getTime(keyHash, command)
+	if command.ProtocolVersion >= metadata.TimeFloorVersion {
+		deletedTime = max(deletedTime, command.TimeFloor)
+	}
 	previousTime, err := s.timeBounds.findPreviousTime(batch, command, keyHash, deletedTime)
 	if err != nil {
 		return 0, err
@@ -72,7 +75,7 @@ func (s *Machine) deleteVersion(batch journal.Batch, command *metadata.Command) 
 		if err != nil {
 			return err
 		}
-		if err := s.tombstones.add(batch, hashRoutingKey(command.Key), modifiedTime, command.GatewayTime); err != nil {
+		if err := s.tombstones.add(batch, command, modifiedTime); err != nil {
 			return err
 		}
 	}

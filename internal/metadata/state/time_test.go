@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
 // Times in Unix milliseconds.
@@ -20,7 +21,7 @@ const (
 func (m *memoryShard) applyAt(gatewayTime int64, command *metadata.Command) {
 	m.t.Helper()
 	m.lastSequence++
-	command.Sequence, command.GatewayTime = m.lastSequence, gatewayTime
+	command.Sequence, command.GatewayTime, command.ProtocolVersion = m.lastSequence, gatewayTime, m.protocolVersion
 	response := m.applyBatch(&metadata.CommandBatch{SessionId: m.shard.Id, Watermark: command.Sequence}, command)
 	require.Equal(m.t, metadata.Status_STATUS_OK, response.Statuses[0])
 }
@@ -147,19 +148,59 @@ func TestEvictedTombstonesStillOrderTheirKeys(t *testing.T) {
 	}
 }
 
-func TestClockFarAheadChangesNoOtherKey(t *testing.T) {
-	shard := newMemoryShard(t)
-	putAndDeleteMany := func(gatewayTime int64) {
-		for index := range maxTombstones + 1 {
-			key := fmt.Sprint(gatewayTime, index)
-			shard.putAt(gatewayTime, key)
-			shard.deleteAt(gatewayTime, key)
-		}
+func (m *memoryShard) putAndDeleteMany(gatewayTime int64, count int) {
+	for index := range count {
+		key := fmt.Sprint(gatewayTime, index)
+		m.putAt(gatewayTime, key)
+		m.deleteAt(gatewayTime, key)
 	}
-	putAndDeleteMany(testStartTime + testYear)
+}
+
+func TestClockFarAheadChangesNoOtherKeyInProtocolVersion2(t *testing.T) {
+	shard := newMemoryShard(t)
+	shard.protocolVersion = 0
+	shard.putAndDeleteMany(testStartTime+testYear, maxTombstones+1)
 	require.Equal(t, versionTime{testStartTime, false}, shard.putAt(testStartTime, "other"))
 
 	shard.deleteAt(testStartTime, "other")
-	putAndDeleteMany(testStartTime)
+	shard.putAndDeleteMany(testStartTime, maxTombstones+1)
 	require.Equal(t, versionTime{testStartTime, true}, shard.putAt(testStartTime-5000, "other"), "the floor is valid again")
+}
+
+func TestMinorityOfTombstonesFarAheadChangesNoOtherKey(t *testing.T) {
+	shard := newMemoryShard(t)
+	shard.putAndDeleteMany(testStartTime+testYear, maxTombstones/2)
+	shard.putAndDeleteMany(testStartTime, maxTombstones)
+	require.Equal(t, versionTime{testStartTime + 1000, false}, shard.putAt(testStartTime+1000, "other"))
+}
+
+func TestDeletedTimeOutlastsEvictionUnderAnyClocks(t *testing.T) {
+	for name, offsets := range map[string]struct{ firstPut, otherKeys, secondPut int64 }{
+		"first PUT ahead":      {firstPut: testYear},
+		"all tombstones ahead": {firstPut: testYear, otherKeys: testYear},
+		"deletions behind":     {otherKeys: -testYear},
+		"second PUT behind":    {secondPut: -testYear},
+	} {
+		shard := newMemoryShard(t)
+		deleted := shard.putAt(testStartTime+offsets.firstPut, "key")
+		shard.deleteAt(testStartTime, "key")
+		shard.putAndDeleteMany(testStartTime+offsets.otherKeys, maxTombstones+1)
+		shard.reopen()
+		require.Equal(t, versionTime{deleted.modifiedTime, true}, shard.putAt(testStartTime+offsets.secondPut, "key"), name)
+	}
+}
+
+func TestBucketIsNotCreatedWithAnOutdatedTimeFloor(t *testing.T) {
+	shard, key := newMemoryShard(t), keys.EncodeBucket("lake")
+	makeSwap := func(sequence, expectedVersion, newVersion uint64, timeFloor int64) *metadata.Command {
+		return &metadata.Command{
+			Sequence: sequence, Operation: metadata.Operation_OPERATION_SWAP_ROW, Key: key, ExpectedVersion: expectedVersion, NewVersion: newVersion,
+			TimeFloor: timeFloor, ProtocolVersion: metadata.TimeFloorVersion,
+		}
+	}
+	shard.requireStatus(metadata.Status_STATUS_OK, makeSwap(1, 0, 1, 0), makeSwap(2, 1, 0, testStartTime))
+	shard.reopen()
+	shard.requireStatus(metadata.Status_STATUS_CONFLICT, makeSwap(3, 0, 1, testStartTime-1))
+	require.Equal(t, testStartTime, shard.read(&metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Key: key}).TimeFloor)
+	shard.requireStatus(metadata.Status_STATUS_OK, makeSwap(4, 0, 1, testStartTime))
 }

@@ -1,63 +1,107 @@
 package state
 
 import (
-	"maps"
+	"bytes"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
 // Replicas must agree on these values, so changing one needs a new protocol version.
 const (
 	maxTombstones = 4096
 	// maxGatewaySkew, in milliseconds, is the largest difference between two clocks that both accept
-	// one client's signatures. A time that is further ahead never passes from one key to another.
+	// one client's signatures. In protocol version 2, a shard forgets times that are further ahead.
 	maxGatewaySkew = 30 * 60 * 1000
 )
 
-// tombstoneSet holds the modification times of a shard's deleted versions: the latest ones by key
-// hash, and one floor for the rest.
+// tombstoneSet holds the modification times of a shard's deleted versions, or in the root shard the latest one
+// of each deleted bucket: the latest times by key hash, and one floor for the rest.
 type tombstoneSet struct {
 	floor int64
-	times map[uint64]int64
+	times map[uint64]tombstone
 }
 
-func loadTombstones(reader localReader) (tombstoneSet, error) {
-	floor, err := getLocalNumber(reader, counterPrefix, tombstoneFloorCounter)
-	tombstones := tombstoneSet{int64(floor), make(map[uint64]int64)}
-	if err != nil {
-		return tombstones, err
-	}
-	return tombstones, scanLocalRows(reader, tombstonePrefix, func(keyHash uint64, value []byte) error {
-		modifiedTime, _, err := metadata.DecodeNumbered(value)
-		tombstones.times[keyHash] = int64(modifiedTime)
+type tombstone struct {
+	modifiedTime int64
+	// bucketPrefix starts the routing keys of the version's bucket. It is empty in protocol version 2.
+	bucketPrefix string
+}
+
+func scanTombstones(reader localReader, visit func(keyHash uint64, stored tombstone)) error {
+	return scanLocalRows(reader, tombstonePrefix, func(keyHash uint64, value []byte) error {
+		modifiedTime, bucketPrefix, err := metadata.DecodeNumbered(value)
+		visit(keyHash, tombstone{int64(modifiedTime), string(bucketPrefix)})
 		return err
 	})
 }
 
-// getTime returns the latest time that a deleted version of the key can have had.
-func (t *tombstoneSet) getTime(keyHash uint64, gatewayTime int64) int64 {
-	if t.floor > gatewayTime+maxGatewaySkew {
-		return t.times[keyHash]
+func loadTombstones(reader localReader) (tombstoneSet, error) {
+	floor, err := getLocalNumber(reader, counterPrefix, tombstoneFloorCounter)
+	tombstones := tombstoneSet{int64(floor), make(map[uint64]tombstone)}
+	if err != nil {
+		return tombstones, err
 	}
-	return max(t.times[keyHash], t.floor)
+	return tombstones, scanTombstones(reader, func(keyHash uint64, stored tombstone) { tombstones.times[keyHash] = stored })
 }
 
-func (t *tombstoneSet) add(batch journal.Batch, keyHash uint64, modifiedTime, gatewayTime int64) error {
-	if modifiedTime <= t.getTime(keyHash, gatewayTime) {
+// readBucketTimeFloor returns an upper bound on the times of the deleted versions of the bucket of objectKey. The floor
+// is read last because it replaces tombstones.
+func readBucketTimeFloor(reader localReader, objectKey []byte) (latestTime int64, err error) {
+	scanErr := scanTombstones(reader, func(_ uint64, stored tombstone) {
+		if bytes.HasPrefix(objectKey, []byte(stored.bucketPrefix)) {
+			latestTime = max(latestTime, stored.modifiedTime)
+		}
+	})
+	floor, err := getLocalNumber(reader, counterPrefix, tombstoneFloorCounter)
+	return max(latestTime, int64(floor)), errors.Join(scanErr, err)
+}
+
+// readDeletedTime is like getTime for a reader, which must not use the tombstoneSet.
+func readDeletedTime(reader localReader, key []byte) (int64, error) {
+	deletedTime, keyErr := getLocalNumber(reader, tombstonePrefix, hashRoutingKey(key))
+	floor, err := getLocalNumber(reader, counterPrefix, tombstoneFloorCounter)
+	return int64(max(deletedTime, floor)), errors.Join(keyErr, err)
+}
+
+// getMaxValidTime returns the time after which command ignores the floor, and discards tombstones.
+func getMaxValidTime(command *metadata.Command) int64 {
+	if command.ProtocolVersion >= metadata.TimeFloorVersion {
+		return math.MaxInt64
+	}
+	return command.GatewayTime + maxGatewaySkew
+}
+
+// getTime returns the latest time that a deleted version of the command's key can have had.
+func (t *tombstoneSet) getTime(keyHash uint64, command *metadata.Command) int64 {
+	if t.floor > getMaxValidTime(command) {
+		return t.times[keyHash].modifiedTime
+	}
+	return max(t.times[keyHash].modifiedTime, t.floor)
+}
+
+func (t *tombstoneSet) add(batch journal.Batch, command *metadata.Command, modifiedTime int64) error {
+	keyHash, added := hashRoutingKey(command.Key), tombstone{modifiedTime: modifiedTime}
+	if modifiedTime <= t.getTime(keyHash, command) {
 		return nil
 	}
-	if err := t.raiseTime(batch, keyHash, modifiedTime); err != nil {
+	if _, isObjectKey := keys.GetBucketID(command.Key); isObjectKey && command.ProtocolVersion >= metadata.TimeFloorVersion {
+		added.bucketPrefix = string(command.Key[:keys.BucketPrefixSize])
+	}
+	if err := t.raiseTime(batch, keyHash, added); err != nil {
 		return err
 	}
-	return t.evictIfFull(batch, gatewayTime+maxGatewaySkew)
+	return t.evictIfFull(batch, getMaxValidTime(command))
 }
 
-func (t *tombstoneSet) raiseTime(batch journal.Batch, keyHash uint64, modifiedTime int64) error {
-	t.times[keyHash] = max(t.times[keyHash], modifiedTime)
-	return setLocalNumber(batch, tombstonePrefix, keyHash, uint64(t.times[keyHash]))
+func (t *tombstoneSet) raiseTime(batch journal.Batch, keyHash uint64, added tombstone) error {
+	added.modifiedTime = max(added.modifiedTime, t.times[keyHash].modifiedTime)
+	t.times[keyHash] = added
+	return batch.SetLocal(encodeLocalKey(tombstonePrefix, keyHash), metadata.EncodeNumbered(uint64(added.modifiedTime), []byte(added.bucketPrefix)))
 }
 
 func (t *tombstoneSet) setFloor(batch journal.Batch, floor int64) error {
@@ -68,8 +112,8 @@ func (t *tombstoneSet) setFloor(batch journal.Batch, floor int64) error {
 	return setLocalNumber(batch, counterPrefix, tombstoneFloorCounter, uint64(floor))
 }
 
-// evictIfFull discards the times after maxValidTime, which would otherwise stay for as long as they
-// are ahead, and replaces the earlier half of the others with the floor.
+// evictIfFull discards the times after maxValidTime, and replaces the earlier half of the others with the floor.
+// Times from a clock that is ahead sort last, so they reach other keys only if they are the majority.
 func (t *tombstoneSet) evictIfFull(batch journal.Batch, maxValidTime int64) error {
 	if len(t.times) <= maxTombstones {
 		return nil
@@ -79,11 +123,16 @@ func (t *tombstoneSet) evictIfFull(batch journal.Batch, maxValidTime int64) erro
 	if !isInvalid(t.floor) {
 		floor = t.floor
 	}
-	if times := slices.DeleteFunc(slices.Sorted(maps.Values(t.times)), isInvalid); len(times) > 0 {
+	times := make([]int64, 0, len(t.times))
+	for _, stored := range t.times {
+		times = append(times, stored.modifiedTime)
+	}
+	if times = slices.DeleteFunc(times, isInvalid); len(times) > 0 {
+		slices.Sort(times)
 		floor = max(floor, times[len(times)/2])
 	}
-	for keyHash, modifiedTime := range t.times {
-		if modifiedTime <= floor || isInvalid(modifiedTime) {
+	for keyHash, stored := range t.times {
+		if stored.modifiedTime <= floor || isInvalid(stored.modifiedTime) {
 			delete(t.times, keyHash)
 			if err := batch.DeleteLocal(encodeLocalKey(tombstonePrefix, keyHash)); err != nil {
 				return err
@@ -94,8 +143,8 @@ func (t *tombstoneSet) evictIfFull(batch journal.Batch, maxValidTime int64) erro
 }
 
 func (t *tombstoneSet) merge(batch journal.Batch, absorbed *tombstoneSet) error {
-	for keyHash, modifiedTime := range absorbed.times {
-		if err := t.raiseTime(batch, keyHash, modifiedTime); err != nil {
+	for keyHash, stored := range absorbed.times {
+		if err := t.raiseTime(batch, keyHash, stored); err != nil {
 			return err
 		}
 	}

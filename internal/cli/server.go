@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -29,7 +28,9 @@ import (
 
 const (
 	shutdownTimeout = 10 * time.Second
-	minCacheBytes   = 8 << 20
+	// closeTimeout bounds the wait for a stalled disk once the node stops.
+	closeTimeout  = 10 * time.Second
+	minCacheBytes = 8 << 20
 	// serverTimerSlack is below the resolution of the runtime's timers in an idle process, which is 1 ms.
 	serverTimerSlack = 500 * time.Microsecond
 )
@@ -168,11 +169,7 @@ func openDisk(path string) (*disk.Disk, error) {
 	if path == "" {
 		return nil, errors.New("the path of a disk is empty")
 	}
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return nil, err
-	}
-	return disk.Open(path)
+	return disk.New(path)
 }
 
 func (o *serverOptions) openDisks() (err error) {
@@ -237,15 +234,26 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	})
 	defer adminServer.Close()
 
+	stopped := make(chan error, 1)
 	select {
 	case <-server.Done():
-		server.Close()
-		return server.Err()
+		err = server.Err()
 	case <-ctx.Done():
 		o.config.Logger.Info("stopping")
+	}
+	go func() {
 		stopContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 		defer cancel()
-		server.Stop(stopContext)
-		return nil
+		if err == nil {
+			server.Stop(stopContext)
+		}
+		server.Close()
+		stopped <- err
+	}()
+	select {
+	case err := <-stopped:
+		return err
+	case <-time.After(shutdownTimeout + closeTimeout):
+		return errors.Join(err, fmt.Errorf("the node has not stopped within %v: a disk may have stalled", shutdownTimeout+closeTimeout))
 	}
 }

@@ -14,11 +14,16 @@ var ErrChecksumMismatch = errors.New("checksum mismatch")
 
 // WriteChecksummedFile is WriteFileAtomic for content followed by its CRC-32.
 func (d *Disk) WriteChecksummedFile(path string, content []byte) error {
-	return d.WriteFileAtomic(path, binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE(content)))
+	stored := binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE(content))
+	return d.runDetached(func() error { return d.WriteFileAtomic(path, stored) })
 }
 
 // ReadChecksummedFile returns the content that WriteChecksummedFile stored. It bypasses the page cache.
 func (d *Disk) ReadChecksummedFile(path string) ([]byte, error) {
+	return runDetachedWithResult(d, func() ([]byte, error) { return d.readChecksummedFile(path) })
+}
+
+func (d *Disk) readChecksummedFile(path string) ([]byte, error) {
 	source, err := d.OpenFile(path, 0)
 	if err != nil {
 		return nil, err

@@ -36,14 +36,19 @@ var (
 // Usage is the size and the free space of the file system that holds a disk.
 type Usage struct {
 	TotalBytes, AvailableBytes uint64
+	// TotalInodes is 0 if the file system has no such limit.
+	TotalInodes, AvailableInodes uint64
 }
 
-// Disk is safe for concurrent use. It owns no goroutine or descriptor, so it needs no Close.
+// Disk is safe for concurrent use. It keeps no goroutine or descriptor between calls, so it needs no Close.
 type Disk struct {
 	path     string
 	backend  vfs.FS
 	failed   chan struct{}
 	isExempt atomic.Pointer[func(path string) bool]
+
+	// directory is nil until Prepare, and on a memory disk.
+	directory atomic.Pointer[fs.FileInfo]
 
 	readErrorCount atomic.Uint64
 
@@ -58,14 +63,22 @@ type Disk struct {
 	resumed chan struct{}
 }
 
-// Open returns the disk at path, and creates the directory if it is missing.
-func Open(path string) (*Disk, error) {
+// New returns the disk at path without accessing it. Call Prepare before any other operation.
+func New(path string) (*Disk, error) {
 	absolutePath, err := filepath.Abs(path)
 	if err != nil {
-		return nil, fmt.Errorf("open disk %s: %w", path, err)
+		return nil, err
 	}
-	opened := newDisk(absolutePath, vfs.Default)
-	if err := opened.MakeDirectory(absolutePath); err != nil {
+	return newDisk(absolutePath, vfs.Default), nil
+}
+
+// Open is New and Prepare.
+func Open(path string) (*Disk, error) {
+	opened, err := New(path)
+	if err == nil {
+		err = opened.Prepare()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open disk %s: %w", path, err)
 	}
 	return opened, nil
@@ -112,19 +125,25 @@ func (d *Disk) StalledFor() time.Duration {
 	return oldest
 }
 
-// Usage costs one statfs call. Injected delays and stalls do not affect it.
+// Usage costs two statfs calls. Injected delays and stalls do not affect it.
 func (d *Disk) Usage() (Usage, error) {
 	d.mutex.Lock()
-	err, isFull := d.err, d.isFull
+	isFull := d.isFull
 	d.mutex.Unlock()
-	if err != nil {
-		return Usage{}, err
-	}
-	usage, err := d.backend.GetDiskUsage(d.path)
+	usage, err := runDetachedWithResult(d, func() (Usage, error) { return runWithResult(d, neverWaits, d.readUsage) })
 	if isFull {
-		usage.AvailBytes = 0
+		usage.AvailableBytes = 0
 	}
-	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes}, d.classifyError(lookup, err)
+	return usage, err
+}
+
+func (d *Disk) readUsage() (Usage, error) {
+	usage, err := d.backend.GetDiskUsage(d.path)
+	var statistics syscall.Statfs_t
+	if err == nil && d.backend == vfs.Default {
+		err = syscall.Statfs(d.path, &statistics)
+	}
+	return Usage{TotalBytes: usage.TotalBytes, AvailableBytes: usage.AvailBytes, TotalInodes: statistics.Files, AvailableInodes: statistics.Ffree}, err
 }
 
 // operationKind says which injected faults and which errors apply to an operation.
@@ -132,10 +151,11 @@ type operationKind uint8
 
 const (
 	lookup     operationKind = 0
-	transfers  operationKind = 1 // Is slowed by SetDelay.
-	needsSpace operationKind = 2 // Is refused after SetFull.
-	neverWaits operationKind = 4 // See SetWaitExemption.
-	readsData  operationKind = 8 // Can return ErrUnreadable.
+	transfers  operationKind = 1  // Is slowed by SetDelay.
+	needsSpace operationKind = 2  // Is refused after SetFull.
+	neverWaits operationKind = 4  // See SetWaitExemption.
+	readsData  operationKind = 8  // Can return ErrUnreadable.
+	takesPath  operationKind = 16 // Can return ErrUnmounted.
 )
 
 // run passes operation through the gate.
@@ -155,6 +175,9 @@ func (d *Disk) run(kind operationKind, operation func() error) error {
 	d.mutex.Unlock()
 
 	err := d.waitForFaults(kind, delay, resumed)
+	if err == nil && kind&takesPath != 0 {
+		err = d.checkDirectory()
+	}
 	if err == nil && isFull && kind&needsSpace != 0 {
 		err = syscall.ENOSPC
 	} else if err == nil {
@@ -180,9 +203,9 @@ func runWithResult[T any](d *Disk, kind operationKind, operation func() (T, erro
 	return result, err
 }
 
-// harmlessErrors are caused by the caller or by the process's limits, not by the disk.
+// harmlessErrors are caused by the caller, the operator or the process's limits, not by the disk.
 var harmlessErrors = []error{
-	io.EOF, fs.ErrNotExist, fs.ErrExist, fs.ErrClosed, fs.ErrInvalid, errors.ErrUnsupported,
+	ErrUnmounted, io.EOF, fs.ErrNotExist, fs.ErrExist, fs.ErrClosed, fs.ErrInvalid, errors.ErrUnsupported,
 	syscall.EAGAIN, syscall.EBADF, syscall.EINTR, syscall.EINVAL, syscall.EISDIR, syscall.EMFILE,
 	syscall.ENAMETOOLONG, syscall.ENFILE, syscall.ENOMEM, syscall.ENOTDIR,
 }
@@ -201,11 +224,12 @@ func (d *Disk) classifyError(kind operationKind, err error) error {
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		return fmt.Errorf("%w: %s: %w", ErrFull, d.path, err)
 	default:
-		return d.markFailed(err)
+		return d.MarkFailed(err)
 	}
 }
 
-func (d *Disk) markFailed(cause error) error {
+// MarkFailed fails the disk, and returns Err.
+func (d *Disk) MarkFailed(cause error) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.err == nil {

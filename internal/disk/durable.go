@@ -37,6 +37,17 @@ func (d *Disk) WriteFileAtomic(path string, data []byte) error {
 	return d.SyncDirectory(filepath.Dir(path))
 }
 
+// CheckWritable opens the file at path for writing, and creates it if it is missing.
+func (d *Disk) CheckWritable(path string) error {
+	return d.runDetached(func() error {
+		target, err := d.OpenFile(path, ReadWrite)
+		if err != nil {
+			return err
+		}
+		return target.Close()
+	})
+}
+
 // SyncDirectory makes the creations, renames and removals in the directory at path durable.
 func (d *Disk) SyncDirectory(path string) error {
 	directory, err := d.FS().OpenDir(path)
@@ -48,9 +59,13 @@ func (d *Disk) SyncDirectory(path string) error {
 
 // MakeDirectory durably creates the directory at path and any missing parents.
 func (d *Disk) MakeDirectory(path string) error {
+	return d.runDetached(func() error { return d.makeDirectory(path) })
+}
+
+func (d *Disk) makeDirectory(path string) error {
 	parent := filepath.Dir(path)
 	if _, err := d.FS().Stat(parent); errors.Is(err, fs.ErrNotExist) {
-		if err := d.MakeDirectory(parent); err != nil {
+		if err := d.makeDirectory(parent); err != nil {
 			return err
 		}
 	}

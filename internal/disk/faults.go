@@ -14,7 +14,7 @@ import (
 )
 
 // Fail makes the disk fail as after an I/O error. ClearFaults does not undo it.
-func (d *Disk) Fail() { _ = d.markFailed(fmt.Errorf("injected: %w", syscall.EIO)) }
+func (d *Disk) Fail() { _ = d.MarkFailed(fmt.Errorf("injected: %w", syscall.EIO)) }
 
 // SetDelay adds delay to every read, write and sync.
 func (d *Disk) SetDelay(delay time.Duration) {

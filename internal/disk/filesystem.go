@@ -16,7 +16,7 @@ type fileSystem struct {
 func (f fileSystem) openFile(kind operationKind, name string, open func() (vfs.File, error)) (vfs.File, error) {
 	var opened vfs.File
 	exemption := f.disk.getExemption(name)
-	err := f.disk.run(kind|exemption, func() error {
+	err := f.disk.run(takesPath|kind|exemption, func() error {
 		candidate, err := open()
 		if err == nil {
 			opened = candidate
@@ -53,23 +53,23 @@ func (f fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWrit
 }
 
 func (f fileSystem) Link(oldName, newName string) error {
-	return f.disk.run(f.disk.getExemption(newName), func() error { return f.FS.Link(oldName, newName) })
+	return f.disk.run(takesPath|f.disk.getExemption(newName), func() error { return f.FS.Link(oldName, newName) })
 }
 
 func (f fileSystem) Remove(name string) error {
-	return f.disk.run(f.disk.getExemption(name), func() error { return f.FS.Remove(name) })
+	return f.disk.run(takesPath|f.disk.getExemption(name), func() error { return f.FS.Remove(name) })
 }
 
 func (f fileSystem) RemoveAll(name string) error {
-	return f.disk.run(f.disk.getExemption(name), func() error { return f.FS.RemoveAll(name) })
+	return f.disk.run(takesPath|f.disk.getExemption(name), func() error { return f.FS.RemoveAll(name) })
 }
 
 func (f fileSystem) Rename(oldName, newName string) error {
-	return f.disk.run(f.disk.getExemption(newName), func() error { return f.FS.Rename(oldName, newName) })
+	return f.disk.run(takesPath|f.disk.getExemption(newName), func() error { return f.FS.Rename(oldName, newName) })
 }
 
 func (f fileSystem) MkdirAll(name string, mode os.FileMode) error {
-	return f.disk.run(f.disk.getExemption(name), func() error { return f.FS.MkdirAll(name, mode) })
+	return f.disk.run(takesPath|f.disk.getExemption(name), func() error { return f.FS.MkdirAll(name, mode) })
 }
 
 // Lock bypasses the gate, because a lock that is already held is reported with untyped errors.
@@ -81,11 +81,13 @@ func (f fileSystem) Lock(name string) (io.Closer, error) {
 }
 
 func (f fileSystem) List(name string) ([]string, error) {
-	return runWithResult(f.disk, f.disk.getExemption(name), func() ([]string, error) { return f.FS.List(name) })
+	return runDetachedWithResult(f.disk, func() ([]string, error) {
+		return runWithResult(f.disk, takesPath|f.disk.getExemption(name), func() ([]string, error) { return f.FS.List(name) })
+	})
 }
 
 func (f fileSystem) Stat(name string) (vfs.FileInfo, error) {
-	return runWithResult(f.disk, f.disk.getExemption(name), func() (vfs.FileInfo, error) { return f.FS.Stat(name) })
+	return runWithResult(f.disk, takesPath|f.disk.getExemption(name), func() (vfs.FileInfo, error) { return f.FS.Stat(name) })
 }
 
 func (f fileSystem) GetDiskUsage(string) (vfs.DiskUsage, error) {

@@ -3,12 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -22,6 +25,8 @@ const (
 	// A disk is full when it has less free space than this, or than 2% of its size if that is less.
 	// The rest is left for the journal and for compaction.
 	maxReservedBytes = 1 << 30
+	// maxReservedInodes is the same for inodes. The rest is left for the journal and for fences.
+	maxReservedInodes = 1 << 16
 )
 
 func (n *Node) buildRegistration() *control.Registration {
@@ -41,13 +46,26 @@ func (n *Node) buildRegistration() *control.Registration {
 			report.State = topology.DiskState_DISK_STATE_FAILED
 		} else {
 			report.TotalBytes, report.AvailableBytes = usage.TotalBytes, usage.AvailableBytes
-			if usage.AvailableBytes < min(maxReservedBytes, usage.TotalBytes/50) {
-				report.State = topology.DiskState_DISK_STATE_FULL
-			}
+			report.State = getDiskState(usage)
 		}
 		registration.Disks = append(registration.Disks, report)
 	}
 	return registration
+}
+
+// getDiskState reports a disk without any free inode as failed until it has one: it cannot store a fence, so
+// repair could not finish with it.
+func getDiskState(usage disk.Usage) topology.DiskState {
+	switch {
+	case usage.AvailableBytes < min(maxReservedBytes, usage.TotalBytes/50):
+		return topology.DiskState_DISK_STATE_FULL
+	case usage.TotalInodes > 0 && usage.AvailableInodes == 0:
+		return topology.DiskState_DISK_STATE_FAILED
+	case usage.AvailableInodes < min(maxReservedInodes, usage.TotalInodes/50):
+		return topology.DiskState_DISK_STATE_FULL
+	default:
+		return topology.DiskState_DISK_STATE_ACTIVE
+	}
 }
 
 // watchDisk fails a disk that has stopped answering, and logs any failure.
@@ -57,8 +75,7 @@ func (n *Node) watchDisk(ctx context.Context, watched *nodeDisk) {
 		if stalledChecks++; watched.StalledFor() < time.Duration(stalledChecks)*diskCheckInterval {
 			stalledChecks = 0
 		} else if stalledChecks >= maxStalledChecks {
-			n.logger.Error("the disk has stalled", "disk", watched.Path(), "duration", watched.StalledFor())
-			watched.Fail()
+			_ = watched.MarkFailed(fmt.Errorf("an operation has stalled for %v", watched.StalledFor().Round(time.Second)))
 		}
 		if err := watched.Err(); err != nil {
 			n.logger.Error("the disk has failed", "disk", watched.Path(), "error", err)
@@ -105,6 +122,15 @@ func (d *nodeDisk) countLabelErrors(causes ...error) (count int) {
 	return count
 }
 
+// watchExtentDirectory fails a data disk that is unmounted, covered by another, or erased, so that its copies are rebuilt.
+func watchExtentDirectory(ctx context.Context, watched *nodeDisk) {
+	for clock.Sleep(ctx, diskCheckInterval) && watched.Err() == nil {
+		if _, err := watched.FS().Stat(watched.Join(store.DirectoryName)); errors.Is(err, disk.ErrUnmounted) || errors.Is(err, fs.ErrNotExist) {
+			_ = watched.MarkFailed(err)
+		}
+	}
+}
+
 // attachDisk gives a data disk to the extent store as soon as the map has an ID for it.
 func (s *services) attachDisk(ctx context.Context, attached *nodeDisk) {
 	for attached.Err() == nil {
@@ -117,6 +143,7 @@ func (s *services) attachDisk(ctx context.Context, attached *nodeDisk) {
 				s.node.logger.Error("cannot open the extents", "disk", attached.Path(), "error", err)
 				attached.Fail()
 			}
+			watchExtentDirectory(ctx, attached)
 			return
 		}
 		select {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -10,11 +11,15 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tyto-store/tyto/internal/disk"
 )
 
-const labelFormatVersion = 1
+const (
+	labelFormatVersion = 1
+	lockFileName       = "lock"
+)
 
 // The label is stored twice, because a disk without a readable one cannot be used at all.
 var labelFileNames = []string{"label", "label.copy"}
@@ -77,21 +82,43 @@ type identity struct {
 	clusterID string
 }
 
+// runOnWorkingDisks runs step on all disks at once, so that stalled ones share one timeout. An error fails its disk.
+func (n *Node) runOnWorkingDisks(step func(*nodeDisk) error) {
+	var steps sync.WaitGroup
+	for _, target := range n.listWorkingDisks() {
+		steps.Go(func() {
+			if err := step(target); err != nil {
+				n.logger.Error("the disk is not used", "disk", target.Path(), "error", target.MarkFailed(err))
+			}
+		})
+	}
+	steps.Wait()
+}
+
 // openDisks locks the disks and checks that they all belong to this node, before anything is
-// written to any of them. A disk that cannot be read is marked failed, and the node runs without it.
+// written to any of them. A disk that fails or stalls is marked failed, and the node runs without it.
 func (n *Node) openDisks() error {
-	for _, nodeDisk := range n.disks {
-		if err := nodeDisk.readLabel(); err != nil {
-			n.logger.Error("cannot read the label; the disk is not used", "disk", nodeDisk.Path(), "error", err)
-			nodeDisk.Fail()
-			continue
+	for _, watched := range n.listWorkingDisks() {
+		n.startLoop(func(ctx context.Context) { n.watchDisk(ctx, watched) })
+	}
+	n.runOnWorkingDisks(func(target *nodeDisk) error {
+		if err := target.Prepare(); err != nil {
+			return err
 		}
+		return target.readLabel()
+	})
+	for _, nodeDisk := range n.listWorkingDisks() {
 		if err := n.checkLabel(nodeDisk); err != nil {
 			return fmt.Errorf("disk %s %w", nodeDisk.Path(), err)
 		}
 	}
+	// Lock cannot tell a fault from a conflict, and on a stalled disk it blocks the locks of all others.
+	n.runOnWorkingDisks(func(target *nodeDisk) error { return target.CheckWritable(target.Join(lockFileName)) })
+	if len(n.disks) > 0 && len(n.listWorkingDisks()) == 0 {
+		return fmt.Errorf("no disk is usable: %w", n.disks[0].Err())
+	}
 	for _, nodeDisk := range n.listWorkingDisks() {
-		lock, err := nodeDisk.FS().Lock(nodeDisk.Join("lock"))
+		lock, err := nodeDisk.FS().Lock(nodeDisk.Join(lockFileName))
 		if err != nil {
 			return fmt.Errorf("disk %s is in use by another process, or is given twice: %w", nodeDisk.Path(), err)
 		}
@@ -130,19 +157,19 @@ func (n *Node) checkLabel(checked *nodeDisk) error {
 // writeLabels labels new disks, and brings the other labels up to date, which also repairs a
 // damaged copy. A disk that cannot store its first label is marked failed.
 func (n *Node) writeLabels() {
-	for _, nodeDisk := range n.listWorkingDisks() {
+	n.runOnWorkingDisks(func(nodeDisk *nodeDisk) error {
 		isNew := nodeDisk.label.Label == ""
 		nodeDisk.label = diskLabel{
 			FormatVersion: labelFormatVersion, Label: cmp.Or(nodeDisk.label.Label, strings.ToLower(rand.Text())),
 			ClusterID: n.identity.clusterID, NodeName: n.identity.name, Zone: n.config.Zone,
 		}
-		if err := nodeDisk.writeLabel(); err != nil {
+		err := nodeDisk.writeLabel()
+		if err != nil && !isNew {
 			n.logger.Error("cannot write the label", "disk", nodeDisk.Path(), "error", err)
-			if isNew {
-				nodeDisk.Fail()
-			}
+			return nil
 		}
-	}
+		return err
+	})
 }
 
 func (n *Node) listWorkingDisks() []*nodeDisk {

@@ -147,7 +147,6 @@ func (s *services) startDiskTasks() {
 	n := s.node
 	for _, watched := range n.listWorkingDisks() {
 		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, s.view, watched) })
-		n.startLoop(func(ctx context.Context) { n.watchDisk(ctx, watched) })
 		n.startLoop(func(ctx context.Context) { n.keepLabelIntact(ctx, watched) })
 	}
 	for _, dataDisk := range n.dataDisks {

@@ -1,0 +1,43 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrUnmounted means that the disk's path no longer leads to its directory, as after an unmount or a mount over it.
+// Unlike fs.ErrNotExist, it says nothing about the disk's files.
+var ErrUnmounted = errors.New("the path no longer leads to the disk")
+
+// Prepare creates the disk's directory if it is missing. From then on, an operation that takes a path
+// returns ErrUnmounted unless the disk's path leads to that directory.
+func (d *Disk) Prepare() error {
+	if err := d.MakeDirectory(d.path); err != nil || d.backend != vfs.Default {
+		return err
+	}
+	return d.runDetached(func() error {
+		return d.run(lookup, func() error {
+			info, err := os.Stat(d.path)
+			if err == nil {
+				d.directory.CompareAndSwap(nil, &info)
+			}
+			return err
+		})
+	})
+}
+
+func (d *Disk) checkDirectory() error {
+	expected := d.directory.Load()
+	if expected == nil {
+		return nil
+	}
+	actual, err := os.Stat(d.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(*expected, actual) {
+		return fmt.Errorf("%s: %w", d.path, ErrUnmounted)
+	}
+	return err
+}

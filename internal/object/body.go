@@ -42,10 +42,11 @@ type body struct {
 	err   error
 }
 
-// openBody fetches the first chunk, so that an unreadable object fails before any header is sent.
-func (s *Service) openBody(ctx context.Context, bucket, key string, record *metadata.Object, offset, length int64) (Body, error) {
+// openBody fetches the first chunk, so that an unreadable object fails before any header is sent. That may take
+// up to timeout, whereas ctx bounds the whole body.
+func (s *Service) openBody(ctx context.Context, timeout time.Duration, bucket, key string, record *metadata.Object, offset, length int64) (Body, error) {
 	opened := &body{service: s, requestContext: ctx, bucket: bucket, key: key, record: record, position: uint64(offset), end: uint64(offset + length)}
-	opened.ctx, opened.stall = startStallTimer(ctx, nil)
+	opened.ctx, opened.stall = startStallTimer(ctx, timeout, nil)
 	err := opened.loadLayout()
 	if err == nil {
 		err = opened.fetchChunk()
@@ -159,7 +160,7 @@ func (b *body) fetchChunkWithRetries() error {
 	deadline := time.Now().Add(resumeTimeout)
 	for delay := minResumeDelay; b.canRetry(err) && time.Now().Before(deadline) && clock.Sleep(b.requestContext, delay); delay = min(2*delay, maxResumeDelay) {
 		b.closeStreams()
-		b.ctx, b.stall = startStallTimer(b.requestContext, nil)
+		b.ctx, b.stall = startStallTimer(b.requestContext, stepTimeout, nil)
 		err = b.fetchChunk()
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -17,39 +16,46 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (WriteOutput,
 	if err := validateObject(input.Key, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
+	openContext, cancel := s.deadlines.limit(ctx)
+	defer cancel()
 	switch {
 	case !input.isSelfCopy():
-		return s.copyCurrentVersion(ctx, &input)
+		return s.copyCurrentVersion(ctx, openContext, &input)
 	case input.ChecksumAlgorithm == ChecksumNone:
-		return s.replaceAttributes(ctx, &input)
+		return s.replaceAttributes(openContext, &input)
 	}
-	return s.rewriteObject(ctx, &input)
+	return s.rewriteObject(ctx, openContext, &input)
 }
 
 func (c *CopyInput) isSelfCopy() bool { return c.Source.Bucket == c.Bucket && c.Source.Key == c.Key }
 
 // rewriteObject copies an object onto itself, and starts again if the record changes before the commit.
-func (s *Service) rewriteObject(ctx context.Context, input *CopyInput) (WriteOutput, error) {
+func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInput) (WriteOutput, error) {
 	if !s.metadata.SupportsRecordConditions() {
 		return WriteOutput{}, ErrUnavailable.withMessage("A copy of an object to itself with a checksum algorithm needs protocol version %d on every node; finish the upgrade.",
 			metadata.RecordConditionVersion)
 	}
-	if input.Source.OnTransferStart != nil {
-		input.Source.OnTransferStart = sync.OnceFunc(input.Source.OnTransferStart)
+	hasTransferred, onTransferStart := false, input.Source.OnTransferStart
+	input.Source.OnTransferStart = func() {
+		if !hasTransferred && onTransferStart != nil {
+			onTransferStart()
+		}
+		hasTransferred = true
 	}
-	// Each attempt has its own deadlines. This one only ends the retries.
-	retryContext, cancel := s.deadlines.limit(ctx)
-	defer cancel()
-	for attempt := 1; ; attempt++ {
-		output, err := s.copyCurrentVersion(ctx, input)
-		if !errors.Is(err, metadata.ErrObjectReplaced) || attempt >= maxAttempts && !hasTimeForRetry(retryContext) {
+	for attempt, attemptContext := 1, openContext; ; attempt++ {
+		output, err := s.copyCurrentVersion(ctx, attemptContext, input)
+		if hasTransferred {
+			// A transfer can outlast openContext, so each step of a later attempt has its own deadline.
+			attemptContext = ctx
+		}
+		if mayRetry := hasTimeForRetry(openContext) || hasTransferred && attempt < maxAttempts; !mayRetry || !errors.Is(err, metadata.ErrObjectReplaced) {
 			return output, translateWriteRace(err)
 		}
 	}
 }
 
-func (s *Service) copyCurrentVersion(ctx context.Context, input *CopyInput) (WriteOutput, error) {
-	source, err := s.openCopySource(ctx, input.Source, Range{})
+func (s *Service) copyCurrentVersion(ctx, openContext context.Context, input *CopyInput) (WriteOutput, error) {
+	source, err := s.openCopySource(ctx, openContext, input.Source, Range{})
 	if err != nil {
 		return WriteOutput{}, err
 	}
@@ -58,7 +64,7 @@ func (s *Service) copyCurrentVersion(ctx context.Context, input *CopyInput) (Wri
 		target.conditions = cmp.Or(target.conditions, &metadata.Conditions{})
 		target.conditions.WriteId, target.conditions.Revision = source.record.WriteId, source.record.Revision
 	}
-	target.readsStoredTime = true
+	target.openContext, target.readsStoredTime = openContext, true
 	target.headers, target.tags = input.selectAttributes(&source.Info)
 	return s.copyBytes(ctx, &source, cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm), target)
 }
@@ -113,16 +119,18 @@ func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (Writ
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	source, err := s.openCopySource(ctx, input.Source, input.Range)
+	openContext, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	source, err := s.openCopySource(ctx, openContext, input.Source, input.Range)
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	target.onTransferStart = input.Source.OnTransferStart
+	target.openContext, target.onTransferStart = openContext, input.Source.OnTransferStart
 	return s.copyBytes(ctx, &source, ChecksumNone, target)
 }
 
-func (s *Service) openCopySource(ctx context.Context, source CopySource, byteRange Range) (GetOutput, error) {
-	output, err := s.GetObject(ctx, GetInput{Bucket: source.Bucket, Key: source.Key, Conditions: source.Conditions, Range: byteRange})
+func (s *Service) openCopySource(ctx, openContext context.Context, source CopySource, byteRange Range) (GetOutput, error) {
+	output, err := s.openObject(ctx, openContext, GetInput{Bucket: source.Bucket, Key: source.Key, Conditions: source.Conditions, Range: byteRange})
 	switch {
 	case errors.Is(err, ErrNotModified), errors.Is(err, ErrPreconditionFailed):
 		err = cmp.Or(source.Conditions.checkCopySource(&output.Info), err)

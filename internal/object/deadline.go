@@ -53,11 +53,13 @@ func (d *deadlines) limit(parent context.Context) (context.Context, context.Canc
 	return next.ctx, next.cancel
 }
 
-// hasTimeForRetry expects a context from deadlines.limit.
-func hasTimeForRetry(ctx context.Context) bool {
+// getRemainingTime expects a context from deadlines.limit.
+func getRemainingTime(ctx context.Context) time.Duration {
 	deadline, _ := ctx.Deadline()
-	return time.Until(deadline) > minRetryTime
+	return time.Until(deadline)
 }
+
+func hasTimeForRetry(ctx context.Context) bool { return getRemainingTime(ctx) > minRetryTime }
 
 // stallTimer cancels a transfer that waits for the cluster for stepTimeout at a stretch. It is paused
 // while the transfer waits for the client.
@@ -73,12 +75,13 @@ type stallTimer struct {
 	isPaused bool
 }
 
-func startStallTimer(parent context.Context, getQueueProgress func() time.Time) (context.Context, *stallTimer) {
+// startStallTimer waits for firstTimeout until the first restart.
+func startStallTimer(parent context.Context, firstTimeout time.Duration, getQueueProgress func() time.Time) (context.Context, *stallTimer) {
 	ctx, cancel := context.WithCancel(parent)
 	s := &stallTimer{cancel: cancel, getQueueProgress: getQueueProgress}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.timer = time.AfterFunc(stepTimeout, s.expire)
+	s.timer = time.AfterFunc(firstTimeout, s.expire)
 	return ctx, s
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // requireUnavailableInTime runs the operations concurrently.
@@ -96,6 +97,36 @@ func TestStalledDisksFailTransfersInTime(t *testing.T) {
 			"PUT": func() error { return f.tryPut("key", streamPayload(generateBytes(1<<20))) },
 		})
 	})
+}
+
+// The record arrives after 1.2 s, and the next step hangs.
+func TestStepsOfOneRequestShareOneDeadline(t *testing.T) {
+	source := CopySource{Bucket: testBucket, Key: "empty"}
+	for name, operation := range map[string]func(*gateway, UploadName) error{
+		"GetObject": func(s *gateway, _ UploadName) error {
+			return getError(s.GetObject(background, GetInput{Bucket: testBucket, Key: "large"}))
+		},
+		"CopyObject": func(s *gateway, _ UploadName) error {
+			return getError(s.CopyObject(background, CopyInput{Source: source, Bucket: testBucket, Key: "copy"}))
+		},
+		"CopyObject onto itself": func(s *gateway, _ UploadName) error {
+			return getError(s.CopyObject(background, CopyInput{Source: source, Bucket: testBucket, Key: "empty", ChecksumAlgorithm: ChecksumCRC32}))
+		},
+		"UploadPartCopy": func(s *gateway, upload UploadName) error {
+			return getError(s.UploadPartCopy(background, CopyPartInput{UploadName: upload, PartNumber: 1, Source: source}))
+		},
+	} {
+		runInCluster(t, func(f *fixture) {
+			f.put("empty", nil)
+			f.put("large", generateBytes(1<<20))
+			upload := f.uploadParts(CreateUploadInput{Key: "key"})
+			for _, node := range f.cluster.Nodes {
+				f.cluster.Network.SetConditions(node.Name, f.writer.host.Name, rpc.Conditions{Delay: 1200 * time.Millisecond})
+				time.AfterFunc(time.Second, func() { f.cluster.Network.SetBlocked(f.writer.host.Name, node.Name, true) })
+			}
+			f.requireUnavailableInTime(map[string]func() error{name: func() error { return operation(f.writer, upload.UploadName) }})
+		})
+	}
 }
 
 func TestUploadsThatQueueForSlowDisksSucceed(t *testing.T) {

@@ -12,8 +12,13 @@ import (
 )
 
 // GetObject returns the selected bytes of the current version.
-func (s *Service) GetObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
-	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, input.predictRange(), func(stepContext context.Context, record *metadata.Object) error {
+func (s *Service) GetObject(ctx context.Context, input GetInput) (GetOutput, error) {
+	return s.openObject(ctx, ctx, input)
+}
+
+// openObject reads the record and the first block before openContext ends. The body lasts until ctx ends.
+func (s *Service) openObject(ctx, openContext context.Context, input GetInput) (output GetOutput, err error) {
+	err = s.readCurrentVersion(openContext, input.Bucket, input.Key, input.predictRange(), func(stepContext context.Context, record *metadata.Object) error {
 		if err := s.selectBytes(stepContext, &input, record, &output); err != nil || output.Length == 0 {
 			return err
 		}
@@ -24,7 +29,7 @@ func (s *Service) GetObject(ctx context.Context, input GetInput) (output GetOutp
 				return err
 			}
 		}
-		output.Body, err = s.openBody(ctx, input.Bucket, input.Key, record, output.Offset, output.Length)
+		output.Body, err = s.openBody(ctx, getRemainingTime(stepContext), input.Bucket, input.Key, record, output.Offset, output.Length)
 		return err
 	})
 	return output, err

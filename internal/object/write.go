@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"errors"
@@ -22,6 +23,8 @@ type destination struct {
 	// onTransferStart is set for a copy. Its conditions are also checked before the transfer, which an
 	// upload's are not: a client that is still sending might see a reset instead of the response.
 	onTransferStart func()
+	// openContext is set for a copy, and has the deadline that all its steps before a transfer share.
+	openContext context.Context
 	// readsStoredTime is set for CopyObject, the only write whose response has the object's time.
 	readsStoredTime bool
 }
@@ -43,7 +46,7 @@ func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, e
 func (s *Service) writePayload(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
 	switch {
 	case payload.Reader == nil:
-		return s.writeBuffered(ctx, payload, target)
+		return s.writeBuffered(cmp.Or(target.openContext, ctx), payload, target)
 	case payload.Size > MaxPayloadSize:
 		return WriteOutput{}, ErrEntityTooLarge
 	}
@@ -95,7 +98,7 @@ func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadat
 
 // writeStreamed stores the payload as it arrives, and verifies it before the commit.
 func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
-	bucket, err := s.proveDestination(ctx, target)
+	bucket, err := s.proveDestination(cmp.Or(target.openContext, ctx), target)
 	if err != nil {
 		return WriteOutput{}, translateError(err)
 	}
@@ -103,7 +106,7 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 		target.onTransferStart()
 	}
 
-	transferContext, stall := startStallTimer(ctx, s.writer.GetLastBulkAppendTime)
+	transferContext, stall := startStallTimer(ctx, stepTimeout, s.writer.GetLastBulkAppendTime)
 	defer stall.stop()
 	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
 	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}

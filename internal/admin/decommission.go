@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
 
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -16,12 +18,16 @@ type DrainProgress struct {
 	Extents uint64 `json:"extents"`
 	// Removed is true once the node is no longer part of the cluster.
 	Removed bool `json:"removed"`
+	// Cancelled is true if the node is no longer draining.
+	Cancelled bool            `json:"cancelled"`
+	NodeID    topology.NodeID `json:"node_id"`
 }
 
 // Decommission starts to move a node's voters and extents to other nodes, and removes the node if
-// it holds nothing. The caller repeats it until the node is removed.
-func (c Client) Decommission(ctx context.Context, name string) (DrainProgress, error) {
-	return callJSON[DrainProgress](ctx, c, http.MethodPost, "/v1/decommission/"+url.PathEscape(name), nil)
+// it holds nothing. The caller repeats it until the node is removed, with the NodeID of the first result
+// in place of 0. Such a call starts nothing, so it cannot undo a cancellation or drain a new node of that name.
+func (c Client) Decommission(ctx context.Context, name string, id topology.NodeID) (DrainProgress, error) {
+	return callJSON[DrainProgress](ctx, c, http.MethodPost, fmt.Sprintf("/v1/decommission/%s?node_id=%d", url.PathEscape(name), id), nil)
 }
 
 // CancelDecommission lets a draining node take voters and extents again.
@@ -42,26 +48,37 @@ func (s *server) findRequestedNode(request *http.Request) (*topology.Node, error
 	return node, nil
 }
 
-func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress DrainProgress, err error) {
+// startDrain returns the ID of the node, and starts to drain it unless the request has that ID.
+func (s *server) startDrain(request *http.Request) (topology.NodeID, error) {
+	id, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get("node_id"), "0"), 10, 32)
+	if err != nil {
+		return 0, &control.RefusalError{Reason: "node_id: " + err.Error()}
+	} else if id != 0 {
+		return topology.NodeID(id), nil
+	}
 	node, err := s.findRequestedNode(request)
 	if err != nil {
-		return progress, err
+		return 0, err
 	}
 	// The change returns when the nodes that are up know of it, so none adds an extent after the scan.
-	if err := s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: node.Id}}); err != nil {
+	return node.Id, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: node.Id}})
+}
+
+func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress DrainProgress, err error) {
+	id, err := s.startDrain(request)
+	if err != nil {
 		return progress, err
 	}
 	reports, err := getReports(request.Context(), s.Backend)
 	if err != nil {
 		return progress, err
 	}
-	summary, err := getSummary(request.Context(), s.Backend, reports)
-	progress = DrainProgress{Voters: control.CountVoters(reports.Map, node.Id), Extents: summary.GetDrainingReplicaCounts()[node.Id]}
-	if count := summary.GetDrainingLastCopyCounts()[node.Id]; count > 0 {
-		return progress, &control.RefusalError{Reason: fmt.Sprintf(
-			"node %s is down or has a failed disk, and may have the only copy of objects in %d extents: "+
-				"bring it back with its disks, or delete the objects that cannot be read, and repeat the command", node.Name, count)}
+	node := topology.NewSnapshot(reports.Map).FindNode(id)
+	if !node.GetDraining() {
+		return DrainProgress{NodeID: id, Removed: node == nil, Cancelled: node != nil}, nil
 	}
+	summary, err := getSummary(request.Context(), s.Backend, reports)
+	progress = DrainProgress{NodeID: id, Voters: control.CountVoters(reports.Map, id), Extents: summary.GetDrainingReplicaCounts()[id]}
 	if isCurrent := err == nil && summary.MapVersion >= reports.Map.Version; !isCurrent || progress.Voters > 0 || progress.Extents > 0 {
 		return progress, nil
 	}

@@ -117,7 +117,7 @@ func loadBenchTarget(config *workload.Config, clusterFile string) error {
 	}
 	config.AccessKey, config.SecretKey, config.Region = description.AccessKey, description.SecretKey, description.Region
 	hasEndpoints, hasMetricsURLs := len(config.Endpoints) > 0, len(config.MetricsURLs) > 0
-	for _, node := range description.Nodes {
+	for _, node := range description.ListMembers() {
 		config.ServerPIDs = append(config.ServerPIDs, node.PID)
 		if node.S3Endpoint != "" && !hasEndpoints {
 			config.Endpoints = append(config.Endpoints, node.S3Endpoint)

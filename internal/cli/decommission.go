@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const maxReconnections = 5
@@ -30,14 +31,17 @@ func newDecommissionCommand() *cobra.Command {
 			}
 			for previous, hasStarted := (admin.DrainProgress{}), false; ; hasStarted = true {
 				start := time.Now()
-				progress, err := client.Decommission(ctx, name)
+				progress, err := client.Decommission(ctx, name, previous.NodeID)
 				for attempt := 0; err != nil && hasStarted && attempt < maxReconnections && clock.Sleep(ctx, time.Second); attempt++ {
 					if client, err = connection.connect(ctx); err == nil {
-						progress, err = resumeDecommission(ctx, client, name)
+						progress, err = resumeDecommission(ctx, client, name, previous.NodeID)
 					}
 				}
 				if err != nil {
 					return err
+				}
+				if progress.Cancelled {
+					return fmt.Errorf("the decommission of node %s was cancelled", name)
 				}
 				if progress.Removed {
 					fmt.Fprintf(command.OutOrStdout(), "Node %s has been removed. If it is running, it exits.\n", name)
@@ -59,7 +63,7 @@ func newDecommissionCommand() *cobra.Command {
 
 // resumeDecommission follows a failed poll. The node that answered it may have exited because it was
 // removed, by another command or by that very poll.
-func resumeDecommission(ctx context.Context, client admin.Client, name string) (admin.DrainProgress, error) {
+func resumeDecommission(ctx context.Context, client admin.Client, name string, id topology.NodeID) (admin.DrainProgress, error) {
 	status, err := client.GetStatus(ctx)
 	if err != nil {
 		return admin.DrainProgress{}, err
@@ -67,5 +71,5 @@ func resumeDecommission(ctx context.Context, client admin.Client, name string) (
 	if !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == name }) {
 		return admin.DrainProgress{Removed: true}, nil
 	}
-	return client.Decommission(ctx, name)
+	return client.Decommission(ctx, name, id)
 }

@@ -34,7 +34,7 @@ func runDemo(ctx context.Context, cluster *devcluster.Cluster, description *devc
 		Workload: "mixed", Objects: 2000, Connections: 96, Probes: 6,
 	}
 	// Like a load balancer's clients, these stay with the nodes that survive.
-	for _, node := range description.Nodes {
+	for _, node := range description.ListMembers() {
 		if node.Zone != demoZone {
 			config.Endpoints = append(config.Endpoints, node.S3Endpoint)
 		}
@@ -44,7 +44,7 @@ func runDemo(ctx context.Context, cluster *devcluster.Cluster, description *devc
 		return err
 	}
 	defer runner.Close()
-	fmt.Fprintf(output, "%d nodes are up. Applying data-lake traffic (GET:PUT:LIST = 80:8:1) and checking every answer.\n\n", len(description.Nodes))
+	fmt.Fprintf(output, "%d nodes are up. Applying data-lake traffic (GET:PUT:LIST = 80:8:1) and checking every answer.\n\n", len(description.ListMembers()))
 	if err := runner.Prepare(ctx); err != nil {
 		return err
 	}

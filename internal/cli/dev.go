@@ -67,7 +67,8 @@ func newDevCommand() *cobra.Command {
 }
 
 func printConnectionHelp(output io.Writer, cluster *devcluster.Cluster, description *devcluster.Description) {
-	first, last := description.Nodes[0], description.Nodes[len(description.Nodes)-1]
+	members := description.ListMembers()
+	first, last := members[0], members[len(members)-1]
 	fmt.Fprintf(output, `Tyto is serving S3 on %d nodes in 3 zones, from %s to %s.
 
   export AWS_ACCESS_KEY_ID=%s
@@ -80,6 +81,6 @@ Endpoints and credentials: %[7]s
 Health: tyto status --dir %[8]s
 Web console: tyto console --dir %[8]s
 Press Ctrl-C to stop. The data is kept.
-`, len(description.Nodes), first.S3Endpoint, last.S3Endpoint,
+`, len(members), first.S3Endpoint, last.S3Endpoint,
 		description.AccessKey, description.SecretKey, description.Region, cluster.GetDescriptionPath(), cluster.Directory)
 }

@@ -29,8 +29,9 @@ import (
 const (
 	shutdownTimeout = 10 * time.Second
 	// closeTimeout bounds the wait for a stalled disk once the node stops.
-	closeTimeout  = 10 * time.Second
-	minCacheBytes = 8 << 20
+	closeTimeout      = 10 * time.Second
+	adminReplyTimeout = 8 * time.Second
+	minCacheBytes     = 8 << 20
 	// serverTimerSlack is below the resolution of the runtime's timers in an idle process, which is 1 ms.
 	serverTimerSlack = 500 * time.Microsecond
 )
@@ -238,6 +239,10 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	select {
 	case <-server.Done():
 		err = server.Err()
+		// The request that has decommissioned this node may still await the controller's reply.
+		replyContext, cancel := context.WithTimeout(ctx, adminReplyTimeout)
+		defer cancel()
+		_ = adminServer.Shutdown(replyContext)
 	case <-ctx.Done():
 		o.config.Logger.Info("stopping")
 	}

@@ -25,12 +25,12 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, target string) error {
 	pending := nodes
 	return waitUntil(ctx, startTimeout, func() error {
 		for _, node := range nodes {
-			if err := c.checkRunning(node.Name); err != nil {
+			if err := c.checkRunning(node.Name); err != nil && (target == node.Name || !c.isRemoved(node.Name)) {
 				return err
 			}
 		}
 		for ; len(pending) > 0; pending = pending[1:] {
-			if err := c.GetAdminClient(*pending[0]).CheckReady(ctx); err != nil {
+			if err := c.GetAdminClient(*pending[0]).CheckReady(ctx); err != nil && !c.isRemoved(pending[0].Name) {
 				return fmt.Errorf("node %s is not ready: %w", pending[0].Name, err)
 			}
 		}

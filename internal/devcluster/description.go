@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 )
 
@@ -39,6 +40,13 @@ type Node struct {
 	PID           int      `json:"pid"`
 	Disks         []string `json:"disks"`
 	JournalDisk   string   `json:"journal_disk"`
+	// Removed is true once the node has exited because it was decommissioned. Its entry keeps its name and ports reserved.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// ListMembers returns the nodes that have not been removed.
+func (d *Description) ListMembers() []Node {
+	return slices.DeleteFunc(slices.Clone(d.Nodes), func(node Node) bool { return node.Removed })
 }
 
 // Describe returns the current description, which other processes may have changed.
@@ -51,6 +59,9 @@ func (c *Cluster) Describe() (*Description, error) {
 	var description Description
 	if err := json.Unmarshal(content, &description); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for index, node := range description.Nodes {
+		description.Nodes[index].Removed = c.isRemoved(node.Name)
 	}
 	return &description, nil
 }

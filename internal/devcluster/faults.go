@@ -21,7 +21,7 @@ const faultTimeout = 30 * time.Second
 func selectNodes(description *Description, target string) ([]*Node, error) {
 	var nodes []*Node
 	for index, node := range description.Nodes {
-		if target == AllNodes || target == node.Name || target == node.Zone {
+		if target == node.Name || !node.Removed && (target == AllNodes || target == node.Zone) {
 			nodes = append(nodes, &description.Nodes[index])
 		}
 	}
@@ -143,7 +143,7 @@ func (c *Cluster) restartNodes(ctx context.Context, target string, whileStopped 
 			}
 			return c.GetAdminClient(*node).CheckLive(ctx)
 		})
-		if err != nil {
+		if err != nil && (target == node.Name || !c.isRemoved(node.Name)) {
 			return err
 		}
 	}

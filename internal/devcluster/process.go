@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/url"
 	"os"
 	"os/exec"
@@ -142,9 +143,25 @@ func (c *Cluster) checkRunning(name string) error {
 	if c.IsRunning(name) {
 		return nil
 	}
-	content, _ := os.ReadFile(c.GetLogPath(name))
-	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
-	return exitError{fmt.Errorf("node %s exited: %s (see %s)", name, lines[len(lines)-1], c.GetLogPath(name))}
+	return exitError{fmt.Errorf("node %s exited: %s (see %s)", name, c.readLastLogLine(name), c.GetLogPath(name))}
+}
+
+// isRemoved reports whether the node's last process has ended because the node was decommissioned.
+func (c *Cluster) isRemoved(name string) bool {
+	return strings.HasPrefix(c.readLastLogLine(name), fmt.Sprintf("tyto: node %q was decommissioned", name))
+}
+
+func (c *Cluster) readLastLogLine(name string) string {
+	const maxLineBytes = 4096
+	log, err := os.Open(c.GetLogPath(name))
+	if err != nil {
+		return ""
+	}
+	defer log.Close()
+	_, _ = log.Seek(-maxLineBytes, io.SeekEnd) // A shorter log is read from its start.
+	content, _ := io.ReadAll(log)
+	text := strings.TrimSpace(string(content))
+	return text[strings.LastIndexByte(text, '\n')+1:]
 }
 
 // waitUntil polls check until it returns nil, and returns its last error on a timeout.

@@ -67,6 +67,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		if store := a.config.GetStore(); store != nil {
 			request.DivergedShards = store.ListDivergedShards()
 		}
+		requested := a.config.Clock.Now()
 		response, err := a.client.sendHeartbeat(ctx, request)
 		if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 			return err
@@ -84,6 +85,9 @@ func (a *Agent) Run(ctx context.Context) error {
 			}
 			if a.config.View.Update(newMap) {
 				interval /= 8
+			}
+			if !response.IsMapUnconfirmed {
+				a.config.KeyLease.renew(requested)
 			}
 			if response.Liveness != nil {
 				a.config.View.SetLiveness(response.Liveness)

@@ -1,6 +1,6 @@
 // Package control manages the cluster map. The leader of the root shard is the controller: it
 // registers nodes and disks, observes liveness, and tells shard leaders which voters and leaders to
-// move. Every node runs an Agent that reports to it. No S3 request waits for the controller.
+// move. Every node runs an Agent that reports to it. No S3 request depends on the controller.
 package control
 
 import (

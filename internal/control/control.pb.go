@@ -566,6 +566,8 @@ type HeartbeatResponse struct {
 	Liveness        *topology.Liveness `protobuf:"bytes,3,opt,name=liveness,proto3" json:"liveness,omitempty"`
 	LivenessVersion uint64             `protobuf:"varint,4,opt,name=liveness_version,json=livenessVersion,proto3" json:"liveness_version,omitempty"`
 	Actions         []*ShardAction     `protobuf:"bytes,5,rep,name=actions,proto3" json:"actions,omitempty"`
+	// The receiver has not read the stored map in its term yet, or no longer leads. The response renews no KeyLease.
+	IsMapUnconfirmed bool `protobuf:"varint,7,opt,name=is_map_unconfirmed,json=isMapUnconfirmed,proto3" json:"is_map_unconfirmed,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -642,6 +644,13 @@ func (x *HeartbeatResponse) GetActions() []*ShardAction {
 		return x.Actions
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetIsMapUnconfirmed() bool {
+	if x != nil {
+		return x.IsMapUnconfirmed
+	}
+	return false
 }
 
 func (x *HeartbeatResponse) GetMapOffer() *MapOffer {
@@ -1019,6 +1028,10 @@ type DiscoveryResponse struct {
 	Map *topology.Map `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
 	// Node ID to the address that the node has recently announced to the receiver.
 	Addresses map[uint32]string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The receiver's KeyLease has never been renewed, so its map may lack a change that it acknowledged before a restart.
+	IsMapUnconfirmed bool `protobuf:"varint,3,opt,name=is_map_unconfirmed,json=isMapUnconfirmed,proto3" json:"is_map_unconfirmed,omitempty"`
+	// The receiver leads the root shard, and has read the stored map in its term.
+	IsController bool `protobuf:"varint,4,opt,name=is_controller,json=isController,proto3" json:"is_controller,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1067,6 +1080,20 @@ func (x *DiscoveryResponse) GetAddresses() map[uint32]string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *DiscoveryResponse) GetIsMapUnconfirmed() bool {
+	if x != nil {
+		return x.IsMapUnconfirmed
+	}
+	return false
+}
+
+func (x *DiscoveryResponse) GetIsController() bool {
+	if x != nil {
+		return x.IsController
+	}
+	return false
 }
 
 func (x *DiscoveryResponse) GetMapOffer() *MapOffer {
@@ -1617,14 +1644,15 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xea\x02\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x98\x03\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
 	"\tmap_delta\x18\x06 \x01(\v2\x17.tyto.topology.MapDeltaR\bmapDelta\x123\n" +
 	"\bliveness\x18\x03 \x01(\v2\x17.tyto.topology.LivenessR\bliveness\x12)\n" +
 	"\x10liveness_version\x18\x04 \x01(\x04R\x0flivenessVersion\x123\n" +
-	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\x123\n" +
+	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\x12,\n" +
+	"\x12is_map_unconfirmed\x18\a \x01(\bR\x10isMapUnconfirmed\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\\\n" +
 	"\bMapOffer\x126\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\x12\x18\n" +
@@ -1650,10 +1678,12 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"mapVersion\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xfa\x01\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xcd\x02\n" +
 	"\x11DiscoveryResponse\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x03map\x12L\n" +
-	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x123\n" +
+	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x12,\n" +
+	"\x12is_map_unconfirmed\x18\x03 \x01(\bR\x10isMapUnconfirmed\x12#\n" +
+	"\ris_controller\x18\x04 \x01(\bR\fisController\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

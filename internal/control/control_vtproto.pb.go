@@ -193,6 +193,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r := new(HeartbeatResponse)
 	r.Outcome = m.Outcome.CloneVT()
 	r.LivenessVersion = m.LivenessVersion
+	r.IsMapUnconfirmed = m.IsMapUnconfirmed
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -383,6 +384,8 @@ func (m *DiscoveryResponse) CloneVT() *DiscoveryResponse {
 		return (*DiscoveryResponse)(nil)
 	}
 	r := new(DiscoveryResponse)
+	r.IsMapUnconfirmed = m.IsMapUnconfirmed
+	r.IsController = m.IsController
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -912,6 +915,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	} else if !proto.Equal(this.MapDelta, that.MapDelta) {
 		return false
 	}
+	if this.IsMapUnconfirmed != that.IsMapUnconfirmed {
+		return false
+	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
 		return false
 	}
@@ -1122,6 +1128,12 @@ func (this *DiscoveryResponse) EqualVT(that *DiscoveryResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsMapUnconfirmed != that.IsMapUnconfirmed {
+		return false
+	}
+	if this.IsController != that.IsController {
+		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
 		return false
@@ -2008,6 +2020,16 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.IsMapUnconfirmed {
+		i--
+		if m.IsMapUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MapDelta != nil {
 		if vtmsg, ok := interface{}(m.MapDelta).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2538,6 +2560,26 @@ func (m *DiscoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.IsController {
+		i--
+		if m.IsController {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.IsMapUnconfirmed {
+		i--
+		if m.IsMapUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Addresses) > 0 {
 		for k := range m.Addresses {
@@ -3319,6 +3361,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsMapUnconfirmed {
+		n += 2
+	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3500,6 +3545,12 @@ func (m *DiscoveryResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsMapUnconfirmed {
+		n += 2
+	}
+	if m.IsController {
+		n += 2
 	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
@@ -5327,6 +5378,26 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMapUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMapUnconfirmed = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -6429,6 +6500,46 @@ func (m *DiscoveryResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Addresses[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMapUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMapUnconfirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsController", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsController = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -9203,6 +9314,26 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMapUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMapUnconfirmed = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -10330,6 +10461,46 @@ func (m *DiscoveryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Addresses[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMapUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMapUnconfirmed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsController", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsController = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)

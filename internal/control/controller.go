@@ -38,6 +38,7 @@ const (
 type Config struct {
 	Transport *rpc.Transport
 	View      *topology.View
+	KeyLease  *KeyLease
 	Metadata  *metadataclient.Client
 	Clock     clock.Clock
 	Logger    *slog.Logger
@@ -65,7 +66,7 @@ type Controller struct {
 func NewController(config Config) *Controller {
 	controller := &Controller{config: config, writeSlot: make(chan struct{}, 1)}
 	heartbeatMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *HeartbeatRequest) (*HeartbeatResponse, error) {
-		response := &HeartbeatResponse{}
+		response := &HeartbeatResponse{IsMapUnconfirmed: !config.hasCurrentMap()}
 		response.Outcome = buildOutcome(controller.handleHeartbeat(ctx, request, response))
 		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map, request.AcceptsPages)
 		return response, nil
@@ -89,7 +90,7 @@ func (c *Controller) Run(ctx context.Context) {
 	var epoch uint32
 	var epochSeenAt clock.Instant
 	for clock.Sleep(ctx, roundInterval) {
-		term := c.getRootStatus().Term
+		term := c.config.getRootStatus().Term
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		if snapshot.Epoch != epoch {
 			epoch, epochSeenAt = snapshot.Epoch, now
@@ -98,6 +99,7 @@ func (c *Controller) Run(ctx context.Context) {
 		c.mutex.Lock()
 		if term == 0 {
 			c.observations = nil
+			c.config.KeyLease.loadedTerm.Store(0)
 		} else {
 			if c.observations == nil || c.observations.term != term {
 				c.observations, isMapCurrent = newObservations(term, c.config.View, now), false
@@ -118,8 +120,8 @@ func (c *Controller) Run(ctx context.Context) {
 }
 
 // getRootStatus returns the status of the local replica if it serves the root shard, or the zero value.
-func (c *Controller) getRootStatus() journal.Status {
-	if store := c.config.GetStore(); store != nil {
+func (c *Config) getRootStatus() journal.Status {
+	if store := c.GetStore(); store != nil {
 		if replica := store.Replica(topology.RootShardID); replica != nil {
 			if status := replica.Status(); status.IsServing {
 				return status
@@ -147,7 +149,7 @@ func (c *Controller) updateMap(ctx context.Context, change func(*topology.Map) e
 }
 
 func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map) error) error {
-	view := c.config.View
+	view, term := c.config.View, c.config.getRootStatus().Term
 	stored, err := readStoredMap(ctx, c.config.Metadata)
 	if err != nil {
 		return err
@@ -163,12 +165,15 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 		}
 		view.Update(loaded)
 	}
-	root := c.getRootStatus().Shard
+	root := c.config.getRootStatus().Shard
 	if root == nil {
 		return errNotController
 	}
 	if isRootRebuiltSince(view.Snapshot().Map, root) {
 		c.fetchNewestMap(ctx)
+	}
+	if term != 0 {
+		c.config.KeyLease.loadedTerm.Store(term)
 	}
 	base := view.Snapshot().Map
 	changed := base.CloneSharingShards()
@@ -271,15 +276,25 @@ func limitReports(response *ReportsResponse, firstNode topology.NodeID) {
 }
 
 func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) error {
-	if c.getRootStatus().Term == 0 {
+	term := c.config.getRootStatus().Term
+	if term == 0 {
 		return errNotController
 	}
-	if err := c.updateMap(ctx, func(clusterMap *topology.Map) error { return applyChange(clusterMap, request) }); err != nil {
-		return err
-	}
+	err := c.updateMap(ctx, func(clusterMap *topology.Map) error { return applyChange(clusterMap, request) })
 	version := c.config.View.Snapshot().Version
 	ctx, cancel := context.WithTimeout(ctx, downThreshold)
 	defer cancel()
+	// A repeated revocation is refused, and waits too, because the first attempt may have ended before its wait.
+	_, isRefusal := errors.AsType[*RefusalError](err)
+	if request.GetAddAccessKey() != nil && err == nil || request.GetRevokeAccessKey() != "" && (err == nil || isRefusal) {
+		// A later controller may have read the map before the change. The client's retry makes it read again.
+		if c.config.getRootStatus().Term != term || c.waitForKeyLeases(ctx, version) != nil {
+			return errNotController
+		}
+	}
+	if err != nil {
+		return err
+	}
 	// The change is committed, so neither a slow node nor a lost leadership is a failure.
 	_ = c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		now := c.config.Clock.Now()

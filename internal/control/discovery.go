@@ -62,6 +62,8 @@ func NewDiscovery(config Config) *Discovery {
 }
 
 func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *DiscoveryRequest) (*DiscoveryResponse, error) {
+	// Both flags describe the snapshot, so they are read before it.
+	response := &DiscoveryResponse{IsMapUnconfirmed: d.config.KeyLease.last.Load().requested == 0, IsController: d.config.hasCurrentMap()}
 	snapshot := d.config.View.Snapshot()
 	if request.ClusterId != snapshot.ClusterId {
 		return nil, fmt.Errorf("the node belongs to cluster %s, not to cluster %s", snapshot.ClusterId, request.ClusterId)
@@ -73,7 +75,7 @@ func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *Disc
 	}
 	d.mutex.Lock()
 	d.received[request.NodeId] = announcement{request.Address, time.Now()}
-	response := &DiscoveryResponse{Addresses: d.received.getAddresses()}
+	response.Addresses = d.received.getAddresses()
 	d.mutex.Unlock()
 	response.Addresses[d.config.View.SelfID()] = d.config.Transport.Address()
 	if snapshot.Version > request.MapVersion {
@@ -112,11 +114,7 @@ func (d *Discovery) Run(ctx context.Context, seeds []string, getHeartbeatCount f
 func queryMembers(ctx context.Context, config Config, members []string) map[topology.NodeID]string {
 	callContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
-	view := config.View
-	request := &DiscoveryRequest{
-		ClusterId: view.Snapshot().ClusterId, MapVersion: view.Snapshot().Version, NodeId: view.SelfID(), Address: config.Transport.Address(),
-		AcceptsPages: true,
-	}
+	request := newDiscoveryRequest(config)
 	responses := make([]*DiscoveryResponse, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {
@@ -126,14 +124,30 @@ func queryMembers(ctx context.Context, config Config, members []string) map[topo
 	calls.Wait()
 	addresses := map[topology.NodeID]string{}
 	for _, response := range responses {
-		if offer := response.GetMapOffer(); offer.GetManifest().GetHeader().GetVersion() > view.Snapshot().Version {
-			response.Map, _ = receiveMap(ctx, config.Transport, view, nil, offer) // Nil after a failure.
-		}
-		// A view must list its own node. The controller refuses a node that was removed.
-		if response.GetMap().FindNodeByName(view.Self().GetName()).GetId() == view.SelfID() {
-			view.Update(response.Map)
-		}
+		installMap(ctx, config, response)
 		maps.Copy(addresses, response.GetAddresses())
 	}
 	return addresses
+}
+
+func newDiscoveryRequest(config Config) *DiscoveryRequest {
+	snapshot := config.View.Snapshot()
+	return &DiscoveryRequest{
+		ClusterId: snapshot.ClusterId, MapVersion: snapshot.Version, NodeId: config.View.SelfID(), Address: config.Transport.Address(),
+		AcceptsPages: true,
+	}
+}
+
+// installMap reports whether the view then has at least the map of response, which may be nil.
+func installMap(ctx context.Context, config Config, response *DiscoveryResponse) bool {
+	view, received := config.View, response.GetMap()
+	offeredVersion := response.GetMapOffer().GetManifest().GetHeader().GetVersion()
+	if offeredVersion > view.Snapshot().Version {
+		received, _ = receiveMap(ctx, config.Transport, view, nil, response.MapOffer) // Nil after a failure.
+	}
+	// A view must list its own node. The controller refuses a node that was removed.
+	if received.FindNodeByName(view.Self().GetName()).GetId() == view.SelfID() {
+		view.Update(received)
+	}
+	return view.Snapshot().Version >= max(offeredVersion, received.GetVersion())
 }

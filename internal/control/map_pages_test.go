@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -168,7 +169,7 @@ func TestMapLargerThanAFrameIsTransferredWhileItChanges(t *testing.T) {
 		offered := buildMapWithLongKeys(62_000, 2)
 		require.Greater(t, offered.SizeVT(), rpc.MaxMessageBytes)
 		view := topology.NewView(1, offered)
-		NewDiscovery(Config{Transport: transport, View: view})
+		NewDiscovery(Config{Transport: transport, View: view, KeyLease: NewKeyLease(view, clock.System{})})
 		response, err := discoveryMethod.Call(t.Context(), transport, "source", &DiscoveryRequest{AcceptsPages: true})
 		require.NoError(t, err)
 

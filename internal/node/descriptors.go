@@ -2,8 +2,12 @@ package node
 
 import "context"
 
-func (s *services) getMaxS3Connections() int {
-	return s.node.config.Descriptors.GetS3Connections(len(s.view.Snapshot().Nodes))
+func (n *Node) getMaxS3Connections() int {
+	nodeCount := 0
+	if started := n.services.Load(); started != nil {
+		nodeCount = len(started.view.Snapshot().Nodes)
+	}
+	return n.config.Descriptors.GetS3Connections(nodeCount)
 }
 
 func (s *services) checkS3Descriptors() error {

@@ -18,6 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/s3"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -41,6 +42,9 @@ type Node struct {
 	// services is nil until the node has a map.
 	services   atomic.Pointer[services]
 	isStopping atomic.Bool
+	// s3Server answers 503 until services is set. s3Objects is set before that.
+	s3Server  *s3.Server
+	s3Objects struct{ object.Operations }
 
 	// ctx ends with the reason why the node stops.
 	ctx       context.Context
@@ -65,6 +69,7 @@ func (n *Node) start() (err error) {
 		return err
 	}
 	n.logger = n.config.Logger
+	n.startS3Server()
 	if n.config.JournalDisk != nil {
 		n.disks = append(n.disks, &nodeDisk{Disk: n.config.JournalDisk})
 	}
@@ -97,6 +102,24 @@ func (n *Node) start() (err error) {
 	n.transport.Start()
 	n.startTask(func(context.Context) error { return n.joinAndServe(joiner, savedMap) })
 	return nil
+}
+
+func (n *Node) startS3Server() {
+	config := n.config
+	n.s3Server = s3.NewServer(s3.Config{
+		Objects: &n.s3Objects, Credentials: n.findAccessKey, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
+		GetMaxConnections: n.getMaxS3Connections, Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
+	})
+	if config.S3Listener != nil {
+		n.startTask(func(context.Context) error { return n.s3Server.Serve(config.S3Listener) })
+	}
+}
+
+func (n *Node) findAccessKey(id string) (*topology.AccessKey, error) {
+	if started := n.services.Load(); started != nil {
+		return started.keyLease.FindAccessKey(id)
+	}
+	return nil, errNotJoined
 }
 
 // updateTransportIdentity accepts a clusterMap that is nil or does not list the node.
@@ -146,9 +169,14 @@ func (n *Node) Err() error { return context.Cause(n.ctx) }
 // Stop finishes the requests in progress and hands over the node's shards, and then closes it.
 func (n *Node) Stop(ctx context.Context) {
 	n.isStopping.Store(true)
+	var handover sync.WaitGroup
 	if started := n.services.Load(); started != nil {
-		started.drain(ctx)
+		handover.Go(func() { started.agent.HandOverLeadership(ctx) })
 	}
+	if err := n.s3Server.Shutdown(ctx); err != nil {
+		n.logger.Warn("S3 requests were still in progress at shutdown", "error", err)
+	}
+	handover.Wait()
 	n.Close()
 }
 
@@ -160,6 +188,9 @@ func (n *Node) Close() {
 			n.config.S3Listener.Close()
 		}
 		n.tasks.Wait()
+		if n.s3Server != nil {
+			_ = n.s3Server.Shutdown(n.ctx) // The context has ended, so this does not wait for requests.
+		}
 		if started := n.services.Load(); started != nil {
 			started.close()
 		}

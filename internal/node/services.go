@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/blockcache"
@@ -20,7 +19,6 @@ import (
 	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/repair"
-	"github.com/tyto-store/tyto/internal/s3"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -38,7 +36,7 @@ type services struct {
 	extentReader   *reader.Reader
 	repair         *repair.Service
 	objects        *object.Service
-	s3Server       *s3.Server
+	keyLease       *control.KeyLease
 	controlClient  *control.Client
 	agent          *control.Agent
 
@@ -46,16 +44,13 @@ type services struct {
 }
 
 func (n *Node) startServices(view *topology.View) *services {
-	s := &services{node: n, view: view}
+	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock)}
 	n.startLoop(s.retireVersion1AfterUpgrade)
 	s.startStorage()
 	s.startGateway()
 	s.startControl()
 	s.startDiskTasks()
 	n.startLoop(s.logDescriptorShortage)
-	if listener := n.config.S3Listener; listener != nil {
-		n.startTask(func(context.Context) error { return s.s3Server.Serve(listener) })
-	}
 	return s
 }
 
@@ -108,23 +103,17 @@ func (s *services) startStorage() {
 }
 
 func (s *services) startGateway() {
-	config, view := s.node.config, s.view
-	logger, registerer := s.node.logger, config.Registerer
 	s.objects = object.NewService(object.Config{
-		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: config.Clock, Stopped: s.node.ctx.Done(),
+		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.node.config.Clock, Stopped: s.node.ctx.Done(),
 	})
-	s.s3Server = s3.NewServer(s3.Config{
-		Objects: s.objects, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS, GetMaxConnections: s.getMaxS3Connections,
-		Credentials: func(id string) (*topology.AccessKey, bool) { return view.Snapshot().FindAccessKey(id) },
-		Clock:       config.Clock, Logger: logger, Registerer: registerer,
-	})
+	s.node.s3Objects.Operations = s.objects
 }
 
 func (s *services) startControl() {
 	n, view := s.node, s.view
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
 	controlConfig := control.Config{
-		Transport: n.transport, View: view, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
+		Transport: n.transport, View: view, KeyLease: s.keyLease, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
 		GetStore: s.store.Load, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
 	}
 	s.controlClient = control.NewClient(n.transport, view, s.metadataClient)
@@ -132,6 +121,7 @@ func (s *services) startControl() {
 	n.startTask(s.agent.Run)
 	discovery := control.NewDiscovery(controlConfig)
 	n.startLoop(func(ctx context.Context) { discovery.Run(ctx, config.Join, s.agent.GetHeartbeatCount) })
+	n.startLoop(discovery.RenewKeyLease)
 	if config.Gatherer != nil {
 		registerer.MustRegister(healthCollector{s}, &costCollector{services: s})
 		control.ServeTraffic(n.transport, config.Gatherer)
@@ -174,9 +164,12 @@ func (s *services) describeNode() *control.HeartbeatRequest {
 	return request
 }
 
-// checkReady waits for the first leaders and extents, and then stays ready: the outage of one shard
-// or of the controller affects every node alike, and must not take them all out of a load balancer.
+// checkReady waits for the first leaders, and then fails only while the node refuses every request. The outage of
+// one shard or of the controller affects every node alike, and must not take them all out of a load balancer.
 func (s *services) checkReady() error {
+	if !s.keyLease.IsValid() {
+		return control.ErrKeysUnconfirmed
+	}
 	if s.hasBeenReady.Load() {
 		return nil
 	}
@@ -192,17 +185,7 @@ func (s *services) checkReady() error {
 	return nil
 }
 
-func (s *services) drain(ctx context.Context) {
-	var steps sync.WaitGroup
-	steps.Go(func() { s.agent.HandOverLeadership(ctx) })
-	if err := s.s3Server.Shutdown(ctx); err != nil {
-		s.node.logger.Warn("S3 requests were still in progress at shutdown", "error", err)
-	}
-	steps.Wait()
-}
-
 func (s *services) close() {
-	_ = s.s3Server.Shutdown(s.node.ctx) // The context has ended, so this does not wait for requests.
 	s.extentWriter.Close()
 	s.metadataClient.Close()
 	s.metadataServer.Close()

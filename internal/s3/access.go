@@ -25,8 +25,11 @@ func (c *call) authenticate() error {
 	if err := c.authorization.Parse(&c.request); err != nil {
 		return err
 	}
-	accessKey, found := c.server.config.Credentials(c.authorization.AccessKey)
-	if !found {
+	accessKey, err := c.server.config.Credentials(c.authorization.AccessKey)
+	if err != nil {
+		return newError("ServiceUnavailable", "Retry the request, because %v.", err)
+	}
+	if accessKey == nil {
 		return newError("InvalidAccessKeyId", "The access key does not exist, or was revoked.")
 	}
 	now := c.server.config.Clock.Wall()

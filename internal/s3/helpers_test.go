@@ -159,10 +159,10 @@ func startServer(t testing.TB, config Config) *testServer {
 	server := &testServer{t: t, address: listener.Addr().String()}
 	server.keys.Store(unrestrictedKey.Id, unrestrictedKey)
 	config.Clock = clock.System{}
-	config.Credentials = func(id string) (*topology.AccessKey, bool) {
+	config.Credentials = func(id string) (*topology.AccessKey, error) {
 		value, _ := server.keys.Load(id)
-		key, found := value.(*topology.AccessKey)
-		return key, found
+		key, _ := value.(*topology.AccessKey)
+		return key, nil
 	}
 	server.Server = NewServer(config)
 	served := make(chan error)

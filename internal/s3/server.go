@@ -36,9 +36,9 @@ const DefaultRegion = "us-east-1"
 // Config configures a Server.
 type Config struct {
 	Objects object.Operations
-	// Credentials returns the access key with the given ID. It is called for every request, and must
-	// not block.
-	Credentials func(accessKey string) (*topology.AccessKey, bool)
+	// Credentials returns the access key with the given ID. It returns nil if there is none, and an
+	// error if it cannot tell. A request uses Objects only after Credentials has returned a key.
+	Credentials func(accessKey string) (*topology.AccessKey, error)
 	// Region is the location of every bucket. Signatures for other regions are accepted too.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket. See CheckDomain.

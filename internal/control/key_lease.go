@@ -1,0 +1,167 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// keyLeaseDuration is below the documented 5 s for a revocation by more than clock.MaxDrift.
+	keyLeaseDuration = 4500 * time.Millisecond
+	// unknownKeyLeaseDuration applies to an ID that the map lacks. The creation of a key outlasts it.
+	unknownKeyLeaseDuration = time.Second
+	// keyLeaseTimeout is how long a request waits for a renewal. With its own deadline, it stays below 5 s.
+	keyLeaseTimeout = 400 * time.Millisecond
+	// keyRenewalAge is the age of the lease from which the node queries the root shard's voters.
+	keyRenewalAge = heartbeatInterval + heartbeatInterval/2
+)
+
+// ErrKeysUnconfirmed says that the node's access keys may be outdated.
+var ErrKeysUnconfirmed = errors.New("the node cannot confirm its access keys: " +
+	"it reaches neither the leader of the root shard nor a majority of that shard's voters")
+
+// KeyLease bounds the age of the access keys in a node's view. A change of the keys succeeds only once the
+// controller and a majority of the root shard's voters have it. So a response of either renews the lease,
+// from the time of its request, and S3 requests do not depend on the root shard having a leader.
+type KeyLease struct {
+	view  *topology.View
+	clock clock.Clock
+	last  atomic.Pointer[keyRenewal]
+	// loadedTerm is the term of the root shard in which this node, as its leader, has read the stored map, or 0.
+	loadedTerm atomic.Uint64
+}
+
+type keyRenewal struct {
+	// requested is 0 until the first renewal.
+	requested clock.Instant
+	replaced  chan struct{}
+}
+
+// NewKeyLease returns an expired lease on the keys of view.
+func NewKeyLease(view *topology.View, source clock.Clock) *KeyLease {
+	lease := &KeyLease{view: view, clock: source}
+	lease.last.Store(&keyRenewal{replaced: make(chan struct{})})
+	return lease
+}
+
+// renew records that the view has every change of the keys that succeeded before requested.
+func (l *KeyLease) renew(requested clock.Instant) {
+	next := &keyRenewal{requested: requested, replaced: make(chan struct{})}
+	for previous := l.last.Load(); previous.requested < requested; previous = l.last.Load() {
+		if l.last.CompareAndSwap(previous, next) {
+			close(previous.replaced)
+		}
+	}
+}
+
+func (r *keyRenewal) isWithin(duration time.Duration, now clock.Instant) bool {
+	return r.requested != 0 && now.Sub(r.requested) < duration
+}
+
+// IsValid reports whether the node may accept the keys in its view.
+func (l *KeyLease) IsValid() bool { return l.last.Load().isWithin(keyLeaseDuration, l.clock.Now()) }
+
+// FindAccessKey returns the key with the given ID, nil if there is none, or ErrKeysUnconfirmed.
+// It blocks for at most keyLeaseTimeout.
+func (l *KeyLease) FindAccessKey(id string) (*topology.AccessKey, error) {
+	var timeout <-chan time.Time
+	for now := l.clock.Now(); ; {
+		renewal := l.last.Load() // The view is updated before the renewal, so it is read after it.
+		key, isFound := l.view.Snapshot().FindAccessKey(id)
+		if isFound && renewal.isWithin(keyLeaseDuration, now) || renewal.isWithin(unknownKeyLeaseDuration, now) {
+			return key, nil
+		}
+		if timeout == nil {
+			timeout = time.After(keyLeaseTimeout)
+		}
+		select {
+		case <-renewal.replaced:
+		case <-timeout:
+			return nil, ErrKeysUnconfirmed
+		}
+	}
+}
+
+// hasCurrentMap reports whether this node is the controller, and its view has every change that has succeeded.
+func (c *Config) hasCurrentMap() bool {
+	term := c.KeyLease.loadedTerm.Load()
+	return term != 0 && term == c.getRootStatus().Term
+}
+
+// listRootVoters returns the nodes that hold a voter of the root shard.
+func listRootVoters(clusterMap *topology.Map) (nodes []topology.NodeID) {
+	for _, voter := range clusterMap.Shards[0].Voters {
+		nodes = append(nodes, topology.GetStoreNode(voter))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(nodes)))
+}
+
+// RenewKeyLease queries the root shard's voters whenever heartbeats do not renew the lease, until ctx ends.
+func (d *Discovery) RenewKeyLease(ctx context.Context) {
+	for {
+		if !d.config.KeyLease.last.Load().isWithin(keyRenewalAge, d.config.Clock.Now()) {
+			d.queryRootVoters(ctx)
+		}
+		if !clock.Sleep(ctx, heartbeatInterval/2) {
+			return
+		}
+	}
+}
+
+func (d *Discovery) queryRootVoters(ctx context.Context) {
+	view, requested := d.config.View, d.config.Clock.Now()
+	voters, request := listRootVoters(view.Snapshot().Map), newDiscoveryRequest(d.config)
+	callContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	responses := make(chan *DiscoveryResponse, len(voters))
+	for _, voter := range voters {
+		calls.Go(func() {
+			// ClassControl is not shed under overload. A voter that does not answer contributes nil.
+			response, _ := discoveryMethod.WithClass(rpc.ClassControl).CallNode(callContext, d.config.Transport, voter, view.GetAddress(voter), request)
+			responses <- response
+		})
+	}
+	confirmedCount := 0
+	for range voters {
+		response := <-responses
+		if response == nil || !installMap(ctx, d.config, response) {
+			continue
+		}
+		if !response.IsMapUnconfirmed {
+			confirmedCount++
+		}
+		if response.IsController || confirmedCount > len(voters)/2 && slices.Equal(voters, listRootVoters(view.Snapshot().Map)) {
+			d.config.KeyLease.renew(requested)
+			return
+		}
+	}
+}
+
+// waitForKeyLeases returns nil once every later renewal yields at least the map of version, and no node without
+// that map can still report a key as unknown.
+func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64) error {
+	var majoritySince clock.Instant
+	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
+		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
+		isOutdated := func(node topology.NodeID) bool { return observed.nodes[node].heartbeat.GetMapVersion() < version }
+		if majoritySince == 0 {
+			voters := listRootVoters(snapshot.Map)
+			if voterCount := len(voters); len(slices.DeleteFunc(voters, isOutdated)) <= voterCount/2 {
+				return false, nil
+			}
+			majoritySince = now
+		}
+		return now.Sub(majoritySince) > clock.AddDriftMargin(clock.AddDriftMargin(unknownKeyLeaseDuration)) ||
+			!slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool { return isOutdated(node.Id) }), nil
+	})
+}

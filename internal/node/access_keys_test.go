@@ -1,0 +1,172 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/sigv4"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const revocationBound = 5 * time.Second
+
+// pipeListener accepts ends of net.Pipe, which have deadlines, unlike the streams of rpc.MemoryNetwork.
+type pipeListener struct {
+	accepted chan net.Conn
+	ctx      context.Context
+	cancel   context.CancelFunc
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.accepted:
+		return connection, nil
+	case <-l.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *pipeListener) Close() error {
+	l.cancel()
+	return nil
+}
+
+func (l *pipeListener) Addr() net.Addr { return &net.TCPAddr{} }
+
+func (c *testCluster) startS3Node(config Config) {
+	listener := &pipeListener{accepted: make(chan net.Conn, 1)}
+	listener.ctx, listener.cancel = context.WithCancel(c.t.Context())
+	config.S3Listener = listener
+	c.startNode(config)
+}
+
+// getS3Status returns the HTTP status of a GET of bucket/key with keyID, from a node of startS3Node.
+func (c *testCluster) getS3Status(name, keyID string) int {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://host/bucket/key", nil)
+	require.NoError(c.t, err)
+	request.Header.Set("x-amz-content-sha256", sigv4.UnsignedPayload)
+	credentials := aws.Credentials{AccessKeyID: keyID, SecretAccessKey: "secret"}
+	require.NoError(c.t, v4.NewSigner().SignHTTP(c.t.Context(), credentials, request, sigv4.UnsignedPayload, "s3", DefaultRegion, c.getClock(name).Wall()))
+	connection, serverEnd := net.Pipe()
+	defer connection.Close()
+	c.configs[name].S3Listener.(*pipeListener).accepted <- serverEnd
+	require.NoError(c.t, connection.SetDeadline(time.Now().Add(5*time.Second)))
+	require.NoError(c.t, request.Write(connection))
+	response, err := http.ReadResponse(bufio.NewReader(connection), request)
+	require.NoError(c.t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func (c *testCluster) changeMap(name string, change *control.ChangeRequest) {
+	client, err := c.nodes[name].GetControlClient()
+	require.NoError(c.t, err)
+	require.NoError(c.t, client.ChangeMap(c.t.Context(), change))
+}
+
+func (c *testCluster) createKey(id string) {
+	c.changeMap("a1", &control.ChangeRequest{Change: &control.ChangeRequest_AddAccessKey{AddAccessKey: &topology.AccessKey{Id: id, Secret: "secret"}}})
+}
+
+func (c *testCluster) revokeKey(id string) {
+	c.changeMap("a1", &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: id}})
+}
+
+// addS3Node starts a node that serves bucket/key to the access key "old".
+func (c *testCluster) addS3Node(config Config) {
+	c.createKey("old")
+	require.NoError(c.t, c.getObjects("a1").CreateBucket(c.t.Context(), "bucket"))
+	require.NoError(c.t, c.putObject("a1", "bucket", "key", "content"))
+	c.startS3Node(config)
+	c.waitUntil(c.nodes[config.Name].CheckReady)
+	require.Equal(c.t, http.StatusOK, c.getS3Status(config.Name, "old"))
+}
+
+func (c *testCluster) newGatewayConfig(name string) Config {
+	config := c.newConfig(name)
+	config.Disks, config.JournalDisk = nil, nil
+	return config
+}
+
+func (c *testCluster) getControllerName() string {
+	view := c.getView("c3")
+	return view.Snapshot().FindNode(view.GetLeaderHint(topology.RootShardID)).Name
+}
+
+func TestRestartedNodeDoesNotUseItsSavedKeys(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addS3Node(cluster.stopNode("b2"))
+		time.Sleep(2 * minMapSaveInterval)
+		config := cluster.stopNode("b2")
+		cluster.revokeKey("old")
+		cluster.createKey("new")
+		cluster.network.Partition([]string{"b2"}, nineNodes)
+		cluster.startS3Node(config)
+		for range 10 {
+			require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("b2", "new"))
+			require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("b2", "old"))
+			time.Sleep(time.Second)
+		}
+		cluster.network.Heal()
+		cluster.waitUntil(cluster.nodes["b2"].CheckReady)
+		require.Equal(t, http.StatusForbidden, cluster.getS3Status("b2", "old"))
+		require.Equal(t, http.StatusOK, cluster.getS3Status("b2", "new"))
+	})
+}
+
+func TestKeyChangesReachANodeWithoutControllerAndSeeds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addS3Node(cluster.newGatewayConfig("g1"))
+		cluster.network.Partition([]string{"g1"}, []string{"a1", "b1", "c1", cluster.getControllerName()})
+		cluster.revokeKey("old")
+		time.Sleep(revocationBound)
+		require.Equal(t, http.StatusForbidden, cluster.getS3Status("g1", "old"))
+		// The voters renew the lease without the controller.
+		for range 30 {
+			require.NoError(t, cluster.nodes["g1"].CheckReady())
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestNodeThatReachesAMinorityAnswers503AndIsNotReady(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addS3Node(cluster.newGatewayConfig("g1"))
+		others := slices.DeleteFunc(slices.Clone(nineNodes), func(name string) bool { return name == "a1" || name == cluster.getControllerName() })
+		minority := append(others[:4:4], "g1")
+		majority := slices.DeleteFunc(slices.Clone(nineNodes), func(name string) bool { return slices.Contains(minority, name) })
+		cluster.network.Partition(minority, majority)
+		cluster.createKey("new")
+		require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("g1", "new"))
+		cluster.revokeKey("old")
+		time.Sleep(revocationBound)
+		_, err := cluster.nodes["g1"].findAccessKey("old")
+		require.ErrorIs(t, err, control.ErrKeysUnconfirmed)
+		for _, name := range minority {
+			require.ErrorIs(t, cluster.nodes[name].CheckReady(), control.ErrKeysUnconfirmed)
+		}
+		for _, name := range majority {
+			require.NoError(t, cluster.nodes[name].CheckReady())
+		}
+		cluster.network.Heal()
+		time.Sleep(revocationBound)
+		require.NoError(t, cluster.nodes["g1"].CheckReady())
+	})
+}
+
+func TestNodeThatHasNotJoinedAnswers503(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		cluster.startS3Node(cluster.newGatewayConfig("g1"))
+		require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("g1", "key"))
+	})
+}

@@ -30,7 +30,7 @@ func (c mapChanges) isEmpty() bool {
 func (c mapChanges) apply(clusterMap *topology.Map) error {
 	for _, registration := range c.registrations {
 		// The node may have been removed since its heartbeat was checked.
-		if checkRegistration(clusterMap, registration, func(topology.NodeID) bool { return false }) == nil {
+		if checkRegistration(clusterMap, registration) == nil {
 			applyRegistration(clusterMap, registration)
 		}
 	}

@@ -944,6 +944,122 @@ func (x *JoinResponse) GetMapOffer() *MapOffer {
 	return nil
 }
 
+// ProbeRequest asks a process who it is, and whether it belongs to the sender's deployment.
+type ProbeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's join addresses.
+	Seeds         []string `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	NodeId        uint32   `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_control_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ProbeRequest) GetSeeds() []string {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *ProbeRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+type ProbeResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Those of the seeds that are in the receiver's join addresses or map.
+	KnownSeeds []string `protobuf:"bytes,2,rep,name=known_seeds,json=knownSeeds,proto3" json:"known_seeds,omitempty"`
+	// The address of node_id in the receiver's map, or empty.
+	NodeAddress   string `protobuf:"bytes,3,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_internal_control_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_control_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ProbeResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetKnownSeeds() []string {
+	if x != nil {
+		return x.KnownSeeds
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetNodeAddress() string {
+	if x != nil {
+		return x.NodeAddress
+	}
+	return ""
+}
+
 // DiscoveryRequest asks another member for what it knows, and announces the sender's address.
 type DiscoveryRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -959,7 +1075,7 @@ type DiscoveryRequest struct {
 
 func (x *DiscoveryRequest) Reset() {
 	*x = DiscoveryRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[12]
+	mi := &file_internal_control_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1087,7 @@ func (x *DiscoveryRequest) String() string {
 func (*DiscoveryRequest) ProtoMessage() {}
 
 func (x *DiscoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[12]
+	mi := &file_internal_control_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1100,7 @@ func (x *DiscoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryRequest.ProtoReflect.Descriptor instead.
 func (*DiscoveryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DiscoveryRequest) GetClusterId() string {
@@ -1040,7 +1156,7 @@ type DiscoveryResponse struct {
 
 func (x *DiscoveryResponse) Reset() {
 	*x = DiscoveryResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[13]
+	mi := &file_internal_control_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1168,7 @@ func (x *DiscoveryResponse) String() string {
 func (*DiscoveryResponse) ProtoMessage() {}
 
 func (x *DiscoveryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[13]
+	mi := &file_internal_control_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1181,7 @@ func (x *DiscoveryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscoveryResponse.ProtoReflect.Descriptor instead.
 func (*DiscoveryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DiscoveryResponse) GetMap() *topology.Map {
@@ -1120,7 +1236,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[14]
+	mi := &file_internal_control_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1248,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[14]
+	mi := &file_internal_control_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1261,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeRequest) GetChange() isChangeRequest_Change {
@@ -1245,7 +1361,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[15]
+	mi := &file_internal_control_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1373,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[15]
+	mi := &file_internal_control_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1386,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeResponse) GetOutcome() *Outcome {
@@ -1292,7 +1408,7 @@ type ReportsRequest struct {
 
 func (x *ReportsRequest) Reset() {
 	*x = ReportsRequest{}
-	mi := &file_internal_control_control_proto_msgTypes[16]
+	mi := &file_internal_control_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1420,7 @@ func (x *ReportsRequest) String() string {
 func (*ReportsRequest) ProtoMessage() {}
 
 func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[16]
+	mi := &file_internal_control_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1433,7 @@ func (x *ReportsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsRequest.ProtoReflect.Descriptor instead.
 func (*ReportsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportsRequest) GetAcceptsPages() bool {
@@ -1351,7 +1467,7 @@ type ReportsResponse struct {
 
 func (x *ReportsResponse) Reset() {
 	*x = ReportsResponse{}
-	mi := &file_internal_control_control_proto_msgTypes[17]
+	mi := &file_internal_control_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1479,7 @@ func (x *ReportsResponse) String() string {
 func (*ReportsResponse) ProtoMessage() {}
 
 func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[17]
+	mi := &file_internal_control_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1492,7 @@ func (x *ReportsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportsResponse.ProtoReflect.Descriptor instead.
 func (*ReportsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportsResponse) GetOutcome() *Outcome {
@@ -1439,7 +1555,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_internal_control_control_proto_msgTypes[18]
+	mi := &file_internal_control_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1567,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[18]
+	mi := &file_internal_control_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1580,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Traffic) GetRequests() float64 {
@@ -1535,7 +1651,7 @@ type LatencyHistogram struct {
 
 func (x *LatencyHistogram) Reset() {
 	*x = LatencyHistogram{}
-	mi := &file_internal_control_control_proto_msgTypes[19]
+	mi := &file_internal_control_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1663,7 @@ func (x *LatencyHistogram) String() string {
 func (*LatencyHistogram) ProtoMessage() {}
 
 func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_control_proto_msgTypes[19]
+	mi := &file_internal_control_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1676,7 @@ func (x *LatencyHistogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LatencyHistogram.ProtoReflect.Descriptor instead.
 func (*LatencyHistogram) Descriptor() ([]byte, []int) {
-	return file_internal_control_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LatencyHistogram) GetOperation() string {
@@ -1670,7 +1786,15 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x123\n" +
-	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\xaa\x01\n" +
+	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"=\n" +
+	"\fProbeRequest\x12\x14\n" +
+	"\x05seeds\x18\x01 \x03(\tR\x05seeds\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"u\n" +
+	"\rProbeResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
+	"\vknown_seeds\x18\x02 \x03(\tR\n" +
+	"knownSeeds\x12!\n" +
+	"\fnode_address\x18\x03 \x01(\tR\vnodeAddress\"\xaa\x01\n" +
 	"\x10DiscoveryRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -1743,7 +1867,7 @@ func file_internal_control_control_proto_rawDescGZIP() []byte {
 	return file_internal_control_control_proto_rawDescData
 }
 
-var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_control_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_control_control_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: tyto.control.Registration
 	(*DiskReport)(nil),           // 1: tyto.control.DiskReport
@@ -1757,52 +1881,54 @@ var file_internal_control_control_proto_goTypes = []any{
 	(*MapPageResponse)(nil),      // 9: tyto.control.MapPageResponse
 	(*JoinRequest)(nil),          // 10: tyto.control.JoinRequest
 	(*JoinResponse)(nil),         // 11: tyto.control.JoinResponse
-	(*DiscoveryRequest)(nil),     // 12: tyto.control.DiscoveryRequest
-	(*DiscoveryResponse)(nil),    // 13: tyto.control.DiscoveryResponse
-	(*ChangeRequest)(nil),        // 14: tyto.control.ChangeRequest
-	(*ChangeResponse)(nil),       // 15: tyto.control.ChangeResponse
-	(*ReportsRequest)(nil),       // 16: tyto.control.ReportsRequest
-	(*ReportsResponse)(nil),      // 17: tyto.control.ReportsResponse
-	(*Traffic)(nil),              // 18: tyto.control.Traffic
-	(*LatencyHistogram)(nil),     // 19: tyto.control.LatencyHistogram
-	nil,                          // 20: tyto.control.DiscoveryResponse.AddressesEntry
-	nil,                          // 21: tyto.control.ReportsResponse.HeartbeatsEntry
-	(topology.DiskState)(0),      // 22: tyto.topology.DiskState
-	(*topology.Shard)(nil),       // 23: tyto.topology.Shard
-	(*topology.Map)(nil),         // 24: tyto.topology.Map
-	(*topology.MapDelta)(nil),    // 25: tyto.topology.MapDelta
-	(*topology.Liveness)(nil),    // 26: tyto.topology.Liveness
-	(*topology.MapManifest)(nil), // 27: tyto.topology.MapManifest
-	(*topology.AccessKey)(nil),   // 28: tyto.topology.AccessKey
+	(*ProbeRequest)(nil),         // 12: tyto.control.ProbeRequest
+	(*ProbeResponse)(nil),        // 13: tyto.control.ProbeResponse
+	(*DiscoveryRequest)(nil),     // 14: tyto.control.DiscoveryRequest
+	(*DiscoveryResponse)(nil),    // 15: tyto.control.DiscoveryResponse
+	(*ChangeRequest)(nil),        // 16: tyto.control.ChangeRequest
+	(*ChangeResponse)(nil),       // 17: tyto.control.ChangeResponse
+	(*ReportsRequest)(nil),       // 18: tyto.control.ReportsRequest
+	(*ReportsResponse)(nil),      // 19: tyto.control.ReportsResponse
+	(*Traffic)(nil),              // 20: tyto.control.Traffic
+	(*LatencyHistogram)(nil),     // 21: tyto.control.LatencyHistogram
+	nil,                          // 22: tyto.control.DiscoveryResponse.AddressesEntry
+	nil,                          // 23: tyto.control.ReportsResponse.HeartbeatsEntry
+	(topology.DiskState)(0),      // 24: tyto.topology.DiskState
+	(*topology.Shard)(nil),       // 25: tyto.topology.Shard
+	(*topology.Map)(nil),         // 26: tyto.topology.Map
+	(*topology.MapDelta)(nil),    // 27: tyto.topology.MapDelta
+	(*topology.Liveness)(nil),    // 28: tyto.topology.Liveness
+	(*topology.MapManifest)(nil), // 29: tyto.topology.MapManifest
+	(*topology.AccessKey)(nil),   // 30: tyto.topology.AccessKey
 }
 var file_internal_control_control_proto_depIdxs = []int32{
 	1,  // 0: tyto.control.Registration.disks:type_name -> tyto.control.DiskReport
-	22, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
-	23, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
+	24, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
+	25, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
 	0,  // 3: tyto.control.HeartbeatRequest.registration:type_name -> tyto.control.Registration
 	2,  // 4: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
 	5,  // 5: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
-	24, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
-	25, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
-	26, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
+	26, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
+	27, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
+	28, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
 	3,  // 9: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
 	7,  // 10: tyto.control.HeartbeatResponse.map_offer:type_name -> tyto.control.MapOffer
-	27, // 11: tyto.control.MapOffer.manifest:type_name -> tyto.topology.MapManifest
-	24, // 12: tyto.control.MapPageResponse.page:type_name -> tyto.topology.Map
-	27, // 13: tyto.control.MapPageResponse.manifest:type_name -> tyto.topology.MapManifest
+	29, // 11: tyto.control.MapOffer.manifest:type_name -> tyto.topology.MapManifest
+	26, // 12: tyto.control.MapPageResponse.page:type_name -> tyto.topology.Map
+	29, // 13: tyto.control.MapPageResponse.manifest:type_name -> tyto.topology.MapManifest
 	0,  // 14: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
-	24, // 15: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
+	26, // 15: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
 	7,  // 16: tyto.control.JoinResponse.map_offer:type_name -> tyto.control.MapOffer
-	24, // 17: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
-	20, // 18: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
+	26, // 17: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
+	22, // 18: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
 	7,  // 19: tyto.control.DiscoveryResponse.map_offer:type_name -> tyto.control.MapOffer
-	28, // 20: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
+	30, // 20: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
 	5,  // 21: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
 	5,  // 22: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	24, // 23: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	21, // 24: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	26, // 23: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	23, // 24: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
 	7,  // 25: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
-	19, // 26: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
+	21, // 26: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
 	4,  // 27: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
@@ -1816,7 +1942,7 @@ func file_internal_control_control_proto_init() {
 	if File_internal_control_control_proto != nil {
 		return
 	}
-	file_internal_control_control_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_control_control_proto_msgTypes[16].OneofWrappers = []any{
 		(*ChangeRequest_AddAccessKey)(nil),
 		(*ChangeRequest_RevokeAccessKey)(nil),
 		(*ChangeRequest_DrainNode)(nil),
@@ -1829,7 +1955,7 @@ func file_internal_control_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_control_proto_rawDesc), len(file_internal_control_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -217,6 +217,14 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 	}
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
+	if err := c.waitUntil(ctx, func(*observations) (bool, error) { return true, nil }); err != nil {
+		return err
+	}
+	probed := c.config.View.Snapshot().FindNodeByName(registration.Name)
+	isSoleProcess, err := c.probeRegistered(ctx, probed, registration)
+	if err != nil {
+		return err
+	}
 	isQueued := false
 	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
@@ -225,9 +233,16 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 			if isQueued {
 				return false, nil
 			}
-			isUp := func(id topology.NodeID) bool { return observed.getHeartbeat(id, now) != nil }
-			if err := checkRegistration(snapshot.Map, registration, isUp); err != nil {
+			if err := checkRegistration(snapshot.Map, registration); err != nil {
 				return false, err
+			}
+			if node != nil && node.Incarnation != registration.Incarnation {
+				if node.Incarnation != probed.GetIncarnation() {
+					return false, errNotController // The sender's retry probes the process that has registered meanwhile.
+				}
+				if !isSoleProcess && observed.getDowntime(node.Id, now) == 0 {
+					return false, nil // The registered process may be running, although it did not answer.
+				}
 			}
 			observed.registrations[registration.Name], isQueued = registration, true
 			return false, nil

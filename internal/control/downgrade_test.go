@@ -4,20 +4,17 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func TestOlderProtocolIsRefusedOnlyAfterACompleteUpgrade(t *testing.T) {
 	clusterMap := newPlannedCluster(t, 3, 1).clusterMap
-	isUp := func(topology.NodeID) bool { return false }
 	for _, registration := range []*Registration{newRegistration("a", 1), newRegistration("a", 4)} {
 		registration.ProtocolVersion = 1
 		for _, node := range clusterMap.Nodes {
 			node.ProtocolVersion = 2
 		}
-		require.ErrorContains(t, checkRegistration(clusterMap, registration, isUp), "has protocol version 1")
+		require.ErrorContains(t, checkRegistration(clusterMap, registration), "has protocol version 1")
 		clusterMap.FindNodeByName("c1").ProtocolVersion = 1
-		require.NoError(t, checkRegistration(clusterMap, registration, isUp))
+		require.NoError(t, checkRegistration(clusterMap, registration))
 	}
 }

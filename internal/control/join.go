@@ -39,6 +39,8 @@ type Joiner struct {
 	transport *rpc.Transport
 	name      string
 	seeds     []string
+	// incarnation identifies this process.
+	incarnation uint64
 
 	mutex      sync.Mutex
 	candidates map[string]candidate // Nil if the node has ever been in a cluster.
@@ -48,12 +50,13 @@ type Joiner struct {
 
 // NewJoiner starts to answer join requests for the node with the given name. clusterID is that of
 // the node's disks, or empty if they have never been in a cluster.
-func NewJoiner(transport *rpc.Transport, name, clusterID string, seeds []string) *Joiner {
-	joiner := &Joiner{transport: transport, name: name, seeds: slices.Compact(slices.Sorted(slices.Values(seeds)))}
+func NewJoiner(transport *rpc.Transport, name, clusterID string, incarnation uint64, seeds []string) *Joiner {
+	joiner := &Joiner{transport: transport, name: name, incarnation: incarnation, seeds: slices.Compact(slices.Sorted(slices.Values(seeds)))}
 	if clusterID == "" {
 		joiner.candidates = map[string]candidate{}
 	}
 	joinMethod.Handle(transport, joiner.handleJoin)
+	probeMethod.Handle(transport, joiner.handleProbe)
 	return joiner
 }
 
@@ -127,7 +130,7 @@ func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*top
 		err      error
 	}
 	answers := make(chan answer, len(j.seeds))
-	for index, err := range j.checkSeeds(callContext) {
+	for index, err := range j.checkSeeds(callContext, registration) {
 		seed := j.seeds[index]
 		calls.Go(func() {
 			var response *JoinResponse

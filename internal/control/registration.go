@@ -61,8 +61,8 @@ func isRegistered(node *topology.Node, registration *Registration) bool {
 	})
 }
 
-// checkRegistration refuses a node that would misread the journal, break the zone layout or take over a running node.
-func checkRegistration(clusterMap *topology.Map, registration *Registration, isUp func(topology.NodeID) bool) error {
+// checkRegistration refuses a node that would misread the journal or break the zone layout.
+func checkRegistration(clusterMap *topology.Map, registration *Registration) error {
 	if registration.ClusterId != "" && registration.ClusterId != clusterMap.ClusterId {
 		return newRefusal("the disks of node %q belong to cluster %s, not to cluster %s",
 			registration.Name, registration.ClusterId, clusterMap.ClusterId)
@@ -84,12 +84,6 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration, isU
 	}
 	if node.Zone != registration.Zone {
 		return newRefusal("node %q has zone %q, but joined the cluster in zone %q", node.Name, registration.Zone, node.Zone)
-	}
-	sharesDisk := slices.ContainsFunc(registration.Disks, func(report *DiskReport) bool {
-		return findDiskByLabel(node, report.Label) != nil
-	})
-	if node.Address != registration.Address && !sharesDisk && isUp(node.Id) {
-		return newRefusal("node name %q is in use by the running node at %s", node.Name, node.Address)
 	}
 	return nil
 }

@@ -21,20 +21,18 @@ func TestFormationNamesWrongZoneLayout(t *testing.T) {
 
 func TestRegistrationRefusals(t *testing.T) {
 	clusterMap := newPlannedCluster(t, 3, 1).clusterMap
-	isUp := func(topology.NodeID) bool { return true }
 	for expected, change := range map[string]func(*Registration){
 		"belong to cluster other":        func(r *Registration) { r.ClusterId = "other" },
 		"the zones of the cluster are":   func(r *Registration) { r.Name, r.Zone = "d1", "d" },
 		`joined the cluster in zone "a"`: func(r *Registration) { r.Zone = "b" },
-		"in use by the running node":     func(r *Registration) { r.Address, r.Disks[0].Label = "other:1", "other" },
 	} {
 		registration := newRegistration("a", 1)
-		require.NoError(t, checkRegistration(clusterMap, registration, isUp))
+		require.NoError(t, checkRegistration(clusterMap, registration))
 		change(registration)
-		require.ErrorContains(t, checkRegistration(clusterMap, registration, isUp), expected)
+		require.ErrorContains(t, checkRegistration(clusterMap, registration), expected)
 	}
 	gateway := &Registration{Name: "gateway", Zone: "elsewhere"}
-	require.NoError(t, checkRegistration(clusterMap, gateway, isUp))
+	require.NoError(t, checkRegistration(clusterMap, gateway))
 }
 
 func TestMissingDiskFailsAndReturnsWithItsID(t *testing.T) {

@@ -2,38 +2,54 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // seedCheckTimeout is how long an unreachable seed delays a join.
 const seedCheckTimeout = time.Second
 
-// checkSeeds returns, for each seed, nil or the reason why the node must not announce itself there. A node
-// of another cluster may have taken a seed's address. So if the seeds name different clusters, the node joins
-// only the cluster of their majority.
-func (j *Joiner) checkSeeds(ctx context.Context) []error {
+// checkSeeds returns, for each seed, nil or the reason why the node must not announce itself there. A node of another
+// cluster may have taken a seed's address. So a node whose disks name no cluster joins only the cluster of the seeds'
+// majority. Unless another cluster answers too, a silent seed counts for a cluster that knows its address.
+func (j *Joiner) checkSeeds(ctx context.Context, registration *Registration) []error {
 	ctx, cancel := context.WithTimeout(ctx, seedCheckTimeout)
 	defer cancel()
 	clusterIDs, errs := make([]string, len(j.seeds)), make([]error, len(j.seeds))
+	knownSeeds := make([][]string, len(j.seeds))
 	var calls sync.WaitGroup
 	for index, seed := range j.seeds {
-		calls.Go(func() { clusterIDs[index], errs[index] = j.transport.GetClusterID(ctx, seed) })
+		calls.Go(func() {
+			identity, err := j.transport.GetIdentity(ctx, seed)
+			if clusterIDs[index], errs[index] = identity.ClusterID, err; identity.ClusterID == "" {
+				return
+			}
+			response, err := probeMethod.Call(ctx, j.transport, seed, &ProbeRequest{Seeds: j.seeds})
+			if knownSeeds[index] = response.GetKnownSeeds(); errors.Is(err, rpc.ErrNoHandler) {
+				knownSeeds[index] = j.seeds // An older build cannot tell, and must stay usable during an upgrade.
+			}
+		})
 	}
 	calls.Wait()
-	seedCounts := map[string]int{}
-	for _, clusterID := range clusterIDs {
-		seedCounts[clusterID]++
-	}
-	if delete(seedCounts, ""); len(seedCounts) <= 1 || failpoint.IsEnabled("join-through-any-seed") {
+	if registration.ClusterId != "" || failpoint.IsEnabled("join-through-any-seed") {
 		return errs
 	}
 	for index, clusterID := range clusterIDs {
-		if errs[index] == nil && seedCounts[clusterID] <= len(j.seeds)/2 {
-			errs[index] = fmt.Errorf("the seeds %q belong to different clusters: %q", j.seeds, clusterIDs)
+		isContested := slices.ContainsFunc(clusterIDs, func(other string) bool { return other != "" && other != clusterID })
+		seedCount := 0
+		for otherIndex, seed := range j.seeds {
+			if clusterIDs[otherIndex] == clusterID || !isContested && slices.Contains(knownSeeds[index], seed) {
+				seedCount++
+			}
+		}
+		if clusterID != "" && seedCount <= len(j.seeds)/2 {
+			errs[index] = fmt.Errorf("its cluster %s has %d of the seeds %q, expected a majority; their clusters are %q", clusterID, seedCount, j.seeds, clusterIDs)
 		}
 	}
 	return errs

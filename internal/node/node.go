@@ -98,7 +98,7 @@ func (n *Node) start() (err error) {
 	if len(n.disks) > 0 {
 		n.storeDirectory.Store(n.chooseStoreDirectory(savedMap.FindNodeByName(n.identity.name)))
 	}
-	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.config.Join)
+	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.incarnation, n.config.Join)
 	n.transport.Start()
 	n.startTask(func(context.Context) error { return n.joinAndServe(joiner, savedMap) })
 	return nil
@@ -152,12 +152,28 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 		n.writeLabels()
 		n.updateTransportIdentity(clusterMap)
 	}
+	if len(n.disks) > 0 {
+		if err := n.checkDuplicate(joiner, clusterMap); err != nil {
+			return err
+		}
+	}
 	view := topology.NewView(clusterMap.FindNodeByName(n.identity.name).Id, clusterMap)
 	n.logger.Info("joined the cluster", "cluster", clusterMap.ClusterId, "name", n.identity.name, "node_id", view.SelfID())
 	started := n.startServices(view)
 	joiner.SetMembership(view, started.controlClient)
 	n.services.Store(started)
 	return nil
+}
+
+// checkDuplicate uses a transport of its own, so that no peer takes a connection of a copy for one of the original.
+func (n *Node) checkDuplicate(joiner *control.Joiner, clusterMap *topology.Map) error {
+	caller, err := rpc.NewTransport(rpc.Config{Network: n.config.Network, Token: n.config.Token})
+	if err != nil {
+		return err
+	}
+	defer caller.Close()
+	caller.SetIdentity(rpc.Identity{ClusterID: clusterMap.ClusterId})
+	return cmp.Or(joiner.CheckDuplicate(n.ctx, caller, clusterMap), n.ctx.Err())
 }
 
 // Done is closed when the node has been closed, or has stopped because the cluster refused it.

@@ -47,20 +47,19 @@ func (t *Transport) SetIdentity(identity Identity) {
 	}
 }
 
-// GetClusterID returns the cluster of the node at address, or "" if that node has joined none. It fails if
-// the local node belongs to another cluster.
-func (t *Transport) GetClusterID(ctx context.Context, address string) (string, error) {
+// GetIdentity returns the identity of the node at address. It fails if the local node belongs to another cluster.
+func (t *Transport) GetIdentity(ctx context.Context, address string) (Identity, error) {
 	c, err := t.getPeer(address).getJoinConnection()
 	if err == nil {
 		err = c.waitForHandshake(ctx)
 	}
 	if err != nil {
-		return "", err
+		return Identity{}, err
 	}
 	if c.isVersion1() {
 		c.close(errIdle) // Such a peer keeps its connections when it joins, so the next call must query it again.
 	}
-	return c.remote.ClusterID, nil
+	return c.remote, nil
 }
 
 // writeFrame sends a frame of the handshake, before the writer runs.
@@ -143,7 +142,9 @@ func (c *connection) exchangeHellosAsListener() error {
 	if c.isVersion1() && !c.isShared {
 		// Version 1 joins on ClassControl, so handleFrame alone restricts a peer that is not a member.
 		class = ClassJoin
-		c.remote.ClusterID, err = c.transport.GetClusterID(c.ctx, c.remoteAddress)
+		var advertised Identity
+		advertised, err = c.transport.GetIdentity(c.ctx, c.remoteAddress)
+		c.remote.ClusterID = advertised.ClusterID
 	} else {
 		err = c.writeHello(local)
 	}

@@ -1,0 +1,158 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// A copy of a node's disks has the node's cluster ID, node ID, store ID and disk IDs. Only the incarnation,
+// which each process draws, tells the two apart. If both ran, each would hold part of what the node has acknowledged.
+
+const (
+	// registeredProbeTimeout is below the timeout of a heartbeat's attempt.
+	registeredProbeTimeout = 500 * time.Millisecond
+	// startProbeTimeout is how long a silent peer delays each of the two steps of CheckDuplicate.
+	startProbeTimeout = time.Second
+	// movedProbeTimeout replaces it at a new address, where a copy is likely.
+	movedProbeTimeout = 3 * time.Second
+)
+
+var probeMethod = rpc.NewMethod[ProbeRequest, ProbeResponse](0x0405, rpc.ClassJoin)
+
+func newDuplicateRefusal(name, address string) error {
+	return newRefusal("node name %q is in use by the running node at %s", name, address)
+}
+
+func (j *Joiner) handleProbe(_ context.Context, _ rpc.Peer, request *ProbeRequest) (*ProbeResponse, error) {
+	j.mutex.Lock()
+	view := j.view
+	j.mutex.Unlock()
+	response, addresses := &ProbeResponse{Incarnation: j.incarnation}, slices.Clone(j.seeds)
+	if view != nil {
+		response.NodeAddress = view.Snapshot().FindNode(request.NodeId).GetAddress()
+		for _, node := range view.Snapshot().Nodes {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	response.KnownSeeds = slices.DeleteFunc(request.Seeds, func(seed string) bool { return !slices.Contains(addresses, seed) })
+	return response, nil
+}
+
+// CheckDuplicate returns a RefusalError if the node runs on a copy of disks whose original node or cluster answers.
+// It must precede the node's first message as a voter or disk. Silence proves nothing, but cannot block the start,
+// because all addresses may have changed. caller has no address, so its calls to the node's own one use the network.
+func (j *Joiner) CheckDuplicate(ctx context.Context, caller *rpc.Transport, clusterMap *topology.Map) error {
+	self, timeout := clusterMap.FindNodeByName(j.name), startProbeTimeout
+	hasMoved := self.Address != j.transport.Address()
+	if hasMoved {
+		timeout = movedProbeTimeout
+	}
+	addresses, foreignMember := j.probeMembers(ctx, caller, topology.NewSnapshot(clusterMap), timeout)
+	addresses[self.Address], addresses[j.transport.Address()] = true, true
+	delete(addresses, "")
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	errs := make([]error, len(addresses))
+	for index, address := range slices.Sorted(maps.Keys(addresses)) {
+		calls.Go(func() {
+			if identity, err := caller.GetIdentity(ctx, address); err != nil || identity.NodeID != self.Id {
+				return
+			}
+			// A build without the method is not this process either.
+			response, err := probeMethod.CallNode(ctx, caller, self.Id, address, &ProbeRequest{})
+			if errors.Is(err, rpc.ErrNoHandler) || err == nil && response.Incarnation != j.incarnation {
+				errs[index] = newDuplicateRefusal(j.name, address)
+			}
+		})
+	}
+	calls.Wait()
+	if err := errors.Join(errs...); err != nil || !hasMoved || foreignMember == nil {
+		return err
+	}
+	return newRefusal("node %q has moved from %s, but its cluster still runs at %s and knows none of the --join addresses %q: "+
+		"start a restored copy on an isolated network or with another token, or add a running member to --join",
+		j.name, self.Address, foreignMember.Address, j.seeds)
+}
+
+// probeMembers asks the seeds, and the root shard's voters at their addresses in saved. It returns the addresses that
+// they list for this node. foreignMember is a voter that answered, if no such voter knows a seed or is one.
+func (j *Joiner) probeMembers(
+	ctx context.Context, caller *rpc.Transport, saved *topology.Snapshot, timeout time.Duration,
+) (addresses map[string]bool, foreignMember *topology.Node) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	request := &ProbeRequest{Seeds: j.seeds, NodeId: saved.FindNodeByName(j.name).Id}
+	var targets []*topology.Node
+	for _, seed := range j.seeds {
+		targets = append(targets, &topology.Node{Address: seed})
+	}
+	for _, voter := range listRootVoters(saved.Map) {
+		if node := saved.FindNode(voter); node != nil && voter != request.NodeId {
+			targets = append(targets, node)
+		}
+	}
+	type answer struct {
+		target   *topology.Node
+		response *ProbeResponse
+	}
+	answers := make(chan answer, len(targets))
+	for _, target := range targets {
+		calls.Go(func() {
+			response, _ := probeMethod.CallNode(ctx, caller, target.Id, target.Address, request) // Nil after a failure.
+			answers <- answer{target, response}
+		})
+	}
+	addresses = map[string]bool{}
+	isSeed, isVoter, isSeedKnown := map[uint64]bool{}, map[uint64]bool{}, false
+	for range targets {
+		answer := <-answers
+		response := answer.response
+		if response == nil {
+			continue
+		}
+		addresses[response.NodeAddress] = true
+		if answer.target.Id == 0 {
+			isSeed[response.Incarnation] = true
+		} else {
+			isVoter[response.Incarnation], foreignMember = true, answer.target
+			isSeedKnown = isSeedKnown || len(response.KnownSeeds) > 0
+		}
+		isSeedKnown = isSeedKnown || isSeed[response.Incarnation] && isVoter[response.Incarnation]
+		if isSeedKnown && response.NodeAddress != "" {
+			break
+		}
+	}
+	if isSeedKnown {
+		return addresses, nil
+	}
+	return addresses, foreignMember
+}
+
+// probeRegistered asks the address of node, which may be nil, for its process if registration is of another one. It
+// returns a RefusalError if the registered process answers, and true if no other process than the sender can be there.
+func (c *Controller) probeRegistered(ctx context.Context, node *topology.Node, registration *Registration) (isSoleProcess bool, err error) {
+	if node == nil || node.Incarnation == registration.Incarnation {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, registeredProbeTimeout)
+	defer cancel()
+	response, err := probeMethod.Call(ctx, c.config.Transport, node.Address, &ProbeRequest{})
+	switch {
+	case err != nil:
+		// A build without the method has restarted at its address.
+		return errors.Is(err, rpc.ErrNoHandler) && node.Address == registration.Address, nil
+	case response.Incarnation == node.Incarnation:
+		return false, newDuplicateRefusal(node.Name, node.Address)
+	}
+	return response.Incarnation == registration.Incarnation, nil
+}

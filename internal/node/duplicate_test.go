@@ -1,0 +1,129 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/control"
+)
+
+// copyNode returns the configuration of a copy of the node's disks that listens at "copy-" and its name.
+func (c *testCluster) copyNode(name string) Config {
+	config := c.stopNode(name)
+	c.addNode(cloneDisks(config))
+	config.ListenAddress = "copy-" + name
+	return config
+}
+
+func requireRefusal(t *testing.T, refused *Node, expected string) {
+	t.Helper()
+	select {
+	case <-refused.Done():
+	case <-time.After(30 * time.Second):
+	}
+	var refusal *control.RefusalError
+	require.ErrorAs(t, refused.Err(), &refusal)
+	require.ErrorContains(t, refusal, expected)
+}
+
+func (c *testCluster) requireRegistered(expected *Node) {
+	c.t.Helper()
+	c.waitUntilHealthy()
+	require.NoError(c.t, expected.Err())
+	require.Equal(c.t, expected.incarnation, c.getView("c3").Snapshot().FindNodeByName(expected.identity.name).Incarnation)
+}
+
+func TestCopyOfARunningNodeIsRefusedBeforeItServes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.copyNode("b2")
+		for _, config.AdvertiseAddress = range []string{"copy-b2", "b2"} {
+			copied := cluster.startNode(cloneDisks(config))
+			requireRefusal(t, copied, "in use by the running node at b2")
+			require.Nil(t, copied.services.Load())
+			cluster.stopNode("copy-b2")
+		}
+		cluster.requireRegistered(cluster.nodes["b2"])
+
+		// The node moves, and then its former machine starts again.
+		former := cluster.stopNode("b2")
+		config = cloneDisks(former)
+		config.ListenAddress = "moved"
+		cluster.startNode(config)
+		time.Sleep(5 * time.Second)
+		cluster.requireRegistered(cluster.nodes["moved"])
+		requireRefusal(t, cluster.startNode(former), "in use by the running node at moved")
+		require.Nil(t, cluster.nodes["b2"].services.Load())
+	})
+}
+
+func TestControllerRefusesACopyThatCannotReachItsOriginal(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.copyNode("b2")
+		cluster.waitUntilHealthy()
+		cluster.network.Partition([]string{"copy-b2"}, []string{"b2"})
+		if cluster.getControllerName() == "b2" {
+			cluster.nodes["b2"].services.Load().agent.HandOverLeadership(t.Context())
+		}
+		requireRefusal(t, cluster.startNode(config), "in use by the running node at b2")
+		cluster.stopNode("copy-b2")
+		cluster.requireRegistered(cluster.nodes["b2"])
+	})
+}
+
+func TestRestoredClusterDoesNotJoinItsOriginal(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		configs := cluster.stopNodes(nineNodes)
+		cluster.startNodes(configs[3:]) // Only the join addresses distinguish a copy of zone a from a move.
+		time.Sleep(10 * time.Second)
+		for _, config := range configs {
+			config.ListenAddress, config.Join = "copy-"+config.Name, []string{"copy-a1", "copy-b1", "copy-c1"}
+			cluster.startNode(config)
+		}
+		for _, name := range nineNodes {
+			expected := "in use by the running node"
+			if name[0] == 'a' {
+				expected = "knows none of the --join addresses"
+			}
+			requireRefusal(t, cluster.nodes["copy-"+name], expected)
+			require.Nil(t, cluster.nodes["copy-"+name].services.Load())
+		}
+	})
+}
+
+func TestGatewayTakesOverItsNameOnlyFromAStoppedProcess(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.newGatewayConfig("g1")
+		cluster.addNode(config)
+		config.ListenAddress = "duplicate"
+		requireRefusal(t, cluster.startNode(config), "in use by the running node at g1")
+		cluster.requireRegistered(cluster.nodes["g1"])
+
+		cluster.nodes["g1"].Close()
+		config.ListenAddress = "moved"
+		moved := cluster.startNode(config)
+		time.Sleep(5 * time.Second)
+		cluster.requireRegistered(moved)
+	})
+}
+
+func TestGatewayJoinsThroughASingleSeedOnlyOfItsOwnCluster(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.startOtherCluster()
+		time.Sleep(10 * time.Second)
+		seeds := cluster.stopNodes([]string{"a1", "b1", "c1"})
+		moved := cluster.stopNode("other-b2")
+		moved.ListenAddress = "b1"
+		cluster.startNode(moved)
+		time.Sleep(10 * time.Second)
+
+		gateway := cluster.startNode(cluster.newGatewayConfig("g1"))
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(t, gateway.CheckReady(), errNotJoined)
+		cluster.stopNode("b1")
+		cluster.startNode(seeds[0])
+		cluster.waitUntil(gateway.CheckReady)
+		require.Equal(t, cluster.getView("c3").Snapshot().ClusterId, cluster.getView("g1").Snapshot().ClusterId)
+	})
+}

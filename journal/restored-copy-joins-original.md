@@ -1,0 +1,14 @@
+# A restored copy of a cluster merged with its original
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** Nine copies were started on new addresses with their own `join` list. They joined the original, whose acknowledged objects then had their bytes only on the copy's disks.
+
+**Cause.** A node with a saved map dials that map's addresses, and the copy has the same token and IDs.
+
+**Fix.** The check at start of [copied-node-admitted](copied-node-admitted.md) stops every copy whose original runs. For one whose original is down, a second rule applies: a node at a
+new address exits with 78 if voters of the root shard answer at their old addresses, and none of them is one of its seeds or has one in its `join` list or map.
+
+**Cost.** A node that moves and also gets an entirely new `join` list must list a running member. A change of all addresses at once still works, since silence blocks nothing.
+
+**Test.** `TestRestoredClusterDoesNotJoinItsOriginal`.

@@ -37,8 +37,10 @@ type Registration struct {
 	// 0 until the node has joined.
 	NodeId          uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node's disks still admit a build of an earlier protocol version.
+	IsUpgradePending bool `protobuf:"varint,21,opt,name=is_upgrade_pending,json=isUpgradePending,proto3" json:"is_upgrade_pending,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
@@ -132,6 +134,13 @@ func (x *Registration) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *Registration) GetIsUpgradePending() bool {
+	if x != nil {
+		return x.IsUpgradePending
+	}
+	return false
 }
 
 type DiskReport struct {
@@ -1704,7 +1713,7 @@ var File_internal_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xa6\x02\n" +
+	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xd4\x02\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -1716,7 +1725,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"storeNonce\x12.\n" +
 	"\x05disks\x18\a \x03(\v2\x18.tyto.control.DiskReportR\x05disks\x12\x17\n" +
 	"\anode_id\x18\b \x01(\rR\x06nodeId\x12)\n" +
-	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"\xb0\x01\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
+	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xb0\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +

@@ -36,6 +36,7 @@ func (m *Registration) CloneVT() *Registration {
 	r.StoreNonce = m.StoreNonce
 	r.NodeId = m.NodeId
 	r.ProtocolVersion = m.ProtocolVersion
+	r.IsUpgradePending = m.IsUpgradePending
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -698,6 +699,9 @@ func (this *Registration) EqualVT(that *Registration) bool {
 		return false
 	}
 	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
+	if this.IsUpgradePending != that.IsUpgradePending {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1595,6 +1599,18 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUpgradePending {
+		i--
+		if m.IsUpgradePending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
@@ -3352,6 +3368,9 @@ func (m *Registration) SizeVT() (n int) {
 	if m.ProtocolVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
+	if m.IsUpgradePending {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4280,6 +4299,26 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpgradePending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpgradePending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8436,6 +8475,26 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpgradePending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpgradePending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -229,7 +229,7 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		node := snapshot.FindNodeByName(registration.Name)
-		if !isRegistered(node, registration) {
+		if !isRegistered(node, registration) || node.IsUpgradePending != isUpgradePending(snapshot.Map, registration) {
 			if isQueued {
 				return false, nil
 			}

@@ -61,13 +61,18 @@ func isRegistered(node *topology.Node, registration *Registration) bool {
 	})
 }
 
+// isUpgradePending returns the value that registration gives Node.IsUpgradePending.
+func isUpgradePending(clusterMap *topology.Map, registration *Registration) bool {
+	return registration.IsUpgradePending && !clusterMap.HasProtocolVersion(registration.ProtocolVersion)
+}
+
 // checkRegistration refuses a node that would misread the journal or break the zone layout.
 func checkRegistration(clusterMap *topology.Map, registration *Registration) error {
 	if registration.ClusterId != "" && registration.ClusterId != clusterMap.ClusterId {
 		return newRefusal("the disks of node %q belong to cluster %s, not to cluster %s",
 			registration.Name, registration.ClusterId, clusterMap.ClusterId)
 	}
-	if version := registration.ProtocolVersion; clusterMap.HasProtocolVersion(version+1) && !failpoint.IsEnabled("register-older-protocol") {
+	if version := registration.ProtocolVersion; clusterMap.HasBuildVersion(version+1) && !failpoint.IsEnabled("register-older-protocol") {
 		return newRefusal("node %q has protocol version %d, but the cluster has completed its upgrade to a later one: "+
 			"run a build with protocol version %d, because there is no downgrade", registration.Name, version, topology.ProtocolVersion)
 	}
@@ -90,13 +95,13 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration) err
 
 // applyRegistration modifies clusterMap so that it reflects registration.
 func applyRegistration(clusterMap *topology.Map, registration *Registration) {
-	node := clusterMap.FindNodeByName(registration.Name)
+	node, isPending := clusterMap.FindNodeByName(registration.Name), isUpgradePending(clusterMap, registration)
 	if node == nil {
 		clusterMap.LastNodeId++
 		node = &topology.Node{Id: clusterMap.LastNodeId, Name: registration.Name, Zone: registration.Zone}
 		clusterMap.Nodes = append(clusterMap.Nodes, node)
 	}
-	node.Address = registration.Address
+	node.Address, node.IsUpgradePending = registration.Address, isPending
 	node.Incarnation, node.ProtocolVersion = registration.Incarnation, registration.ProtocolVersion
 	node.StoreId = getStoreID(node.Id, registration.StoreNonce)
 	for _, report := range registration.Disks {

@@ -26,7 +26,7 @@ const (
 // nodes have, so an older build refuses the disk, whose delta and journal commands it would misread.
 func getSavedFormatVersion(clusterMap *topology.Map) uint32 {
 	version := uint32(topology.MapFormatVersion)
-	for version < topology.ProtocolVersion && clusterMap.HasProtocolVersion(version+1) {
+	for version < topology.ProtocolVersion && clusterMap.HasBuildVersion(version+1) {
 		version++
 	}
 	return version
@@ -45,6 +45,7 @@ func (n *Node) loadMap() (*topology.Map, error) {
 			return nil, fmt.Errorf("the cluster map on disk %s has format version %d: this build supports versions %d to %d",
 				source.Path(), stored.FormatVersion, topology.MapFormatVersion, topology.ProtocolVersion)
 		default:
+			n.recordSavedFormat(stored)
 			stored.FormatVersion = topology.MapFormatVersion
 			if stored = applySavedDelta(source, stored); stored.Version > newest.GetVersion() {
 				newest = stored
@@ -92,7 +93,17 @@ func (n *Node) saveMap(target *nodeDisk, clusterMap *topology.Map) (isSaved bool
 		clusterMap = clusterMap.CloneSharingShards()
 		clusterMap.FormatVersion = getSavedFormatVersion(clusterMap)
 	}
-	return n.saveMapFile(target, mapFileName, clusterMap)
+	if isSaved = n.saveMapFile(target, mapFileName, clusterMap); isSaved {
+		n.recordSavedFormat(clusterMap)
+	}
+	return isSaved
+}
+
+// recordSavedFormat takes a base that is on a disk. An older build stops at the first one that it cannot read.
+func (n *Node) recordSavedFormat(base *topology.Map) {
+	if base.FormatVersion == topology.ProtocolVersion {
+		n.hasCurrentFormat.Store(true)
+	}
 }
 
 // mapCopy is the state of one disk's copy.

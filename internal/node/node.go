@@ -39,6 +39,8 @@ type Node struct {
 	// isStoreDown is true during a lasting failure of the store. The node then registers none, so that the
 	// shards that have a leader move its voters to other nodes.
 	isStoreDown atomic.Bool
+	// hasCurrentFormat is true once a disk has a map whose format every older build refuses.
+	hasCurrentFormat atomic.Bool
 	// services is nil until the node has a map.
 	services   atomic.Pointer[services]
 	isStopping atomic.Bool

@@ -45,7 +45,7 @@ type services struct {
 
 func (n *Node) startServices(view *topology.View) *services {
 	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock)}
-	n.startLoop(s.retireVersion1AfterUpgrade)
+	n.startLoop(s.retireOlderVersions)
 	s.startStorage()
 	s.startGateway()
 	s.startControl()
@@ -158,6 +158,7 @@ func (s *services) scrubJournal(ctx context.Context) error {
 
 func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
+	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
 	if err := s.checkS3Descriptors(); err != nil {
 		request.S3Failure = err.Error()
 	}

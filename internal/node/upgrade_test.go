@@ -23,8 +23,11 @@ func TestSavedMapChangesItsFormatWhenTheUpgradeCompletes(t *testing.T) {
 		base := &topology.Map{}
 		require.NoError(t, readMessageFile(target, mapFileName, base))
 		require.Equal(t, version, base.FormatVersion)
-		actual, err := n.loadMap()
+		restarted := &Node{disks: n.disks}
+		actual, err := restarted.loadMap()
 		require.NoError(t, err)
+		require.Equal(t, version == topology.ProtocolVersion, n.hasCurrentFormat.Load())
+		require.Equal(t, version == topology.ProtocolVersion, restarted.hasCurrentFormat.Load())
 		require.True(t, expected.EqualVT(actual))
 	}
 }

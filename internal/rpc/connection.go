@@ -32,6 +32,8 @@ type connection struct {
 	class    Class // If isShared is set, the class of the call that caused the dial.
 	isShared bool
 	remote   Identity
+	// remoteVersion is the protocol version in the other end's hello, or 0 before version 3.
+	remoteVersion uint32
 	// remoteAddress is the address that the other end advertises.
 	remoteAddress string
 	// isJoinOnly restricts the connection to the methods of ClassJoin.

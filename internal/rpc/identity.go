@@ -78,12 +78,14 @@ const (
 	helloSeparator = "\x00"
 	// helloShared, in the method field of the dialer's hello, makes the connection shared.
 	helloShared MethodID = 1
+	// helloVersion is the upper half of a hello's call ID, which protocol version 2 sends as 0 and ignores.
+	helloVersion = 3
 )
 
 func (c *connection) writeHello(local Identity) error {
 	header, payload := frameHeader{kind: kindHello, status: uint8(c.class)}, c.transport.address
 	if !c.isVersion1() {
-		header.callID, payload = uint64(local.NodeID), payload+helloSeparator+local.ClusterID
+		header.callID, payload = uint64(c.transport.helloVersion)<<32|uint64(local.NodeID), payload+helloSeparator+local.ClusterID
 	} else if c.class == ClassJoin {
 		header.status = uint8(ClassControl)
 	}
@@ -103,7 +105,7 @@ func (c *connection) readHello() (frameHeader, error) {
 		return header, fmt.Errorf("invalid first frame: kind %d, class %d", header.kind, header.status)
 	}
 	c.remoteAddress, c.remote.ClusterID, _ = strings.Cut(string(payload), helloSeparator)
-	c.remote.NodeID = uint32(header.callID)
+	c.remote.NodeID, c.remoteVersion = uint32(header.callID), uint32(header.callID>>32)
 	return header, nil
 }
 
@@ -124,7 +126,7 @@ func (c *connection) exchangeHellosAsDialer() (err error) {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(local.checkPeer(c.remote, c.class), c.closeWithVersion1())
+	return cmp.Or(local.checkPeer(c.remote, c.class), c.closeWithRetirement())
 }
 
 func (c *connection) exchangeHellosAsListener() error {
@@ -138,6 +140,11 @@ func (c *connection) exchangeHellosAsListener() error {
 	local := *c.transport.identity.Load()
 	if c.isShared && local.checkPeer(c.remote, class) == nil {
 		c.transport.getPeer(c.remoteAddress).addAccepted(c)
+		if err := c.closeWithRetirement(); err != nil {
+			for _, refused := range c.clients {
+				refused.close(err)
+			}
+		}
 	}
 	if c.isVersion1() && !c.isShared {
 		// Version 1 joins on ClassControl, so handleFrame alone restricts a peer that is not a member.

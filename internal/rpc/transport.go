@@ -54,6 +54,11 @@ type Transport struct {
 	// version1Lifetime ends with RetireVersion1.
 	version1Lifetime context.Context
 	retireVersion1   context.CancelFunc
+	// version2Lifetime ends with RetireVersion2.
+	version2Lifetime context.Context
+	retireVersion2   context.CancelFunc
+	// helloVersion is the protocol version that the transport's hellos name.
+	helloVersion uint32
 
 	identity         atomic.Pointer[Identity]
 	handlers         atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
@@ -83,16 +88,17 @@ func NewTransport(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		network:     cmp.Or(config.Network, TCPNetwork),
-		address:     config.AdvertiseAddress,
-		tlsConfig:   tlsConfig,
-		handshakes:  descriptors.NewPool(func() int { return cmp.Or(config.MaxHandshakes, descriptors.DefaultLimit) }),
-		logger:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		metrics:     newMetrics(config.Registerer),
-		startTime:   time.Now(),
-		refusalLog:  rate.Sometimes{Interval: time.Second},
-		closed:      make(chan struct{}),
-		connections: map[*connection]struct{}{},
+		network:      cmp.Or(config.Network, TCPNetwork),
+		address:      config.AdvertiseAddress,
+		tlsConfig:    tlsConfig,
+		handshakes:   descriptors.NewPool(func() int { return cmp.Or(config.MaxHandshakes, descriptors.DefaultLimit) }),
+		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		metrics:      newMetrics(config.Registerer),
+		startTime:    time.Now(),
+		helloVersion: helloVersion,
+		refusalLog:   rate.Sometimes{Interval: time.Second},
+		closed:       make(chan struct{}),
+		connections:  map[*connection]struct{}{},
 	}
 	if config.ListenAddress != "" {
 		if t.listener, err = t.network.Listen(config.ListenAddress); err != nil {
@@ -101,6 +107,7 @@ func NewTransport(config Config) (*Transport, error) {
 		t.address = cmp.Or(t.address, t.listener.Addr().String())
 	}
 	t.version1Lifetime, t.retireVersion1 = context.WithCancel(context.Background())
+	t.version2Lifetime, t.retireVersion2 = context.WithCancel(context.Background())
 	t.identity.Store(&Identity{})
 	t.handlers.Store(&map[MethodID]*handler{})
 	t.peers.Store(&map[string]*peer{})

@@ -53,16 +53,25 @@ var errVersion1Retired = errors.New("the peer has protocol version 1, and the cl
 // Such a peer can still call this node, and so receives the controller's refusal.
 func (t *Transport) RetireVersion1() { t.retireVersion1() }
 
-// closeWithVersion1 ties a connection that was dialed to a peer of protocol version 1 to RetireVersion1.
-func (c *connection) closeWithVersion1() error {
-	lifetime := c.transport.version1Lifetime
-	if !c.isVersion1() || c.class == ClassJoin || failpoint.IsEnabled("call-retired-protocol") {
+var errVersion2Retired = errors.New("the peer has protocol version 2, and the cluster has completed its upgrade")
+
+// RetireVersion2 is RetireVersion1 for protocol version 2.
+func (t *Transport) RetireVersion2() { t.retireVersion2() }
+
+// closeWithRetirement ties a connection that carries calls to a peer of an older protocol version to the retirement
+// of that version. It returns an error if the version is already retired.
+func (c *connection) closeWithRetirement() error {
+	if c.remoteVersion >= helloVersion || c.class == ClassJoin || failpoint.IsEnabled("call-retired-protocol") {
 		return nil
 	}
-	if lifetime.Err() != nil {
-		return errVersion1Retired
+	lifetime, cause := c.transport.version2Lifetime, errVersion2Retired
+	if c.isVersion1() {
+		lifetime, cause = c.transport.version1Lifetime, errVersion1Retired
 	}
-	stop := context.AfterFunc(lifetime, func() { c.close(errVersion1Retired) })
+	if lifetime.Err() != nil {
+		return cause
+	}
+	stop := context.AfterFunc(lifetime, func() { c.close(cause) })
 	context.AfterFunc(c.ctx, func() { stop() })
 	return nil
 }

@@ -27,3 +27,32 @@ func TestRetiredVersion1PeerCanCallButIsNotCalled(t *testing.T) {
 		require.EqualValues(t, 1, deliveryCount.Load())
 	})
 }
+
+func TestRetiredVersion2PeerCanCallButIsNotCalled(t *testing.T) {
+	for _, oldAddress := range []string{"a", "z"} {
+		synctest.Test(t, func(t *testing.T) {
+			network := NewMemoryNetwork()
+			old, current := startMemoryTransport(t, network, oldAddress), startMemoryTransport(t, network, "new")
+			old.helloVersion = 0
+			oldCount, currentCount := countDeliveries(old), countDeliveries(current)
+			_, err := customMethod.Call(t.Context(), current, oldAddress, &blob{})
+			require.NoError(t, err)
+
+			current.RetireVersion2()
+			for range 3 {
+				time.Sleep(time.Second)
+				_ = customMethod.Send(current, oldAddress, &blob{})
+				time.Sleep(2 * redialInterval)
+				_, err = customMethod.Call(t.Context(), old, "new", &blob{})
+				require.NoError(t, err)
+				for _, class := range []Class{ClassControl, ClassBulk} {
+					_, err = customMethod.WithClass(class).Call(t.Context(), current, oldAddress, &blob{})
+					require.ErrorIs(t, err, ErrNotSent)
+					require.ErrorIs(t, err, errVersion2Retired)
+				}
+			}
+			require.EqualValues(t, 1, oldCount.Load())
+			require.EqualValues(t, 3, currentCount.Load())
+		})
+	}
+}

@@ -362,8 +362,11 @@ type Node struct {
 	Draining bool `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The ProtocolVersion of the node's build. The first release reports 0.
 	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node's disks still admit a build of the previous protocol version. It is never set once the cluster has
+	// protocol_version, so that the cluster's version does not fall.
+	IsUpgradePending bool `protobuf:"varint,21,opt,name=is_upgrade_pending,json=isUpgradePending,proto3" json:"is_upgrade_pending,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -457,6 +460,13 @@ func (x *Node) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *Node) GetIsUpgradePending() bool {
+	if x != nil {
+		return x.IsUpgradePending
+	}
+	return false
 }
 
 type Disk struct {
@@ -870,7 +880,7 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\vMapManifest\x12*\n" +
 	"\x06header\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x06header\x12\x1f\n" +
 	"\vpage_hashes\x18\x02 \x03(\fR\n" +
-	"pageHashes\"\x87\x02\n" +
+	"pageHashes\"\xb5\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -880,7 +890,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x05disks\x18\x06 \x03(\v2\x13.tyto.topology.DiskR\x05disks\x12 \n" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12)\n" +
-	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"\xba\x01\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
+	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xba\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x12\n" +

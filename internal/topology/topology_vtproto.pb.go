@@ -144,6 +144,7 @@ func (m *Node) CloneVT() *Node {
 	r.Incarnation = m.Incarnation
 	r.Draining = m.Draining
 	r.ProtocolVersion = m.ProtocolVersion
+	r.IsUpgradePending = m.IsUpgradePending
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*Disk, len(rhs))
 		for k, v := range rhs {
@@ -529,6 +530,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
+	if this.IsUpgradePending != that.IsUpgradePending {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1035,6 +1039,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUpgradePending {
+		i--
+		if m.IsUpgradePending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
@@ -1618,6 +1634,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.ProtocolVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
+	}
+	if m.IsUpgradePending {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2788,6 +2807,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpgradePending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpgradePending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4948,6 +4987,26 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUpgradePending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUpgradePending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,8 +24,17 @@ func (m *Map) FindNodeByName(name string) *Node {
 	return nil
 }
 
-// HasProtocolVersion reports whether every node last ran a build with at least version.
+// HasProtocolVersion reports whether the commands of version may be used: every node last ran a build with at least
+// version, and has marked its disks so that an older build refuses them.
 func (m *Map) HasProtocolVersion(version uint32) bool {
+	return !slices.ContainsFunc(m.Nodes, func(node *Node) bool {
+		return node.ProtocolVersion < version || node.ProtocolVersion == version && node.IsUpgradePending
+	})
+}
+
+// HasBuildVersion reports whether every node last ran a build with at least the protocol version. Older builds
+// are refused from then on.
+func (m *Map) HasBuildVersion(version uint32) bool {
 	return !slices.ContainsFunc(m.Nodes, func(node *Node) bool { return node.ProtocolVersion < version })
 }
 

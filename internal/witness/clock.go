@@ -24,6 +24,8 @@ const (
 	// Concurrent reads share one probe in every two round trips, within these bounds. A single client never
 	// waits for the interval. See journal/stopped-clocks.md.
 	minProbeInterval, maxProbeInterval = 500 * time.Microsecond, 8 * time.Millisecond
+	// maxLoss keeps Now from overflowing. Beyond it no time is confirmed, so every read needs a quorum.
+	maxLoss = math.MaxInt64 / 2
 )
 
 // Unconfirmed is the result of a Confirmation that no witness has answered. It is later than the end of any lease.
@@ -184,7 +186,8 @@ func (c *Clock) sendProbeLocked(target *witness, now time.Time) {
 		defer c.mutex.Unlock()
 		defer c.advanceLocked()
 		// An old address can belong to another node, which may be in this zone.
-		if target.isInFlight, target.hasFailed = false, err != nil || reading.NodeId != target.nodeID; target.hasFailed {
+		target.isInFlight, target.hasFailed = false, err != nil || reading.NodeId != target.nodeID || c.loss.Load() > maxLoss
+		if target.hasFailed {
 			target.failureCount++
 			return
 		}

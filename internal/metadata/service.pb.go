@@ -169,7 +169,10 @@ type CommitResponse struct {
 	// Set if a status calls for another leader.
 	Hint *routing.Hint `protobuf:"bytes,2,opt,name=hint,proto3" json:"hint,omitempty"`
 	// Set with STATUS_SESSION_EXPIRED.
-	SessionFloor  uint64 `protobuf:"varint,3,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
+	SessionFloor uint64 `protobuf:"varint,3,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
+	// Empty, or one for each command: the modified_time of the version that it stored. It is 0 for other
+	// commands, and for a repetition, because a session keeps only the status.
+	StoredTimes   []int64 `protobuf:"varint,10,rep,packed,name=stored_times,json=storedTimes,proto3" json:"stored_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +226,13 @@ func (x *CommitResponse) GetSessionFloor() uint64 {
 		return x.SessionFloor
 	}
 	return 0
+}
+
+func (x *CommitResponse) GetStoredTimes() []int64 {
+	if x != nil {
+		return x.StoredTimes
+	}
+	return nil
 }
 
 type ReadRequest struct {
@@ -676,11 +686,13 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"%\n" +
 	"\rCommitRequest\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\fR\x05batch\"\x99\x01\n" +
+	"\x05batch\x18\x01 \x01(\fR\x05batch\"\xbc\x01\n" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
-	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\"\xe5\x04\n" +
+	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12!\n" +
+	"\fstored_times\x18\n" +
+	" \x03(\x03R\vstoredTimes\"\xe5\x04\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +

@@ -92,25 +92,32 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (outp
 		}
 		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp()}
 		update.Headers, update.Tags = input.selectAttributes(&source)
-		if err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, input.Conditions.toRecordConditions()); err != nil {
+		storedTime, err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, input.Conditions.toRecordConditions())
+		if err != nil {
 			return err
 		}
 		update.Revision++
+		storedTime, err = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, storedTime)
 		output = toWriteOutput(record)
-		output.ModificationTime = toTime(s.readStoredTime(ctx, input.Bucket, input.Key, update))
-		return nil
+		output.ModificationTime = toTime(storedTime)
+		return err
 	})
 	return output, translateWriteRace(err)
 }
 
-// readStoredTime returns the time that the shard gave to a committed record. If the record is no longer
-// readable, it returns the proposed time, which is not later and so cannot hide a newer version.
-func (s *Service) readStoredTime(ctx context.Context, bucket, key string, committed *metadata.Object) int64 {
-	stored, err := s.metadata.ReadObject(ctx, bucket, key)
-	if err != nil || !bytes.Equal(stored.WriteId, committed.WriteId) || stored.Revision != committed.Revision {
-		return committed.ModifiedTime
+// resolveStoredTime returns the time that the shard gave to a committed record. If the commit reported none, it
+// reads the record. Its error is never a client error, because the record is committed.
+func (s *Service) resolveStoredTime(ctx context.Context, bucket, key string, committed *metadata.Object, reportedTime int64) (int64, error) {
+	if reportedTime != 0 {
+		return reportedTime, nil
 	}
-	return stored.ModifiedTime
+	current, err := s.metadata.ReadObject(ctx, bucket, key)
+	isCurrent := bytes.Equal(current.GetWriteId(), committed.WriteId) && current.GetRevision() == committed.Revision
+	// The stored time lies between the proposed time and that of any later version, and a response shows whole seconds.
+	if err == nil && (isCurrent || toTime(current.ModifiedTime).Unix() == toTime(committed.ModifiedTime).Unix()) {
+		return current.ModifiedTime, nil
+	}
+	return 0, ErrUnavailable.withMessage("The copy was applied, but its modification time is unknown.").withCause(err)
 }
 
 // UploadPartCopy uploads a part whose bytes are a range of an object.

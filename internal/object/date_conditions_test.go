@@ -1,10 +1,15 @@
 package object
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // requireDateConditions checks all four date conditions of a read and of a copy.
@@ -85,5 +90,52 @@ func TestTimesAreNotOrderedWhileANodeHasProtocolVersion1(t *testing.T) {
 		f.writer.host.Clock.StepWall(-time.Minute)
 		expected := f.put("key", nil).ModificationTime
 		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, nil).ModificationTime, "every replica stores the record as sent")
+	})
+}
+
+func TestCopyReturnsStoredTimeAlthoughTheKeyIsOverwritten(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.put("source", nil)
+		f.writer.host.Clock.StepWall(time.Minute)
+		expected := f.put("key", nil).ModificationTime
+		f.writer.host.Clock.StepWall(-time.Minute)
+		for _, node := range f.cluster.Nodes {
+			f.cluster.Network.SetConditions(node.Name, f.reader.host.Name, rpc.Conditions{Delay: 200 * time.Millisecond})
+		}
+		for _, source := range []string{"source", "key"} {
+			var copies errgroup.Group
+			var actual WriteOutput
+			headers := AppendPair(nil, "x-amz-meta-source", source)
+			copies.Go(func() (err error) {
+				input := CopyInput{Source: CopySource{Bucket: testBucket, Key: source}, Bucket: testBucket, Key: "key", ReplaceHeaders: true, Headers: headers}
+				actual, err = f.reader.CopyObject(background, input)
+				return err
+			})
+			require.Eventually(f, func() bool {
+				record, err := f.writer.host.ReadObject(background, testBucket, "key")
+				return err == nil && bytes.Equal(headers, record.Headers)
+			}, stepTimeout, 10*time.Millisecond)
+			f.put("key", nil)
+			require.NoError(f, copies.Wait())
+			require.Equal(f, expected, actual.ModificationTime, source)
+		}
+	})
+}
+
+func TestUnreportedStoredTimeIsProvenOrUnavailable(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.put("key", nil)
+		current, err := f.writer.host.ReadObject(background, testBucket, "key")
+		require.NoError(f, err)
+		resolve := func(writeID []byte, proposedTime int64) (int64, error) {
+			return f.writer.resolveStoredTime(background, testBucket, "key", &metadata.Object{WriteId: writeID, ModifiedTime: proposedTime}, 0)
+		}
+		actual, err := resolve(current.WriteId, current.ModifiedTime-5000)
+		require.NoError(f, err)
+		require.Equal(f, current.ModifiedTime, actual)
+		require.NoError(f, getError(resolve([]byte("replaced"), current.ModifiedTime)))
+		require.ErrorIs(f, getError(resolve([]byte("replaced"), current.ModifiedTime-5000)), ErrUnavailable)
+		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+		require.ErrorIs(f, translateError(getError(resolve(current.WriteId, current.ModifiedTime))), ErrUnavailable)
 	})
 }

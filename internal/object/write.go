@@ -187,11 +187,12 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		part.Md5, part.Checksum = nil, nil
 		record.Parts = []*metadata.Part{part}
 	}
-	if err := s.metadata.PutObject(ctx, bucket, target.key, record, target.conditions); err != nil {
-		return WriteOutput{}, err
+	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, target.conditions)
+	if err == nil && target.readsStoredTime {
+		record.ModifiedTime, err = s.resolveStoredTime(ctx, target.bucket, target.key, record, storedTime)
 	}
-	if target.readsStoredTime {
-		record.ModifiedTime = s.readStoredTime(ctx, target.bucket, target.key, record)
+	if err != nil {
+		return WriteOutput{}, err
 	}
 	return toWriteOutput(record), nil
 }

@@ -175,9 +175,9 @@ func TestCopyOntoItselfChangesOnlyTheRecord(t *testing.T) {
 		expected := Info{written.Size, written.ETag, copied.ModificationTime, copied.ModificationTime.Unix() == written.ModificationTime.Unix(), Checksum{}, headers, generateTags(1)}
 		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
 
-		require.ErrorIs(f, f.writer.host.SetAttributes(background, testBucket, "key", before, nil), metadata.ErrObjectReplaced, "older revision")
+		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", before, nil)), metadata.ErrObjectReplaced, "older revision")
 		f.put("key", data)
-		require.ErrorIs(f, f.writer.host.SetAttributes(background, testBucket, "key", before, nil), metadata.ErrObjectReplaced, "older version")
+		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", before, nil)), metadata.ErrObjectReplaced, "older version")
 	})
 }
 

@@ -171,7 +171,7 @@ func (c *call) checkParameters(selected *operation) error {
 					return err
 				}
 			}
-		case hasAmazonPrefix(name) && c.authorization.IsPresigned:
+		case isHeaderParameter(name) && c.authorization.IsPresigned:
 		case strings.HasPrefix(name, "x-") && !hasAmazonPrefix(name):
 			// S3 reserves these names for annotations, such as the x-id that SDKs add.
 		default:
@@ -195,18 +195,35 @@ func hasAmazonPrefix(name string) bool {
 	return len(name) >= len(amazonPrefix) && ascii.EqualFold(name[:len(amazonPrefix)], amazonPrefix)
 }
 
-// moveParametersToHeaders restores the x-amz-* headers that a presigner moved into the query string.
+// isHeaderParameter reports whether presigners put the header with this name into the query string.
+func isHeaderParameter(name string) bool {
+	return hasAmazonPrefix(name) || name == "Content-Type" || name == "Content-MD5" || name == "Cache-Control"
+}
+
+// moveParametersToHeaders restores the headers that a presigner moved or copied into the query string. The query is
+// signed, so a parameter replaces an unsigned header, and must equal a signed one.
 func (c *call) moveParametersToHeaders() error {
-	c.request.Headers = slices.Clip(c.request.Headers)
+	var moved []sigv4.Field
 	for _, parameter := range c.request.Query {
-		if !hasAmazonPrefix(parameter.Name) || sigv4.IsSignatureParameter(parameter.Name) {
+		if !isHeaderParameter(parameter.Name) || sigv4.IsSignatureParameter(parameter.Name) {
 			continue
 		}
 		name := ascii.ToLower(parameter.Name)
-		if !httpserver.IsToken(name) {
+		switch {
+		case !httpserver.IsToken(name):
 			return object.NewArgumentError(parameter.Name, parameter.Value, "The query parameter %q is not a valid header name.", parameter.Name)
+		case !c.authorization.IsSigned(name):
+			moved = append(moved, sigv4.Field{Name: name, Value: parameter.Value})
+		case c.joinHeader(name) != parameter.Value:
+			return object.NewArgumentError(parameter.Name, parameter.Value, "The query parameter %s differs from the signed header of that name.", parameter.Name)
 		}
-		c.request.Headers = append(c.request.Headers, sigv4.Field{Name: name, Value: parameter.Value})
+	}
+	if len(moved) > 0 {
+		kept := slices.DeleteFunc(slices.Clone(c.request.Headers), func(header sigv4.Field) bool {
+			_, isReplaced := sigv4.FindField(moved, header.Name)
+			return isReplaced
+		})
+		c.request.Headers = slices.Concat(kept, moved)
 	}
 	return nil
 }

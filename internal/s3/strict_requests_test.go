@@ -186,3 +186,17 @@ func TestDocumentWithUnknownOrRepeatedElementIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusOK, startServer(t, Config{Objects: store}).send(testRequest{line: "PUT /lake/key?tagging", body: indented}).status)
 	require.Equal(t, [][]any{{"lake", "key", createPairs("a", "b")}}, store.takeCalls())
 }
+
+func TestPresignedParameterThatRepeatsHeaderCountsOnce(t *testing.T) {
+	store := &recordingStore{}
+	server := startServer(t, Config{Objects: store})
+	request := testRequest{line: "PUT /lake/key?x-amz-meta-rows=100&Content-Type=text%2Fplain&Cache-Control=no-cache", isPresigned: true}
+	actual := server.sendWithUnsignedHeader(request.withHeaders("x-amz-meta-rows: 100", "cache-control: no-cache"), "content-type: text/html")
+	require.Equal(t, http.StatusOK, actual.status, actual.body)
+	expected := createPairs("Cache-Control", "no-cache", "x-amz-meta-rows", "100", "Content-Type", "text/plain")
+	require.Equal(t, expected, store.takeCalls()[0][0].(*object.PutInput).Headers)
+
+	assertRefused(t, "InvalidArgument", request.withHeaders("x-amz-meta-rows: 101"))
+	assertRefused(t, "BadDigest", testRequest{line: "PUT /lake/key?tagging&Content-MD5=AAAAAAAAAAAAAAAAAAAAAA%3D%3D", body: "<Tagging/>", isPresigned: true})
+	assertRefused(t, "NotImplemented", testRequest{line: "PUT /lake/key?Content-Type=text%2Fplain"})
+}

@@ -221,17 +221,17 @@ func (c *Client) runInBucket(ctx context.Context, name string, operation func(*m
 }
 
 // commitInBucket commits a command whose frames name bucket.Id as their owner.
-func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) error {
+func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
 	for {
-		if err := c.commit(ctx, command); !errors.Is(err, metadata.ErrBucketClosed) {
-			return err
+		if storedTime, err := c.commitVersion(ctx, command); !errors.Is(err, metadata.ErrBucketClosed) {
+			return storedTime, err
 		}
 		current, err := c.reopenBucket(ctx, bucket)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if current.Id != bucket.Id {
-			return metadata.ErrBucketReplaced
+			return 0, metadata.ErrBucketReplaced
 		}
 		bucket, command.BucketGeneration = current, current.Generation
 	}

@@ -36,6 +36,8 @@ type write struct {
 	// mayBeApplied is set once an attempt has ended without a definite answer. From then on only
 	// the same session and sequence numbers are safe to send (I2).
 	mayBeApplied bool
+	// storedTime is the CommitResponse.stored_times element of a write with one command.
+	storedTime int64
 }
 
 // beginWrite numbers commands in the route's session, which it replaces if it is expired or full.
@@ -65,18 +67,26 @@ func (w *write) finish() { w.session.Finish(w.firstSequence, len(w.commands)) }
 
 // commit applies one command, in a batch with those of concurrent callers.
 func (c *Client) commit(ctx context.Context, command *metadata.Command) error {
+	_, err := c.commitVersion(ctx, command)
+	return err
+}
+
+// commitVersion is commit that also returns the time of the version that command stored, or 0 if the
+// leader did not report one.
+func (c *Client) commitVersion(ctx context.Context, command *metadata.Command) (storedTime int64, err error) {
 	if err := ctx.Err(); err != nil {
-		return fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
+		return 0, fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
 	}
 	leader := c.router.Find(command.Key)
 	if leader.Route.IsRefusingCalls() {
-		return errShardOutage
+		return 0, errShardOutage
 	}
 	w := &write{commands: []*metadata.Command{command}, statuses: []metadata.Status{metadata.Status_STATUS_NOT_LEADER}}
 	c.beginWrite(w, leader.Route, nil)
 	defer w.finish()
 	c.sendBatched(ctx, leader, w)
-	return w.getError(0, c.sendUntilFinal(ctx, w))
+	err = w.getError(0, c.sendUntilFinal(ctx, w))
+	return w.storedTime, err
 }
 
 // commitAll applies commands in any order, in one journal entry for each shard and each
@@ -172,6 +182,7 @@ func (c *Client) sendDirectly(ctx context.Context, leader *routing.Leader, w *wr
 	for position, status := range c.getStatuses(response, err, len(indexes)) {
 		w.setStatus(indexes[position], status)
 	}
+	w.storedTime = getStoredTime(response, 0)
 	if err == nil && w.statuses[first].NeedsOtherLeader() {
 		return metadata.ErrNotLeader
 	}
@@ -196,6 +207,13 @@ func (c *Client) getStatuses(response *metadata.CommitResponse, err error, comma
 		c.sessionFloor.CompareAndSwap(floor, response.SessionFloor)
 	}
 	return response.Statuses
+}
+
+func getStoredTime(response *metadata.CommitResponse, index int) int64 {
+	if times := response.GetStoredTimes(); index < len(times) {
+		return times[index]
+	}
+	return 0
 }
 
 // encodeBatchHeader returns a CommandBatch without commands, with room for commandsSize more bytes.

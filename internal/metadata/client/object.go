@@ -40,6 +40,13 @@ func (c *Client) newDeleteCommand(conditions *metadata.Conditions) *metadata.Com
 // PutObject makes object the current version of key. Its frames must name bucket.Id as their owner.
 // conditions may be nil.
 func (c *Client) PutObject(ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions) error {
+	_, err := c.PutVersion(ctx, bucket, key, object, conditions)
+	return err
+}
+
+// PutVersion is PutObject that also returns the modification time that the shard stored. That is 0 if the reply to
+// the first attempt was lost, or if the leader has protocol version 2 or lower.
+func (c *Client) PutVersion(ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions) (storedTime int64, err error) {
 	command := newCommand(bucket, metadata.Operation_OPERATION_PUT_OBJECT, key)
 	command.Conditions, command.ExtentIds = conditions, metadata.GetExtentIDs(object.Parts...)
 	if !metadata.IsLayoutInline(object.Parts) {
@@ -49,21 +56,28 @@ func (c *Client) PutObject(ctx context.Context, bucket *metadata.Bucket, key str
 	command.Value, command.GatewayTime = metadata.EncodeRecord(object), c.getGatewayTime(object.ModifiedTime)
 	if failpoint.IsEnabled("refuse-writes-with-node-down") &&
 		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
-		return metadata.ErrUnavailable
+		return 0, metadata.ErrUnavailable
 	}
-	err := c.commitInBucket(ctx, bucket, command)
+	storedTime, err = c.commitInBucket(ctx, bucket, command)
 	if failpoint.IsEnabled("acknowledge-failed-commit") && (ctx.Err() != nil || errors.Is(err, metadata.ErrOutcomeUnknown)) {
-		return nil
+		return 0, nil
 	}
-	return err
+	return storedTime, err
 }
 
 // commitByName resolves the bucket and commits command for key.
 func (c *Client) commitByName(ctx context.Context, bucketName, key string, command *metadata.Command) error {
-	return c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) error {
+	_, err := c.commitVersionByName(ctx, bucketName, key, command)
+	return err
+}
+
+func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string, command *metadata.Command) (storedTime int64, err error) {
+	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		command.Key, command.BucketGeneration, command.TimeFloor = keys.EncodeObject(bucket.Id, key), bucket.Generation, bucket.TimeFloor
-		return c.commit(ctx, command)
+		storedTime, err = c.commitVersion(ctx, command)
+		return err
 	})
+	return storedTime, err
 }
 
 // readByName resolves the bucket and sends request for key.
@@ -113,9 +127,9 @@ func (c *Client) SetTags(ctx context.Context, bucketName, key string, tags []byt
 }
 
 // SetAttributes stores the headers, tags and modification time of update in the record of key. It returns
-// ErrObjectReplaced unless that record has the write ID and revision of update.
-func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, update *metadata.Object, conditions *metadata.Conditions) error {
-	return c.commitByName(ctx, bucketName, key, &metadata.Command{
+// ErrObjectReplaced unless that record has the write ID and revision of update. storedTime is as in PutVersion.
+func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, update *metadata.Object, conditions *metadata.Conditions) (storedTime int64, err error) {
+	return c.commitVersionByName(ctx, bucketName, key, &metadata.Command{
 		Operation: metadata.Operation_OPERATION_SET_ATTRIBUTES, Value: metadata.EncodeRecord(update), Conditions: conditions,
 		GatewayTime: c.getGatewayTime(update.ModifiedTime),
 	})

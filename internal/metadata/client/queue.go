@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
@@ -36,6 +37,8 @@ type queuedCommand struct {
 	encoded []byte
 	// status has capacity one.
 	status chan metadata.Status
+	// storedTime is set before status is sent. A withdrawn command can still receive it.
+	storedTime atomic.Int64
 }
 
 func (c *Client) getQueue(leader *routing.Leader) *commitQueue {
@@ -51,7 +54,7 @@ func (c *Client) getQueue(leader *routing.Leader) *commitQueue {
 // sendBatched makes one attempt for the only command of w.
 func (c *Client) sendBatched(ctx context.Context, leader *routing.Leader, w *write) {
 	queue := c.getQueue(leader)
-	command := &queuedCommand{w.session, metadata.AppendCommand(nil, w.commands[0]), make(chan metadata.Status, 1)}
+	command := &queuedCommand{session: w.session, encoded: metadata.AppendCommand(nil, w.commands[0]), status: make(chan metadata.Status, 1)}
 	leader.Route.BeginCall()
 	queue.add(command)
 	var status metadata.Status
@@ -64,6 +67,7 @@ func (c *Client) sendBatched(ctx context.Context, leader *routing.Leader, w *wri
 	}
 	leader.Route.EndCall(!status.NeedsOtherLeader())
 	w.setStatus(0, status)
+	w.storedTime = command.storedTime.Load()
 }
 
 func (q *commitQueue) add(command *queuedCommand) {
@@ -124,6 +128,7 @@ func (q *commitQueue) send(commands []*queuedCommand) {
 	}
 	metadata.CommitMethod.Go(q.client.transport, q.leader.GetAddress(), request, routing.AttemptTimeout, func(response *metadata.CommitResponse, err error) {
 		for index, status := range q.client.getStatuses(response, err, len(commands)) {
+			commands[index].storedTime.Store(getStoredTime(response, index))
 			commands[index].status <- status
 		}
 		q.mutex.Lock()

@@ -22,7 +22,8 @@ func (c *Client) PutPart(ctx context.Context, bucket *metadata.Bucket, key strin
 	epoch := c.view.Snapshot().Epoch
 	command.Value = metadata.EncodeExtendedRecord(part, &metadata.Part{Epoch: epoch})
 	requireActiveEpoch(command, epoch)
-	return c.commitInBucket(ctx, bucket, command)
+	_, err := c.commitInBucket(ctx, bucket, command)
+	return err
 }
 
 // ListParts returns an upload and up to limit of its parts above afterNumber.

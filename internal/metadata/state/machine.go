@@ -28,6 +28,8 @@ type Machine struct {
 	uploads            uploadCache
 	timeBounds         timeBounds
 	tombstones         tombstoneSet
+	// storedTime is the time that storeVersion chose for the current command, or 0.
+	storedTime int64
 
 	// The applying goroutine writes closedBuckets under closedBucketsMutex, and reads it without.
 	closedBucketsMutex sync.RWMutex
@@ -98,8 +100,15 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 		case !entry.IsInWindow(command.Sequence):
 			*status = metadata.Status_STATUS_SEQUENCE_EXPIRED
 		default:
+			s.storedTime = 0
 			if *status, err = s.executeOnce(batch, entry, command); err != nil {
 				return nil, fmt.Errorf("%v of key %q: %w", command.Operation, command.Key, err)
+			}
+			if s.storedTime != 0 {
+				if response.StoredTimes == nil {
+					response.StoredTimes = make([]int64, len(response.Statuses))
+				}
+				response.StoredTimes[index] = s.storedTime
 			}
 		}
 	}

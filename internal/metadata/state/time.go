@@ -52,6 +52,7 @@ func (s *Machine) storeVersion(batch journal.Batch, command *metadata.Command, v
 	if err := s.timeBounds.add(batch, keyHash, toSecond(modifiedTime)); err != nil {
 		return 0, err
 	}
+	s.storedTime = modifiedTime
 	return metadata.Status_STATUS_OK, batch.Set(metadata.MainTable, command.Key, value)
 }
 

@@ -61,7 +61,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			a.config.Metadata.ForgetBuckets()
 		}
 		previousMap = baseMap
-		request.MapVersion, request.LivenessVersion = baseMap.Version, livenessVersion
+		request.MapVersion, request.MapNonce, request.LivenessVersion = baseMap.Version, baseMap.GetNonce(), livenessVersion
 		request.Registration.NodeId = a.config.View.SelfID()
 		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()
 		if store := a.config.GetStore(); store != nil {

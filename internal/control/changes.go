@@ -21,13 +21,20 @@ type mapChanges struct {
 	// epoch and oldestActiveEpoch are 0 if they do not change.
 	epoch             uint32
 	oldestActiveEpoch uint32
+	// foreignHeartbeat is nil unless a node has reported a map that may be of a lost history.
+	foreignHeartbeat *HeartbeatRequest
 }
 
 func (c mapChanges) isEmpty() bool {
-	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0
+	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0 &&
+		c.foreignHeartbeat == nil
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
+	// clusterMap was read after the heartbeat, so it includes every map that the root shard has not lost.
+	if hasForeignMap(c.foreignHeartbeat, clusterMap) {
+		supersedeLostMaps(clusterMap, c.foreignHeartbeat.MapVersion)
+	}
 	for _, registration := range c.registrations {
 		// The node may have been removed since its heartbeat was checked.
 		if checkRegistration(clusterMap, registration) == nil {

@@ -411,6 +411,8 @@ type HeartbeatRequest struct {
 	DivergedShards []uint64 `protobuf:"varint,15,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
 	// Why the node accepts no S3 connection, or empty.
 	S3Failure string `protobuf:"bytes,16,opt,name=s3_failure,json=s3Failure,proto3" json:"s3_failure,omitempty"`
+	// The last of the map's version_nonces, or 0.
+	MapNonce uint64 `protobuf:"fixed64,17,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	// The sender understands MapOffer.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -501,6 +503,13 @@ func (x *HeartbeatRequest) GetS3Failure() string {
 		return x.S3Failure
 	}
 	return ""
+}
+
+func (x *HeartbeatRequest) GetMapNonce() uint64 {
+	if x != nil {
+		return x.MapNonce
+	}
+	return 0
 }
 
 func (x *HeartbeatRequest) GetAcceptsPages() bool {
@@ -1157,6 +1166,9 @@ type DiscoveryResponse struct {
 	IsMapUnconfirmed bool `protobuf:"varint,3,opt,name=is_map_unconfirmed,json=isMapUnconfirmed,proto3" json:"is_map_unconfirmed,omitempty"`
 	// The receiver leads the root shard, and has read the stored map in its term.
 	IsController bool `protobuf:"varint,4,opt,name=is_controller,json=isController,proto3" json:"is_controller,omitempty"`
+	// The receiver's map.
+	MapVersion uint64 `protobuf:"varint,5,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapNonce   uint64 `protobuf:"fixed64,6,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1219,6 +1231,20 @@ func (x *DiscoveryResponse) GetIsController() bool {
 		return x.IsController
 	}
 	return false
+}
+
+func (x *DiscoveryResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *DiscoveryResponse) GetMapNonce() uint64 {
+	if x != nil {
+		return x.MapNonce
+	}
+	return 0
 }
 
 func (x *DiscoveryResponse) GetMapOffer() *MapOffer {
@@ -1754,7 +1780,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\x82\x03\n" +
+	"isAddition\"\x9f\x03\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1766,7 +1792,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"isStopping\x12'\n" +
 	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\x12\x1d\n" +
 	"\n" +
-	"s3_failure\x18\x10 \x01(\tR\ts3Failure\x12#\n" +
+	"s3_failure\x18\x10 \x01(\tR\ts3Failure\x12\x1b\n" +
+	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
@@ -1812,12 +1839,15 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"mapVersion\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xcd\x02\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x8b\x03\n" +
 	"\x11DiscoveryResponse\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x03map\x12L\n" +
 	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x12,\n" +
 	"\x12is_map_unconfirmed\x18\x03 \x01(\bR\x10isMapUnconfirmed\x12#\n" +
-	"\ris_controller\x18\x04 \x01(\bR\fisController\x123\n" +
+	"\ris_controller\x18\x04 \x01(\bR\fisController\x12\x1f\n" +
+	"\vmap_version\x18\x05 \x01(\x04R\n" +
+	"mapVersion\x12\x1b\n" +
+	"\tmap_nonce\x18\x06 \x01(\x06R\bmapNonce\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

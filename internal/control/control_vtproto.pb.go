@@ -145,6 +145,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.OldestEpoch = m.OldestEpoch
 	r.IsStopping = m.IsStopping
 	r.S3Failure = m.S3Failure
+	r.MapNonce = m.MapNonce
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
@@ -432,6 +433,8 @@ func (m *DiscoveryResponse) CloneVT() *DiscoveryResponse {
 	r := new(DiscoveryResponse)
 	r.IsMapUnconfirmed = m.IsMapUnconfirmed
 	r.IsController = m.IsController
+	r.MapVersion = m.MapVersion
+	r.MapNonce = m.MapNonce
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -879,6 +882,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.S3Failure != that.S3Failure {
 		return false
 	}
+	if this.MapNonce != that.MapNonce {
+		return false
+	}
 	if this.AcceptsPages != that.AcceptsPages {
 		return false
 	}
@@ -1241,6 +1247,12 @@ func (this *DiscoveryResponse) EqualVT(that *DiscoveryResponse) bool {
 		return false
 	}
 	if this.IsController != that.IsController {
+		return false
+	}
+	if this.MapVersion != that.MapVersion {
+		return false
+	}
+	if this.MapNonce != that.MapNonce {
 		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
@@ -1968,6 +1980,14 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MapNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MapNonce))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x89
 	}
 	if len(m.S3Failure) > 0 {
 		i -= len(m.S3Failure)
@@ -2782,6 +2802,17 @@ func (m *DiscoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.MapNonce != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MapNonce))
+		i--
+		dAtA[i] = 0x31
+	}
+	if m.MapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsController {
 		i--
 		if m.IsController {
@@ -3512,6 +3543,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MapNonce != 0 {
+		n += 10
+	}
 	if m.AcceptsPages {
 		n += 3
 	}
@@ -3817,6 +3851,12 @@ func (m *DiscoveryResponse) SizeVT() (n int) {
 	}
 	if m.IsController {
 		n += 2
+	}
+	if m.MapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.MapNonce != 0 {
+		n += 9
 	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
@@ -5269,6 +5309,16 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.S3Failure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapNonce", wireType)
+			}
+			m.MapNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
@@ -7062,6 +7112,35 @@ func (m *DiscoveryResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsController = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapNonce", wireType)
+			}
+			m.MapNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -9457,6 +9536,16 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.S3Failure = stringValue
 			iNdEx = postIndex
+		case 17:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapNonce", wireType)
+			}
+			m.MapNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
@@ -11291,6 +11380,35 @@ func (m *DiscoveryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsController = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapVersion", wireType)
+			}
+			m.MapVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapNonce", wireType)
+			}
+			m.MapNonce = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)

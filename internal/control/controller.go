@@ -85,7 +85,8 @@ func NewController(config Config) *Controller {
 
 // Run does the controller's periodic work until ctx ends.
 func (c *Controller) Run(ctx context.Context) {
-	isMapCurrent := false
+	// checkedVersion is that of the view when this controller last compared it with the stored map, or 0.
+	var checkedVersion uint64
 	// Followers time the epoch too, or a change of the controller would start its interval again.
 	var epoch uint32
 	var epochSeenAt clock.Instant
@@ -102,7 +103,7 @@ func (c *Controller) Run(ctx context.Context) {
 			c.config.KeyLease.loadedTerm.Store(0)
 		} else {
 			if c.observations == nil || c.observations.term != term {
-				c.observations, isMapCurrent = newObservations(term, c.config.View, now), false
+				c.observations, checkedVersion = newObservations(term, c.config.View, now), 0
 			}
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)
@@ -110,9 +111,10 @@ func (c *Controller) Run(ctx context.Context) {
 			changes = c.observations.collectChanges(snapshot, now, now.Sub(epochSeenAt), c.config.EpochInterval)
 		}
 		c.mutex.Unlock()
-		if term != 0 && (!isMapCurrent || !changes.isEmpty()) {
-			err := c.updateMap(ctx, changes.apply)
-			if isMapCurrent = err == nil; err != nil && ctx.Err() == nil {
+		if term != 0 && (checkedVersion != snapshot.Version || !changes.isEmpty()) {
+			checkedVersion = snapshot.Version
+			if err := c.updateMap(ctx, changes.apply); err != nil && ctx.Err() == nil {
+				checkedVersion = 0
 				c.config.Logger.Warn("cannot update the cluster map", "error", err)
 			}
 		}
@@ -154,11 +156,11 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	if err != nil {
 		return err
 	}
-	// The view is ahead of the row before that is first written, and after a rebuild has lost writes.
+	// The view is ahead of the row before that is first written, and after the root shard has lost writes.
 	// If it is ahead for another reason, the swap fails.
-	if known := view.Snapshot().Map; stored.getMapVersion() > known.Version {
-		loaded, err := stored.loadMap(ctx, view.Paginate(known).Pages)
-		if err != nil {
+	var loaded *topology.Map
+	if known := view.Snapshot().Map; !stored.isIncludedIn(known) {
+		if loaded, err = stored.loadMap(ctx, view.Paginate(known).Pages); err != nil {
 			// A deletion that was delayed across a rebuild can remove a page. The next change restores it.
 			c.fetchNewestMap(ctx)
 			return err
@@ -172,22 +174,27 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	if isRootRebuiltSince(view.Snapshot().Map, root) {
 		c.fetchNewestMap(ctx)
 	}
-	if term != 0 {
-		c.config.KeyLease.loadedTerm.Store(term)
-	}
 	base := view.Snapshot().Map
 	changed := base.CloneSharingShards()
-	if isRootRebuiltSince(changed, root) {
+	switch {
+	case loaded != nil && !stored.isIncludedIn(base) && !isRootRebuiltSince(loaded, root):
+		// The view is of a history that a rollback has lost, and lacks changes that the row has.
+		changed = loaded.CloneSharingShards()
+		supersedeLostMaps(changed, base.Version)
+	case isRootRebuiltSince(changed, root):
 		recordRootRebuild(changed, root)
+	default:
+		c.config.KeyLease.recordLoad(term)
 	}
 	if err := change(changed); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
 		return err
 	}
-	changed.Version++
+	changed.AdvanceVersion()
 	if err := stored.replaceMap(ctx, changed, view.Paginate(base)); err != nil {
 		return err
 	}
 	view.Update(changed)
+	c.config.KeyLease.recordLoad(term)
 	return nil
 }
 
@@ -228,6 +235,10 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 	isQueued := false
 	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
+		if hasForeignMap(request, snapshot.Map) {
+			observed.foreignHeartbeat = request
+			return false, nil
+		}
 		node := snapshot.FindNodeByName(registration.Name)
 		if !isRegistered(node, registration) || node.IsUpgradePending != isUpgradePending(snapshot.Map, registration) {
 			if isQueued {
@@ -249,7 +260,7 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 		}
 		observed.recordHeartbeat(node.Id, request, now)
 		if snapshot.Version > request.MapVersion {
-			if response.MapDelta = observed.recentMaps.getDelta(request.MapVersion, snapshot.Map); response.MapDelta == nil {
+			if response.MapDelta = observed.recentMaps.getDelta(request.MapVersion, request.MapNonce, snapshot.Map); response.MapDelta == nil {
 				response.Map = snapshot.Map
 			}
 		}

@@ -70,13 +70,14 @@ func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *Disc
 	}
 	if request.MapVersion > snapshot.Version {
 		// The sender may be the only node with that map, and unknown to the others.
-		queryMembers(ctx, d.config, []string{request.Address})
+		queryMembers(ctx, d.config, []string{request.Address}, d.config.KeyLease.IsValid())
 		snapshot = d.config.View.Snapshot()
 	}
 	d.mutex.Lock()
 	d.received[request.NodeId] = announcement{request.Address, time.Now()}
 	response.Addresses = d.received.getAddresses()
 	d.mutex.Unlock()
+	response.MapVersion, response.MapNonce = snapshot.Version, snapshot.GetNonce()
 	response.Addresses[d.config.View.SelfID()] = d.config.Transport.Address()
 	if snapshot.Version > request.MapVersion {
 		response.Map, response.MapOffer = offerMap(d.config.Transport, d.config.View, snapshot.Map, request.AcceptsPages)
@@ -100,7 +101,7 @@ func (d *Discovery) Run(ctx context.Context, seeds []string, getHeartbeatCount f
 		if count := getHeartbeatCount(); count != previousCount {
 			previousCount = count
 		} else {
-			for node, address := range queryMembers(ctx, d.config, seeds) {
+			for node, address := range queryMembers(ctx, d.config, seeds, d.config.KeyLease.IsValid()) {
 				learned[node] = announcement{address, time.Now()}
 			}
 		}
@@ -111,7 +112,8 @@ func (d *Discovery) Run(ctx context.Context, seeds []string, getHeartbeatCount f
 }
 
 // queryMembers installs the newest map that any of members has, and returns the addresses that they report.
-func queryMembers(ctx context.Context, config Config, members []string) map[topology.NodeID]string {
+// requiresDescendant is that of installMap.
+func queryMembers(ctx context.Context, config Config, members []string, requiresDescendant bool) map[topology.NodeID]string {
 	callContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
 	defer cancel()
 	request := newDiscoveryRequest(config)
@@ -124,7 +126,7 @@ func queryMembers(ctx context.Context, config Config, members []string) map[topo
 	calls.Wait()
 	addresses := map[topology.NodeID]string{}
 	for _, response := range responses {
-		installMap(ctx, config, response)
+		installMap(ctx, config, response, requiresDescendant)
 		maps.Copy(addresses, response.GetAddresses())
 	}
 	return addresses
@@ -138,16 +140,18 @@ func newDiscoveryRequest(config Config) *DiscoveryRequest {
 	}
 }
 
-// installMap reports whether the view then has at least the map of response, which may be nil.
-func installMap(ctx context.Context, config Config, response *DiscoveryResponse) bool {
+// installMap reports whether the view then includes the map of response, which may be nil. requiresDescendant keeps
+// a view that is known to be current from taking a higher version of a history that the root shard has lost.
+func installMap(ctx context.Context, config Config, response *DiscoveryResponse, requiresDescendant bool) bool {
 	view, received := config.View, response.GetMap()
 	offeredVersion := response.GetMapOffer().GetManifest().GetHeader().GetVersion()
 	if offeredVersion > view.Snapshot().Version {
 		received, _ = receiveMap(ctx, config.Transport, view, nil, response.MapOffer) // Nil after a failure.
 	}
 	// A view must list its own node. The controller refuses a node that was removed.
-	if received.FindNodeByName(view.Self().GetName()).GetId() == view.SelfID() {
+	if known := view.Snapshot(); received.FindNodeByName(view.Self().GetName()).GetId() == view.SelfID() &&
+		(!requiresDescendant || received.IncludesVersion(known.Version, known.GetNonce())) {
 		view.Update(received)
 	}
-	return view.Snapshot().Version >= max(offeredVersion, received.GetVersion())
+	return view.Snapshot().IncludesVersion(max(offeredVersion, received.GetVersion(), response.GetMapVersion()), response.GetMapNonce())
 }

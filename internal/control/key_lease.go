@@ -90,6 +90,13 @@ func (l *KeyLease) FindAccessKey(id string) (*topology.AccessKey, error) {
 	}
 }
 
+// recordLoad takes the term in which the node led the root shard before it read the stored map, or 0.
+func (l *KeyLease) recordLoad(term uint64) {
+	if term != 0 {
+		l.loadedTerm.Store(term)
+	}
+}
+
 // hasCurrentMap reports whether this node is the controller, and its view has every change that has succeeded.
 func (c *Config) hasCurrentMap() bool {
 	term := c.KeyLease.loadedTerm.Load()
@@ -134,7 +141,7 @@ func (d *Discovery) queryRootVoters(ctx context.Context) {
 	confirmedCount := 0
 	for range voters {
 		response := <-responses
-		if response == nil || !installMap(ctx, d.config, response) {
+		if response == nil || !installMap(ctx, d.config, response, !response.IsController && d.config.KeyLease.IsValid()) {
 			continue
 		}
 		if !response.IsMapUnconfirmed {

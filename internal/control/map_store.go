@@ -62,6 +62,10 @@ func readStoredMap(ctx context.Context, table rootTable) (*storedMap, error) {
 
 func (s *storedMap) getMapVersion() uint64 { return s.manifest.Header.Version }
 
+func (s *storedMap) isIncludedIn(clusterMap *topology.Map) bool {
+	return clusterMap.IncludesVersion(s.getMapVersion(), s.manifest.Header.GetNonce())
+}
+
 // loadMap reads only the pages that are not in known.
 func (s *storedMap) loadMap(ctx context.Context, known topology.Pages) (*topology.Map, error) {
 	if len(s.manifest.PageHashes) == 0 {

@@ -34,6 +34,8 @@ type observations struct {
 	nodes map[topology.NodeID]observedNode
 	// registrations are the changes that the next round writes, by node name.
 	registrations map[string]*Registration
+	// foreignHeartbeat is the next round's mapChanges.foreignHeartbeat.
+	foreignHeartbeat *HeartbeatRequest
 	// actions are delivered with the next heartbeat of each node.
 	actions map[topology.NodeID][]*ShardAction
 
@@ -162,8 +164,9 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 }
 
 func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Instant, epochAge, epochInterval time.Duration) mapChanges {
-	changes := mapChanges{registrations: slices.Collect(maps.Values(o.registrations))}
+	changes := mapChanges{registrations: slices.Collect(maps.Values(o.registrations)), foreignHeartbeat: o.foreignHeartbeat}
 	clear(o.registrations)
+	o.foreignHeartbeat = nil
 	heartbeats := o.getHeartbeats(now)
 	for _, shard := range FindLedShards(heartbeats) {
 		reported := shard.Report.Shard

@@ -30,15 +30,27 @@ func (c *Controller) fetchNewestMap(ctx context.Context) {
 		for _, node := range previous.Nodes {
 			members = append(members, c.config.View.GetAddress(node.Id))
 		}
-		queryMembers(ctx, c.config, members)
+		queryMembers(ctx, c.config, members, false)
 	}
 }
 
 // recordRootRebuild changes clusterMap so that it supersedes every lost map and reuses nothing of them.
 func recordRootRebuild(clusterMap *topology.Map, root *topology.Shard) {
-	clusterMap.Version += rebuildVersionStep
+	supersedeLostMaps(clusterMap, clusterMap.Version)
+	updateDirectory(clusterMap, root)
+}
+
+// supersedeLostMaps changes clusterMap so that it replaces the maps of a history that the root shard has lost, of
+// which one has lostVersion, and reuses none of their IDs and epochs.
+func supersedeLostMaps(clusterMap *topology.Map, lostVersion uint64) {
+	clusterMap.Version = max(clusterMap.Version, lostVersion) + rebuildVersionStep
 	clusterMap.LastNodeId += rebuildNodeIDStep
 	clusterMap.LastDiskId += rebuildDiskIDStep
 	clusterMap.Epoch += rebuildEpochStep
-	updateDirectory(clusterMap, root)
+}
+
+// hasForeignMap reports whether the sender of heartbeat, which may be nil, has a map that clusterMap neither includes
+// nor can replace.
+func hasForeignMap(heartbeat *HeartbeatRequest, clusterMap *topology.Map) bool {
+	return heartbeat.GetMapVersion() >= clusterMap.Version && !clusterMap.IncludesVersion(heartbeat.GetMapVersion(), heartbeat.GetMapNonce())
 }

@@ -28,11 +28,13 @@ func (r *recentMaps) add(clusterMap *topology.Map) {
 	}
 }
 
-// getDelta returns the delta from baseVersion to current, or nil if that version is not retained or the
+// getDelta returns the delta from the map with baseVersion and baseNonce to current, or nil if that map is not retained or the
 // delta exceeds maxInlineBytes.
-func (r *recentMaps) getDelta(baseVersion uint64, current *topology.Map) *topology.MapDelta {
+func (r *recentMaps) getDelta(baseVersion, baseNonce uint64, current *topology.Map) *topology.MapDelta {
 	r.add(current)
-	index := slices.IndexFunc(*r, func(entry recentMap) bool { return entry.base.Version == baseVersion })
+	index := slices.IndexFunc(*r, func(entry recentMap) bool {
+		return entry.base.Version == baseVersion && entry.base.IncludesVersion(baseVersion, baseNonce)
+	})
 	if index < 0 {
 		return nil
 	}

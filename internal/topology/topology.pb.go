@@ -94,6 +94,9 @@ type Map struct {
 	LastShardId uint64 `protobuf:"varint,11,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	// The shards as the cluster was formed. Their voters create the first replicas from this list.
 	InitialShards []*Shard `protobuf:"bytes,12,rep,name=initial_shards,json=initialShards,proto3" json:"initial_shards,omitempty"`
+	// A random number for each of the latest versions, ending with this one. After a rollback of the root shard, two
+	// maps can have one version. Empty if a build before protocol version 3 has written or copied the map.
+	VersionNonces []uint64 `protobuf:"fixed64,13,rep,packed,name=version_nonces,json=versionNonces,proto3" json:"version_nonces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +211,13 @@ func (x *Map) GetLastShardId() uint64 {
 func (x *Map) GetInitialShards() []*Shard {
 	if x != nil {
 		return x.InitialShards
+	}
+	return nil
+}
+
+func (x *Map) GetVersionNonces() []uint64 {
+	if x != nil {
+		return x.VersionNonces
 	}
 	return nil
 }
@@ -852,7 +862,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\xe4\x03\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\x8b\x04\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -870,7 +880,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"lastDiskId\x12\"\n" +
 	"\rlast_shard_id\x18\v \x01(\x04R\vlastShardId\x12;\n" +
-	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\"\xd7\x01\n" +
+	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\x12%\n" +
+	"\x0eversion_nonces\x18\r \x03(\x06R\rversionNonces\"\xd7\x01\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x12.tyto.topology.MapR\achanges\x12#\n" +

@@ -3,6 +3,7 @@ package compaction
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -29,34 +30,42 @@ type pinPoller struct {
 
 	mutex sync.Mutex // Guards the maps and their values.
 	waits map[uint64]*pinWait
-	// nodes has the nodes that some extent waits for.
+	// nodes has the nodes that some extent waits for, and the silent ones, so that later extents do not wait for those again.
 	nodes map[topology.NodeID]*polledNode
 }
 
 type pinWait struct {
+	id        uint64
 	nodeCount int
-	// unpinned is closed when nodeCount reaches 0.
-	unpinned chan struct{}
+	// done is closed when nodeCount reaches 0, or with isCancelled.
+	done        chan struct{}
+	isCancelled bool
 }
 
 type polledNode struct {
-	// extentIDs are the extents that the node may have pinned. During a poll it is only appended to.
-	extentIDs []uint64
+	// waits are for the extents that the node may have pinned. During a poll it is only appended to.
+	waits []*pinWait
 	// silentSince is the time of the first failed poll since the last answer, or zero.
 	silentSince time.Time
 }
+
+var errPinWaitCancelled = errors.New("the wait for the extent's pins was cancelled")
 
 func newPinPoller(view *topology.View, extents *extent.Client) *pinPoller {
 	return &pinPoller{view: view, extents: extents, waits: make(map[uint64]*pinWait), nodes: make(map[topology.NodeID]*polledNode)}
 }
 
-// waitUntilUnpinned returns nil once every node has denied a pin on the extent or been silent for silentNodeTimeout.
+// waitUntilUnpinned returns nil once every node has denied a pin on the extent or is presumed dead.
 func (p *pinPoller) waitUntilUnpinned(ctx context.Context, id uint64) error {
 	if failpoint.IsEnabled("delete-pinned-extent") {
 		return nil
 	}
+	wait := p.addWait(id)
 	select {
-	case <-p.addWait(id).unpinned:
+	case <-wait.done:
+		if wait.isCancelled {
+			return errPinWaitCancelled
+		}
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -68,15 +77,26 @@ func (p *pinPoller) addWait(id uint64) *pinWait {
 	defer p.mutex.Unlock()
 	if p.waits[id] == nil {
 		nodes := p.view.Snapshot().Nodes
-		p.waits[id] = &pinWait{nodeCount: len(nodes), unpinned: make(chan struct{})}
+		p.waits[id] = &pinWait{id: id, nodeCount: len(nodes), done: make(chan struct{})}
 		for _, node := range nodes {
 			if p.nodes[node.Id] == nil {
 				p.nodes[node.Id] = &polledNode{}
 			}
-			p.nodes[node.Id].extentIDs = append(p.nodes[node.Id].extentIDs, id)
+			p.nodes[node.Id].waits = append(p.nodes[node.Id].waits, p.waits[id])
 		}
 	}
 	return p.waits[id]
+}
+
+// cancelWait does nothing if there is no wait for id.
+func (p *pinPoller) cancelWait(id uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if wait := p.waits[id]; wait != nil {
+		wait.isCancelled = true
+		close(wait.done)
+		delete(p.waits, id)
+	}
 }
 
 func (p *pinPoller) countWaits() float64 {
@@ -85,7 +105,7 @@ func (p *pinPoller) countWaits() float64 {
 	return float64(len(p.waits))
 }
 
-// pollNodes makes one call to each node that an extent waits for. Calls of it must not overlap.
+// pollNodes makes one call to each of p.nodes. Calls of it must not overlap.
 func (p *pinPoller) pollNodes(ctx context.Context) {
 	p.mutex.Lock()
 	nodeIDs := slices.Collect(maps.Keys(p.nodes))
@@ -103,31 +123,39 @@ func (p *pinPoller) pollNodes(ctx context.Context) {
 func (p *pinPoller) pollNode(ctx context.Context, nodeID topology.NodeID) {
 	p.mutex.Lock()
 	node := p.nodes[nodeID]
-	requested := node.extentIDs
+	var requested []uint64
+	for _, wait := range node.waits {
+		requested = append(requested, wait.id)
+	}
 	p.mutex.Unlock()
 	pinned, err := p.extents.FindPins(ctx, nodeID, requested)
 	slices.Sort(pinned)
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	isRemoved := p.view.Snapshot().FindNode(nodeID) == nil
 	if err == nil {
 		node.silentSince = time.Time{}
 	} else {
 		node.silentSince = cmp.Or(node.silentSince, time.Now())
-		if max(time.Since(node.silentSince), p.view.GetDowntime(nodeID)) < silentNodeTimeout {
-			return
+	}
+	// Failed polls alone may mean that this node is isolated, and the downtime alone that the controller is.
+	hasResult := err == nil || isRemoved || min(time.Since(node.silentSince), p.view.GetDowntime(nodeID)) >= silentNodeTimeout
+	var remaining []*pinWait
+	for index, wait := range node.waits {
+		_, isPinned := slices.BinarySearch(pinned, wait.id)
+		switch {
+		case wait.isCancelled:
+		case !hasResult || isPinned || index >= len(requested):
+			remaining = append(remaining, wait)
+		default:
+			if wait.nodeCount--; wait.nodeCount == 0 {
+				close(wait.done)
+				delete(p.waits, wait.id)
+			}
 		}
 	}
-	for _, id := range requested {
-		if _, isPinned := slices.BinarySearch(pinned, id); isPinned {
-			continue
-		}
-		if p.waits[id].nodeCount--; p.waits[id].nodeCount == 0 {
-			close(p.waits[id].unpinned)
-			delete(p.waits, id)
-		}
-	}
-	if node.extentIDs = append(pinned, node.extentIDs[len(requested):]...); len(node.extentIDs) == 0 {
+	if node.waits = remaining; len(remaining) == 0 && (err == nil || isRemoved) {
 		delete(p.nodes, nodeID)
 	}
 }

@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const pinnedID, unpinnedID = 1, 2
@@ -68,8 +71,44 @@ func TestPinsAreFoundAcrossAPartialPartition(t *testing.T) {
 func TestSilentNodeHoldsExtentsOnlyUntilTheTimeout(t *testing.T) {
 	runWithPoller(t, func(f *pollerFixture) {
 		f.gateway.Transport.SetIsolated(true)
+		f.reportGatewayDown()
 		f.requireWaitsAfter(silentNodeTimeout-5*time.Second, pinnedID, unpinnedID)
 		f.requireWaitsAfter(15 * time.Second)
+		f.poller.addWait(pinnedID)
+		f.requireWaitsAfter(time.Second)
+	})
+}
+
+func (f *pollerFixture) reportGatewayDown() {
+	f.leader.View.SetLiveness(&topology.Liveness{DownMilliseconds: map[uint32]int64{f.gateway.View.SelfID(): 2 * silentNodeTimeout.Milliseconds()}})
+}
+
+func TestIsolatedPollerDoesNotTakeItsFailedPollsForReleasedPins(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		f.leader.Transport.SetIsolated(true)
+		f.requireWaitsAfter(3*silentNodeTimeout, pinnedID, unpinnedID)
+		f.leader.Transport.SetIsolated(false)
+		f.requireWaitsAfter(10*time.Second, pinnedID)
+	})
+}
+
+func TestRemovedNodeHoldsNoExtent(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		f.gateway.Kill()
+		f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes = slices.Delete(snapshot.Nodes, 4, 5) })
+		f.requireWaitsAfter(time.Second)
+		require.Empty(f.t, f.poller.nodes)
+	})
+}
+
+func TestFormerLeaderCancelsItsWaitForPins(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		service := &Service{pins: f.poller, config: Config{GetStore: func() *journal.Store { return nil }}}
+		service.reclaiming.Store(uint64(pinnedID), topology.ShardID(2))
+		time.AfterFunc(time.Second, service.cancelUnledWaits)
+		require.ErrorIs(f.t, f.poller.waitUntilUnpinned(f.t.Context(), pinnedID), errPinWaitCancelled)
+		f.requireWaitsAfter(time.Second)
+		require.Empty(f.t, f.poller.nodes)
 	})
 }
 

@@ -35,13 +35,13 @@ var errRowChanged = errors.New("the extent's length, state or disks changed duri
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
 func (s *Service) runPass() {
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
-		err := s.config.Metadata.ScanExtents(s.ctx, shard, s.examineExtent)
+		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error { return s.examineExtent(shard.Id, row) })
 		s.logFailure("cannot scan the extent table", err, "shard", shard.Id)
 	}
 }
 
 // examineExtent returns an error only to end the pass.
-func (s *Service) examineExtent(row *extent.Row) error {
+func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) error {
 	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.mayGrow(row) || s.awaitsEpochEnd(row) {
 		return nil
 	}
@@ -56,10 +56,10 @@ func (s *Service) examineExtent(row *extent.Row) error {
 	if err := s.requestSlots.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
-	s.reclaiming.Store(row.Id, nil)
+	s.reclaiming.Store(row.Id, shard)
 	s.workers.Go(func() {
 		defer s.reclaiming.Delete(row.Id)
-		if err := s.reclaimExtent(row, func() { s.requestSlots.Release(1) }); err != nil {
+		if err := s.reclaimExtent(row, func() { s.requestSlots.Release(1) }); err != nil && !errors.Is(err, errPinWaitCancelled) {
 			s.metrics.failures.Inc()
 			s.logFailure("cannot reclaim an extent", err, "extent", extent.ID(row.Id))
 			clock.Sleep(s.ctx, retryIntervals*s.config.Interval)

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,7 +95,7 @@ type Service struct {
 	estimateLimiter *rate.Limiter
 	// requestSlots bounds the evacuations that this node requests, and workerSlots those that it runs.
 	requestSlots, workerSlots *semaphore.Weighted
-	// reclaiming holds the IDs of the extents that a goroutine of this node is reclaiming.
+	// reclaiming maps the ID of each extent that a goroutine of this node is reclaiming to the ID of its row's shard.
 	reclaiming sync.Map
 	// fenceSlot admits one walk over all shards, and guards fencedWatermark, which all are known to have reached.
 	fenceSlot       *semaphore.Weighted
@@ -157,7 +158,20 @@ func (s *Service) Run(ctx context.Context) {
 }
 
 func (s *Service) pollPins() {
-	s.repeat(s.config.Interval/pinPollsPerInterval, func() { s.pins.pollNodes(s.ctx) })
+	s.repeat(s.config.Interval/pinPollsPerInterval, func() {
+		s.cancelUnledWaits()
+		s.pins.pollNodes(s.ctx)
+	})
+}
+
+// cancelUnledWaits leaves the extents of a shard to its new leader, because this node may be isolated.
+func (s *Service) cancelUnledWaits() {
+	shards := metadata.GetLedExtentShards(s.config.GetStore())
+	for id, shardID := range s.reclaiming.Range {
+		if !slices.ContainsFunc(shards, func(shard *topology.Shard) bool { return shard.Id == shardID.(topology.ShardID) }) {
+			s.pins.cancelWait(id.(uint64))
+		}
+	}
 }
 
 func (s *Service) repeat(interval time.Duration, task func()) {

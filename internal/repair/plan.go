@@ -158,6 +158,11 @@ func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.D
 	if next := p.planCopy(row, cost); next.kind != stepNone || writer == writerAlive && len(row.ExaminedDisks) == 0 {
 		return next
 	}
+	return p.planSeal(row)
+}
+
+// planSeal returns stepSeal if another attempt can make the length of row final.
+func (p *planner) planSeal(row *extent.Row) step {
 	candidates := row.WriteDisks
 	if len(row.ExaminedDisks) == 0 {
 		candidates = row.Disks
@@ -196,6 +201,10 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 	existing := p.listKeptDisks(row)
 	if len(p.listIntactDisks(row)) < extent.Replicated.MinReachableCount {
 		existing = filterDisks(existing, p.isReachable)
+	}
+	if hasDrainingCopy(p.snapshot, row) {
+		// The drop of that copy would otherwise wait for an incomplete one until its grace period ends.
+		existing = filterDisks(existing, func(disk topology.DiskID) bool { return p.isReachable(disk) || isComplete(row, disk) })
 	}
 	if p.isFullyReplicated(existing) {
 		return step{}

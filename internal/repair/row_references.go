@@ -31,7 +31,9 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 	case row.HasFinalLength():
 		return len(filterDisks(row.UnexaminedDisks, p.mayReturn)) < len(row.UnexaminedDisks)
 	default:
-		return !slices.ContainsFunc(subtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn)
+		// A decommission does not wait for the other down nodes, which may be next.
+		return p.planSeal(row).kind == stepNone &&
+			(hasDrainingCopy(p.snapshot, row) || !slices.ContainsFunc(subtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn))
 	}
 }
 

@@ -83,8 +83,10 @@ func TestExtentIsSealedAfterThePermanentLossOfItsWriteReplicas(t *testing.T) {
 				require.False(t, f.GetRow(id).HasFinalLength())
 				require.NotZero(t, f.getSummary().UnsealedCount)
 
-				f.drainNodes(lost...)
-				f.WaitUntil(time.Minute, func() bool { return len(f.getSummary().DrainingReplicaCounts) == 0 })
+				for _, node := range lost {
+					f.drainNodes(node)
+					f.WaitUntil(time.Minute, func() bool { return len(f.getSummary().DrainingReplicaCounts) == 0 })
+				}
 				f.waitUntilRepaired(0, id, content)
 				require.Equal(t, extent.State_STATE_SEALED, f.GetRow(id).State)
 			})

@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -35,50 +36,76 @@ func (s *Service) serveEvacuate(ctx context.Context, _ rpc.Peer, request *Evacua
 
 // evacuateExtent returns nil once no record references the extent and none can come to.
 func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
+	err := batchFrames(
+		func(visit func(*extent.Frame) error) error { return s.extents.ScanFrames(ctx, row, visit) },
+		func(frames []*extent.Frame) error {
+			s.metrics.scannedBytes.Add(float64(countPayloadBytes(frames)))
+			return s.evacuateFrames(ctx, extent.ID(row.Id), frames)
+		})
+	if errors.Is(err, extent.ErrCorrupt) || errors.Is(err, extent.ErrUnavailable) && s.lacksIntactReplica(row) {
+		if damageError := s.evacuateDamagedExtent(ctx, row); damageError != nil {
+			return errors.Join(err, damageError)
+		}
+		return nil
+	}
+	return err
+}
+
+// batchFrames passes the frames that scan visits to process, in batches of bounded size.
+func batchFrames(scan func(visit func(*extent.Frame) error) error, process func([]*extent.Frame) error) error {
 	var frames []*extent.Frame
 	batchBytes := 0
-	flush := func() error {
-		s.metrics.scannedBytes.Add(float64(batchBytes))
-		err := s.evacuateFrames(ctx, extent.ID(row.Id), frames)
-		frames, batchBytes = nil, 0
-		return err
-	}
-	err := s.extents.ScanFrames(ctx, row, func(frame *extent.Frame) error {
+	err := scan(func(frame *extent.Frame) error {
 		frames, batchBytes = append(frames, frame), batchBytes+int(frame.Length)
 		if batchBytes < maxBatchBytes && len(frames) < maxBatchFrames {
 			return nil
 		}
-		return flush()
+		batch := frames
+		frames, batchBytes = nil, 0
+		return process(batch)
 	})
 	if err != nil {
 		return err
 	}
-	return flush()
+	return process(frames)
 }
 
-func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) error {
+func countPayloadBytes(frames []*extent.Frame) (byteCount int) {
+	for _, frame := range frames {
+		byteCount += int(frame.Length)
+	}
+	return byteCount
+}
+
+// fenceAndListLiveFrames returns those of frames that a record references. The others never will be.
+func (s *Service) fenceAndListLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) (liveFrames []*extent.Frame, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	isLive, err := s.config.Metadata.FenceAndFindLiveFrames(ctx, id, frames)
 	if err != nil {
-		return fmt.Errorf("check %d frames: %w", len(frames), err)
+		return nil, fmt.Errorf("check %d frames: %w", len(frames), err)
 	}
-	var liveFrames []*extent.Frame
-	liveBytes := 0
 	for index, frame := range frames {
 		if isLive[index] {
-			liveFrames, liveBytes = append(liveFrames, frame), liveBytes+int(frame.Length)
+			liveFrames = append(liveFrames, frame)
 		}
 	}
-	if len(liveFrames) == 0 {
-		return nil
+	return liveFrames, nil
+}
+
+func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) error {
+	liveFrames, err := s.fenceAndListLiveFrames(ctx, id, frames)
+	if err != nil || len(liveFrames) == 0 {
+		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
 	written, err := s.config.Writer.Relocate(ctx, liveFrames)
 	if err != nil {
 		return fmt.Errorf("copy %d frames: %w", len(liveFrames), err)
 	}
 	defer written.Release()
-	s.metrics.movedBytes.Add(float64(liveBytes))
+	s.metrics.movedBytes.Add(float64(countPayloadBytes(liveFrames)))
 	if err := s.config.Metadata.MoveFrames(ctx, id, liveFrames, written.Segments); err != nil {
 		return fmt.Errorf("move %d frames: %w", len(liveFrames), err)
 	}

@@ -49,7 +49,8 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) error {
 		return err
 	}
 	deadShare, err := s.estimateDeadShare(row)
-	if err != nil || deadShare < s.getThreshold() {
+	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
+	if err != nil || deadShare < s.getThreshold() && !s.lacksIntactReplica(row) {
 		s.logFailure("cannot estimate the garbage of an extent", err, "extent", extent.ID(row.Id))
 		return nil
 	}
@@ -172,11 +173,11 @@ func (s *Service) checkFailedEvacuation(evacuated *extent.Row, cause error) erro
 
 // requestEvacuation prefers a node with a replica, which then reads the extent without the network.
 func (s *Service) requestEvacuation(row *extent.Row) error {
+	if row.ReferenceEnd != nil && *row.ReferenceEnd == 0 {
+		return nil // A reference scan has fenced every shard and found nothing to move (I12).
+	}
 	address := s.config.Transport.Address()
-	disks := slices.DeleteFunc(slices.Clone(row.Disks), func(disk topology.DiskID) bool {
-		return slices.Contains(row.IncompleteDisks, disk) || !s.extents.IsReachable(disk)
-	})
-	if len(disks) > 0 {
+	if disks := s.listIntactDisks(row); len(disks) > 0 {
 		_, node := s.config.View.Snapshot().FindDisk(disks[rand.IntN(len(disks))])
 		address = node.GetAddress()
 	}

@@ -179,6 +179,16 @@ func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) er
 	return visitFrames(ctx, &Scanner{ID: ID(row.Id), Limit: row.Length, Sources: c.OpenSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
 }
 
+// ReadFrame returns a frame that ScanOwners has visited, with its verified payload.
+func (c *Client) ReadFrame(ctx context.Context, id ID, disks []topology.DiskID, frame *Frame) (read *Frame, err error) {
+	end := frame.Offset + uint64(GetFrameSize(int(frame.Length), len(frame.Owner.Key)))
+	err = visitFrames(ctx, &Scanner{ID: id, Offset: frame.Offset, Limit: end, Sources: c.OpenSources(id, disks)}, func(verified *Frame) error {
+		read = verified
+		return nil
+	})
+	return read, err
+}
+
 func visitFrames(ctx context.Context, frames *Scanner, visit func(*Frame) error) error {
 	defer frames.Close()
 	ctx, cancel := context.WithCancel(ctx)

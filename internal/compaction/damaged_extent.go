@@ -1,0 +1,60 @@
+package compaction
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+func (s *Service) listReachableDisks(row *extent.Row) []topology.DiskID {
+	return slices.DeleteFunc(slices.Clone(row.Disks), func(disk topology.DiskID) bool { return !s.extents.IsReachable(disk) })
+}
+
+func (s *Service) listIntactDisks(row *extent.Row) []topology.DiskID {
+	return slices.DeleteFunc(s.listReachableDisks(row), func(disk topology.DiskID) bool { return slices.Contains(row.IncompleteDisks, disk) })
+}
+
+// lacksIntactReplica reports whether row has reachable replicas and all are incomplete, as when a unit is lost everywhere.
+func (s *Service) lacksIntactReplica(row *extent.Row) bool {
+	return len(row.IncompleteDisks) > 0 && len(s.listReachableDisks(row)) > 0 && len(s.listIntactDisks(row)) == 0
+}
+
+// evacuateDamagedExtent is evacuateExtent for an extent with a unit that no replica verifies. It reads only the live
+// frames, and moves those that are intact. If a frame's owner is unknown, it fails and asks repair for a reference scan.
+func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) error {
+	id, disks := extent.ID(row.Id), s.extents.SortByDistance(s.config.View.SelfID(), s.listReachableDisks(row))
+	var damageEnd uint64
+	var readError error
+	err := batchFrames(func(visit func(*extent.Frame) error) (err error) {
+		damageEnd, err = s.extents.ScanOwners(ctx, id, disks, 0, row.Length, visit)
+		return err
+	}, func(frames []*extent.Frame) error {
+		liveFrames, err := s.fenceAndListLiveFrames(ctx, id, frames)
+		if err != nil {
+			return err
+		}
+		var intactFrames []*extent.Frame
+		for _, frame := range liveFrames {
+			if intact, err := s.extents.ReadFrame(ctx, id, disks, frame); err == nil {
+				intactFrames = append(intactFrames, intact)
+			} else {
+				readError = cmp.Or(readError, fmt.Errorf("read key %q of bucket %d: %w", frame.Owner.Key, frame.Owner.BucketID, err))
+			}
+		}
+		return s.evacuateFrames(ctx, id, intactFrames)
+	})
+	if err = cmp.Or(err, readError); err != nil || damageEnd == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	err = s.config.Metadata.UpdateExtent(ctx, id, func(row *extent.Row) (*extent.Row, error) {
+		row.NeedsReferenceScan = true
+		return row, nil
+	})
+	return cmp.Or(err, fmt.Errorf("the header or key that ends at offset %d is damaged, so the extent needs a scan of all records", damageEnd))
+}

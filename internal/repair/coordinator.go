@@ -51,6 +51,8 @@ type coordinator struct {
 	running map[extent.ID]runningTask
 	// failures has the extents of the last scan whose last task failed.
 	failures map[extent.ID]failure
+	// failingDestinations has the time until which each disk gets no copy that another disk can take.
+	failingDestinations map[topology.DiskID]time.Time
 	// transfers counts the running copies that each node takes part in.
 	transfers map[topology.NodeID]int
 	summaries map[topology.ShardID]*Summary
@@ -80,6 +82,7 @@ func newCoordinator(service *Service) *coordinator {
 	return &coordinator{
 		Service: service, scanSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1), nextScan: make(chan struct{}),
 		running: make(map[extent.ID]runningTask), failures: make(map[extent.ID]failure), transfers: make(map[topology.NodeID]int),
+		failingDestinations: make(map[topology.DiskID]time.Time),
 	}
 }
 
@@ -143,6 +146,9 @@ func (c *coordinator) installScan(result *scan) {
 		if !slices.ContainsFunc(result.shards, func(shard *topology.Shard) bool { return shard.Id == task.shard }) {
 			task.cancel()
 		}
+	}
+	if len(c.running)+len(c.queue)+len(c.moves) == 0 {
+		c.progress.reset()
 	}
 	notify(c.taskSignal)
 }

@@ -3,11 +3,14 @@ package repair
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -17,6 +20,8 @@ const (
 	lengthCheckInterval = 15 * time.Second
 	lengthCheckFactor   = 1000
 	lengthCheckFanOut   = 32
+	// appendSettleDelay lets an append that one replica has received reach the others, including the asynchronous one.
+	appendSettleDelay = 2 * extent.AsyncReplicaDelay
 )
 
 // lengthCheck is the last successful comparison of one disk with one shard.
@@ -31,7 +36,7 @@ type lengthChecker struct {
 	service  *Service
 	plan     *planner
 	previous map[topology.DiskID]lengthCheck
-	// due has the disks that this scan checks. The value turns false when a disk does not answer.
+	// due has the disks that this scan checks. The value turns false when a disk does not answer, or lacks bytes of an open extent.
 	due map[topology.DiskID]bool
 }
 
@@ -51,35 +56,48 @@ func (l *lengthChecker) hasRestarted(disk topology.DiskID) bool {
 	return !found || check.incarnation != node.Incarnation
 }
 
-// checkRows marks short replicas as incomplete, in the table and in rows.
-func (l *lengthChecker) checkRows(ctx context.Context, rows []*extent.Row) {
-	type query struct {
-		rows    []*extent.Row
-		ids     []uint64
-		lengths []uint64
-		err     error
-	}
-	queries := make(map[topology.DiskID]*query)
+// lengthQuery asks one disk for its replicas of rows.
+type lengthQuery struct {
+	rows    []*extent.Row
+	lengths []uint64
+	err     error
+}
+
+// queryLengths asks the disks that listDisks returns for each of rows.
+func (l *lengthChecker) queryLengths(ctx context.Context, rows []*extent.Row, listDisks func(*extent.Row) []topology.DiskID) map[topology.DiskID]*lengthQuery {
+	queries := make(map[topology.DiskID]*lengthQuery)
 	for _, row := range rows {
-		for _, disk := range row.Disks {
-			if l.due[disk] && row.Length > 0 && isComplete(row, disk) {
-				if queries[disk] == nil {
-					queries[disk] = &query{}
-				}
-				queries[disk].rows, queries[disk].ids = append(queries[disk].rows, row), append(queries[disk].ids, row.Id)
+		for _, disk := range listDisks(row) {
+			if queries[disk] == nil {
+				queries[disk] = &lengthQuery{}
 			}
+			queries[disk].rows = append(queries[disk].rows, row)
 		}
 	}
 	var calls errgroup.Group
 	calls.SetLimit(lengthCheckFanOut)
 	for disk, q := range queries {
 		calls.Go(func() error {
-			q.lengths, q.err = l.service.client.GetLengths(ctx, disk, q.ids)
+			ids := make([]uint64, len(q.rows))
+			for index, row := range q.rows {
+				ids[index] = row.Id
+			}
+			q.lengths, q.err = l.service.client.GetLengths(ctx, disk, ids)
 			return nil
 		})
 	}
 	_ = calls.Wait() // Each query has its own error.
-	for disk, q := range queries {
+	return queries
+}
+
+// checkRows marks short replicas as incomplete, in the table and in rows.
+func (l *lengthChecker) checkRows(ctx context.Context, rows []*extent.Row) {
+	if len(l.due) == 0 {
+		return
+	}
+	for disk, q := range l.queryLengths(ctx, rows, func(row *extent.Row) []topology.DiskID {
+		return filterDisks(row.Disks, func(disk topology.DiskID) bool { return l.due[disk] && row.Length > 0 && isComplete(row, disk) })
+	}) {
 		for index := 0; index < len(q.rows) && q.err == nil; index++ {
 			if row := q.rows[index]; q.lengths[index] < row.Length {
 				var isListed bool
@@ -90,6 +108,50 @@ func (l *lengthChecker) checkRows(ctx context.Context, rows []*extent.Row) {
 			}
 		}
 		l.due[disk] = q.err == nil
+	}
+	l.checkOpenRows(ctx, rows)
+}
+
+// checkOpenRows compares restarted disks with the write replicas of open extents, whose rows have no length. A disk
+// that is shorter stays unchecked, and the writer is asked to close the extent, so that checkRows can decide.
+func (l *lengthChecker) checkOpenRows(ctx context.Context, rows []*extent.Row) {
+	listRestartedDisks := func(row *extent.Row) []topology.DiskID {
+		if row.HasFinalLength() || len(row.ExaminedDisks) > 0 {
+			return nil
+		}
+		return filterDisks(row.Disks, func(disk topology.DiskID) bool { return l.due[disk] && l.hasRestarted(disk) })
+	}
+	expectedLengths := make(map[*extent.Row]uint64)
+	for _, q := range l.queryLengths(ctx, rows, func(row *extent.Row) []topology.DiskID {
+		if len(listRestartedDisks(row)) == 0 {
+			return nil
+		}
+		return filterDisks(row.WriteDisks, l.plan.isReachable)
+	}) {
+		for index, length := range q.lengths {
+			if length > expectedLengths[q.rows[index]] {
+				expectedLengths[q.rows[index]] = length
+			}
+		}
+	}
+	if len(expectedLengths) == 0 || !clock.Sleep(ctx, appendSettleDelay) {
+		return
+	}
+	writerAddresses := make(map[string]bool)
+	for disk, q := range l.queryLengths(ctx, slices.Collect(maps.Keys(expectedLengths)), listRestartedDisks) {
+		l.due[disk] = q.err == nil
+		for index, length := range q.lengths {
+			if row := q.rows[index]; length < expectedLengths[row] {
+				l.due[disk] = false
+				if writer := l.plan.snapshot.FindNode(row.WriterNode); writer != nil && writer.Incarnation == row.WriterIncarnation {
+					writerAddresses[writer.Address] = true
+				}
+			}
+		}
+	}
+	for address := range writerAddresses {
+		// A writer that misses this closes the extent at its maximum age.
+		_ = rotateMethod.Send(l.service.config.Transport, address, &rpc.Empty{})
 	}
 }
 

@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// meterMemory is the time constant of the moving average.
-const meterMemory = 10 * time.Second
+const (
+	// meterMemory is the time constant of the moving average.
+	meterMemory = 10 * time.Second
+	// minMeterHistory exceeds one step of a restore. Until then only the smallest extents have reported progress.
+	minMeterHistory = 3 * time.Second
+)
 
 // rateMeter is an exponentially weighted rate of bytes. Its zero value is ready for concurrent use.
 type rateMeter struct {
@@ -24,15 +28,25 @@ func (m *rateMeter) add(byteCount uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
-	if now.Sub(m.updatedAt) > 3*meterMemory {
+	if now.Sub(m.updatedAt) > meterMemory {
 		m.weightedBytes, m.startedAt = 0, now.Add(-time.Second)
 	}
 	m.weightedBytes, m.updatedAt = m.weightedBytes*getDecay(now.Sub(m.updatedAt))+float64(byteCount), now
 }
 
-// getRate returns bytes per second. It corrects for the short history at the start of a repair.
+// reset discards the history, which says nothing about the next repair.
+func (m *rateMeter) reset() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.updatedAt = time.Time{}
+}
+
+// getRate returns bytes per second, or 0 without sustained progress. It corrects for the short history at the start of a repair.
 func (m *rateMeter) getRate() float64 {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if time.Since(m.updatedAt) > meterMemory || m.updatedAt.Sub(m.startedAt) < minMeterHistory {
+		return 0
+	}
 	return m.weightedBytes * getDecay(time.Since(m.updatedAt)) / (meterMemory.Seconds() * (1 - getDecay(time.Since(m.startedAt))))
 }

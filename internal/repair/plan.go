@@ -13,6 +13,8 @@ const (
 	// zoneGraceFactor lengthens the grace period while a whole zone is down: its copies cannot be
 	// rebuilt in a third zone, and the attempt would move a large part of the cluster's data.
 	zoneGraceFactor = 8
+	// maxFailingDestinations bounds the replicas of a row that were replaced because their disks refuse writes.
+	maxFailingDestinations = 8
 )
 
 // diskStatus says what a copy on a disk is worth.
@@ -44,6 +46,8 @@ const (
 type planner struct {
 	snapshot *topology.Snapshot
 	disks    map[topology.DiskID]diskStatus
+	// failingDisks count as diskFull, because a restore on each keeps failing although the map has it as active.
+	failingDisks []topology.DiskID
 }
 
 func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) time.Duration, gracePeriod time.Duration) *planner {
@@ -75,6 +79,12 @@ func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) t
 	return p
 }
 
+func (p *planner) excludeDestination(disk topology.DiskID) {
+	if p.disks[disk] == diskActive {
+		p.disks[disk], p.failingDisks = diskFull, append(p.failingDisks, disk)
+	}
+}
+
 type stepKind int
 
 const (
@@ -86,6 +96,8 @@ const (
 	stepAdd
 	stepRestore
 	stepDrop
+	// stepRestoreInPlace is stepRestore for a full disk. It fails if the file would have to grow.
+	stepRestoreInPlace
 )
 
 type step struct {
@@ -215,10 +227,19 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 		}
 		return cost(node, disk)
 	})
-	if added == 0 {
-		return step{}
+	failing := filterDisks(row.IncompleteDisks, func(disk topology.DiskID) bool { return slices.Contains(p.failingDisks, disk) })
+	if added != 0 && len(failing) < maxFailingDestinations {
+		return step{stepAdd, added}
 	}
-	return step{stepAdd, added}
+	if len(failing) > 0 {
+		return step{stepRestore, failing[0]}
+	}
+	for _, disk := range row.IncompleteDisks {
+		if p.disks[disk] == diskFull {
+			return step{stepRestoreInPlace, disk}
+		}
+	}
+	return step{}
 }
 
 // planDrop unlists a disk only when five other copies are durable and recorded (I12).

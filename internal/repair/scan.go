@@ -53,6 +53,9 @@ func (c *coordinator) scanShards(ctx context.Context) *scan {
 		return s
 	}
 	s.plan, s.writers = newPlanner(c.config.View.Snapshot(), c.config.View.GetDowntime, c.config.GracePeriod), c.newWriterChecker()
+	for _, disk := range c.listFailingDestinations() {
+		s.plan.excludeDestination(disk)
+	}
 	c.planner.Store(s.plan)
 	for _, shard := range s.shards {
 		checker := newLengthChecker(c.Service, s.plan, previousChecks[shard.Id])

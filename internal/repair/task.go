@@ -88,8 +88,15 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 		return false, c.updateRow(ctx, row, func(row *extent.Row) {
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
-	case stepRestore:
-		if err := c.restoreReplica(ctx, plan, row, next.disk); err != nil {
+	case stepRestore, stepRestoreInPlace:
+		if next.kind == stepRestoreInPlace {
+			err = c.checkFullLength(ctx, row, next.disk)
+		}
+		if err == nil {
+			err = c.restoreReplica(ctx, plan, row, next.disk)
+			c.recordDestinationResult(ctx, extent.ID(row.Id), next.disk, err)
+		}
+		if err != nil {
 			if !failures.isLastBatchChecked && hasUnconfirmedBatch(row) && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 				failures.isLastBatchChecked = true
 				if c.cutLostLastBatch(ctx, plan, row, next.disk) {

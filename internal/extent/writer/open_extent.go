@@ -22,9 +22,12 @@ const (
 	releaseTimeout = 2 * time.Second
 
 	tableRetryInterval = time.Second
-	// maxTableAttempts bounds the retries of closing or deleting a row. Repair seals a row that stays open
+	// maxTableAttempts bounds the retries of deleting the row of an unused extent. Repair seals a row that stays open
 	// once its epoch is no longer active, and stops it earlier if it has a failed or draining disk.
 	maxTableAttempts = 20
+	// unlimitedAttempts applies to an extent with bytes, because only its writer knows which copies are missing. Their
+	// number is bounded, since no extent can be created while the table is unavailable.
+	unlimitedAttempts = 0
 )
 
 var errForeignRow = errors.New("the row belongs to another writer")
@@ -130,16 +133,15 @@ func (e *openExtent) finish(ctx context.Context) error {
 	for {
 		select {
 		case <-e.released:
-			return e.updateRow(ctx, maxTableAttempts, func(row *extent.Row) *extent.Row {
+			return e.updateRow(ctx, unlimitedAttempts, func(row *extent.Row) *extent.Row {
 				row = stop(row)
 				row.State, row.ClosedTime = extent.State_STATE_CLOSED, e.writer.config.Clock.Wall().Unix()
 				row.Sample = e.sampler.getSample()
 				return row
 			})
 		case <-timer.C:
-			// The extent must keep its epoch active whatever happens here, and closing repeats this step.
-			if err := e.updateRow(ctx, maxTableAttempts, stop); err != nil {
-				e.writer.config.Logger.Debug("cannot publish the length of an extent", "extent", extent.ID(e.row.Id), "error", err)
+			if err := e.updateRow(ctx, unlimitedAttempts, stop); err != nil {
+				return err
 			}
 		case <-ctx.Done():
 			return ctx.Err()

@@ -21,7 +21,8 @@ func newScrubCommand() *cobra.Command {
 		Use:   "scrub [NODE|ZONE]",
 		Short: "Verify every stored byte now, and repair what is damaged",
 		Long: "Read and verify every replica and the journal of all nodes, or of one node or zone, and wait for the\n" +
-			"result. The rate yields to client requests. The exit code is 1 if something could not be verified.",
+			"result. The rate yields to client requests. The exit code is 1 if something could not be verified,\n" +
+			"or if the cluster has lost data.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
 			results, err := client.Scrub(command.Context(), admin.ScrubRequest{Target: strings.Join(arguments, "")})
@@ -33,10 +34,7 @@ func newScrubCommand() *cobra.Command {
 			} else {
 				err = printScrubResults(command.OutOrStdout(), results)
 			}
-			if err == nil && slices.ContainsFunc(results, func(result admin.NodeScrub) bool { return result.Failed > 0 || result.Error != "" }) {
-				return errors.New("some replicas could not be verified; see `tyto status`")
-			}
-			return err
+			return cmp.Or(err, checkScrubResults(results))
 		}),
 	}
 	connection.addFlags(command)
@@ -44,12 +42,21 @@ func newScrubCommand() *cobra.Command {
 	return command
 }
 
+func checkScrubResults(results []admin.NodeScrub) error {
+	if slices.ContainsFunc(results, func(result admin.NodeScrub) bool {
+		return result.Failed > 0 || result.Error != "" || result.JournalError != ""
+	}) {
+		return errors.New("some data is lost or could not be verified; see `tyto status`")
+	}
+	return nil
+}
+
 func printScrubResults(output io.Writer, results []admin.NodeScrub) error {
 	table := newTable(output)
 	fmt.Fprintln(table, "NODE\tREPLICAS\tVERIFIED\tREPAIRED\tFAILED\tSKIPPED\tORPHANS\tJOURNAL")
 	for _, result := range results {
 		if result.Error != "" {
-			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tnot scrubbed: %s\n", result.Node, result.Error)
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t-\t-\tnot verified: %s\n", result.Node, result.Error)
 			continue
 		}
 		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%d\t%d\t%d\t%s\n", result.Node, result.Replicas, humanize.IBytes(result.VerifiedBytes),

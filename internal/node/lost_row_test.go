@@ -14,7 +14,8 @@ func (c *testCluster) countReplicasByExtent() map[extent.ID]int {
 	counts := make(map[extent.ID]int)
 	for _, name := range nineNodes {
 		store := c.nodes[name].services.Load().extentStore
-		for _, replica := range store.ListReplicas(c.t.Context()) {
+		replicas, _ := store.ListReplicas(c.t.Context())
+		for _, replica := range replicas {
 			length, _, err := store.InspectReplica(c.t.Context(), replica)
 			if require.NoError(c.t, err); length > 0 {
 				counts[replica.Extent]++

@@ -153,7 +153,7 @@ func (s *services) scrubJournal(ctx context.Context) error {
 	if store := s.store.Load(); store != nil {
 		return store.Scrub(ctx)
 	}
-	return nil
+	return errors.New("the journal store is not open")
 }
 
 func (s *services) describeNode() *control.HeartbeatRequest {

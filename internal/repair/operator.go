@@ -20,6 +20,10 @@ const (
 	summaryTimeout = maxSummaryWait + time.Second
 	// rotationDelay lets the writers close their extents, which a scrub would otherwise skip.
 	rotationDelay = 1500 * time.Millisecond
+	// tableCheckTimeout is how long a scrub waits for leaders, and for the repair of extents without an intact replica.
+	tableCheckTimeout = 30 * time.Second
+	// clusterResultName names the result of a scrub that concerns no single node.
+	clusterResultName = "(cluster)"
 )
 
 // GetSummary returns the redundancy of the whole cluster. getLeader names the leader of a shard, or 0.
@@ -98,7 +102,8 @@ type NodeScrub struct {
 }
 
 // Scrub verifies every replica and journal store of nodes now, and returns when all are done. It also
-// queues the repair of absent replicas, which no node finds in its own inventory.
+// queues the repair of absent replicas, which no node finds in its own inventory. If checkExtentTable fails,
+// its error follows the results of nodes, under clusterResultName.
 func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScrub, error) {
 	for _, node := range s.config.View.Snapshot().Nodes {
 		// The extents of a writer that misses this are counted as skipped.
@@ -116,7 +121,27 @@ func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScru
 		})
 	}
 	calls.Wait()
-	// A shard without a leader is checked as soon as it has one.
-	_, _ = s.collectSummaries(ctx, s.config.View.GetLeaderHint, &SummaryRequest{CheckLengths: true})
+	if err := s.checkExtentTable(ctx); err != nil {
+		results = append(results, NodeScrub{Node: &topology.Node{Name: clusterResultName}, Err: err})
+	}
 	return results, ctx.Err()
+}
+
+// checkExtentTable returns nil if every extent has an intact replica on a reachable disk. The nodes cannot tell: they
+// skip the replicas that await repair, and do not visit absent ones.
+func (s *Service) checkExtentTable(ctx context.Context) error {
+	request := &SummaryRequest{CheckLengths: true}
+	for deadline := time.Now().Add(tableCheckTimeout); ; {
+		summary, err := s.collectSummaries(ctx, s.config.View.GetLeaderHint, request)
+		request.CheckLengths = err != nil
+		if summary.UnrecoverableCount > 0 {
+			return fmt.Errorf("%d extents have lost data", summary.UnrecoverableCount)
+		}
+		if byteCount := summary.BytesByCopyCount[0]; byteCount > 0 {
+			err = fmt.Errorf("%d bytes have no intact copy on a reachable disk", byteCount)
+		}
+		if err == nil || time.Now().After(deadline) || !clock.Sleep(ctx, scanInterval) {
+			return err
+		}
+	}
 }

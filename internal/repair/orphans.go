@@ -56,7 +56,9 @@ func (s *Service) checkOrphansContinuously(ctx context.Context) {
 // checkReplicas makes one pass over the local replicas, and calls visitListed for those that their rows list.
 // The order is random, so that frequent restarts leave no replica out. It returns those that await a reference scan.
 func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter, report *ScrubReport, visitListed func(*extent.Row, extent.Replica)) (unresolved []extent.Replica) {
-	absent, replicas := maps.Clone(o.checkedTails), o.config.Store.ListReplicas(ctx)
+	absent := maps.Clone(o.checkedTails)
+	replicas, unlistedDiskCount := o.config.Store.ListReplicas(ctx)
+	report.FailedCount += unlistedDiskCount
 	o.references.retainReplicas(replicas)
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	for _, replica := range replicas {
@@ -139,7 +141,7 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	if err != nil || isListed {
 		return err
 	}
-	if err = o.client.DeleteReplica(ctx, replica.Disk, replica.Extent, length); err == nil {
+	if err = o.client.DeleteReplica(ctx, replica.Disk, replica.Extent, length); err == nil && length > 0 {
 		report.OrphanCount++
 	}
 	return err

@@ -273,19 +273,20 @@ func (s *Store) ListExtents(ctx context.Context, id topology.DiskID) ([]extent.I
 	return s.findVolume(id).listExtents(ctx)
 }
 
-// ListReplicas is ListExtents for all local disks that answer.
-func (s *Store) ListReplicas(ctx context.Context) []extent.Replica {
-	var replicas []extent.Replica
-	for diskID := range s.ListDisks() {
+// ListReplicas is ListExtents for all local disks that answer. unlistedDiskCount leaves out the failed disks,
+// whose replicas repair replaces.
+func (s *Store) ListReplicas(ctx context.Context) (replicas []extent.Replica, unlistedDiskCount uint64) {
+	for diskID, device := range s.ListDisks() {
 		ids, err := s.ListExtents(ctx, diskID)
-		if err != nil {
+		if err != nil && device.Err() == nil {
+			unlistedDiskCount++
 			s.config.Logger.Debug("cannot list extents", "disk", diskID, "error", err)
 		}
 		for _, id := range ids {
 			replicas = append(replicas, extent.Replica{Extent: id, Disk: diskID})
 		}
 	}
-	return replicas
+	return replicas, unlistedDiskCount
 }
 
 // InspectReplica returns the length of a local replica between two appends, and the length of the prefix that a

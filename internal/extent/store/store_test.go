@@ -111,10 +111,12 @@ func TestOnlyUnlistedReplicasAreDeleted(t *testing.T) {
 		}))
 		cluster.Table.IsUnavailable.Store(true)
 		require.Error(t, gateway.Client.DeleteReplica(t.Context(), fifth, id, 4096))
-		require.Equal(t, []extent.Replica{{Extent: id, Disk: fifth}}, gateway.Store.ListReplicas(t.Context()))
+		replicas, _ := gateway.Store.ListReplicas(t.Context())
+		require.Equal(t, []extent.Replica{{Extent: id, Disk: fifth}}, replicas)
 
 		cluster.Table.IsUnavailable.Store(false)
 		require.NoError(t, gateway.Client.DeleteReplica(t.Context(), fifth, id, 4096))
-		require.Empty(t, gateway.Store.ListReplicas(t.Context()))
+		replicas, _ = gateway.Store.ListReplicas(t.Context())
+		require.Empty(t, replicas)
 	})
 }

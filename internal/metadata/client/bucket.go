@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +18,8 @@ import (
 
 const (
 	maxCachedBuckets = 4096
-	// A request that finds its bucket being deleted polls this often and this many times. Then it
-	// cancels the attempt, whose gateway may have died.
+	// A request that finds its bucket being deleted polls this often. If it reads the same row this many
+	// times, it cancels the attempt, whose gateway may have died.
 	deletionPollInterval = 20 * time.Millisecond
 	deletionPollCount    = 25
 	// A reopened bucket gets at least the epoch times this as its generation, which passes the floor of
@@ -173,6 +172,7 @@ func (c *Client) advanceGeneration(ctx context.Context, bucket *metadata.Bucket,
 
 // refreshBucket reads the bucket from the root shard, once no attempt to delete it is in progress.
 func (c *Client) refreshBucket(ctx context.Context, name string) (*metadata.Bucket, error) {
+	var lastVersion uint64
 	for pollCount := 0; ; pollCount++ {
 		bucket, version, err := c.readBucketRow(ctx, name)
 		if err != nil {
@@ -181,6 +181,9 @@ func (c *Client) refreshBucket(ctx context.Context, name string) (*metadata.Buck
 		if !isBeingDeleted(bucket) {
 			c.buckets.set(name, bucket)
 			return bucket, nil
+		}
+		if version != lastVersion {
+			lastVersion, pollCount = version, 0
 		}
 		if pollCount < deletionPollCount {
 			clock.Sleep(ctx, deletionPollInterval)
@@ -234,77 +237,5 @@ func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, co
 			return 0, metadata.ErrBucketReplaced
 		}
 		bucket, command.BucketGeneration = current, current.Generation
-	}
-}
-
-// DeleteBucket deletes a bucket that has no objects, whatever uploads it has.
-//
-// An attempt makes the generation odd, closes every shard of the bucket for it, and checks that each
-// is empty. Only a higher generation passes a closed shard, and none exists while the root row is
-// unchanged. So the compare-and-set that deletes the row loses no acknowledged object (I13).
-func (c *Client) DeleteBucket(ctx context.Context, name string) error {
-	for {
-		if err := c.tryDeleteBucket(ctx, name); !errors.Is(err, metadata.ErrConflict) && !errors.Is(err, metadata.ErrBucketClosed) {
-			return err
-		}
-	}
-}
-
-func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
-	bucket, version, err := c.readBucketRow(ctx, name)
-	if err != nil {
-		return err
-	}
-	if !isBeingDeleted(bucket) {
-		// Looking first keeps a mistaken request from interrupting the traffic of a bucket in use.
-		page, err := c.listBucket(ctx, bucket, metadata.Query_QUERY_OBJECT_PAGE, metadata.ListQuery{})
-		if errors.Is(err, metadata.ErrBucketClosed) {
-			_, err = c.reopenBucket(ctx, bucket)
-			return cmp.Or(err, metadata.ErrConflict)
-		}
-		if err != nil {
-			return err
-		}
-		if page.IsTruncated {
-			return metadata.ErrBucketNotEmpty
-		}
-		if version, err = c.advanceGeneration(ctx, bucket, version); err != nil {
-			return err
-		}
-	}
-	timeFloor, err := c.drainBucket(ctx, bucket)
-	switch {
-	case errors.Is(err, metadata.ErrBucketNotEmpty):
-		// If this fails, the next request that a closed shard refuses cancels the attempt.
-		_, _ = c.advanceGeneration(ctx, bucket, version)
-		return err
-	case err != nil:
-		return err
-	}
-	c.buckets.set(name, nil)
-	command := newRowDeletion(keys.EncodeBucket(name), version)
-	command.TimeFloor = max(timeFloor, bucket.TimeFloor)
-	return c.commit(ctx, command)
-}
-
-// drainBucket returns an upper bound on the times of the versions that bucket had.
-func (c *Client) drainBucket(ctx context.Context, bucket *metadata.Bucket) (timeFloor int64, err error) {
-	span := keys.GetBucketContentSpan(bucket.Id)
-	request := &metadata.ReadRequest{Query: metadata.Query_QUERY_BUCKET_IS_DRAINED, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation}
-	for {
-		err := c.readPages(ctx, request, func(response *metadata.ReadResponse) error {
-			timeFloor = max(timeFloor, response.TimeFloor)
-			return nil
-		})
-		if !errors.Is(err, metadata.ErrConflict) {
-			return timeFloor, err
-		}
-		err = c.commit(ctx, &metadata.Command{
-			Operation: metadata.Operation_OPERATION_CLOSE_BUCKET, Key: request.Key, BucketGeneration: bucket.Generation,
-			MayPruneMarkers: c.view.Snapshot().HasProtocolVersion(markerPruningVersion),
-		})
-		if err != nil {
-			return 0, err
-		}
 	}
 }

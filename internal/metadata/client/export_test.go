@@ -18,6 +18,16 @@ func (c *Client) CreateBucketWithID(ctx context.Context, name string, id uint64)
 
 // StartBucketDeletion does all of DeleteBucket but its last step, as a gateway that dies would.
 func (c *Client) StartBucketDeletion(ctx context.Context, name string) error {
+	attempt, err := c.startDeletion(ctx, name)
+	if err != nil {
+		return err
+	}
+	_, err = attempt.drainShards(ctx)
+	return err
+}
+
+// CloseFirstShard starts a deletion whose first listing missed an object, and closes only the bucket's first shard.
+func (c *Client) CloseFirstShard(ctx context.Context, name string) error {
 	bucket, version, err := c.readBucketRow(ctx, name)
 	if err == nil {
 		_, err = c.advanceGeneration(ctx, bucket, version)
@@ -25,8 +35,7 @@ func (c *Client) StartBucketDeletion(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	_, err = c.drainBucket(ctx, bucket)
-	return err
+	return c.commit(ctx, newCommand(bucket, metadata.Operation_OPERATION_CLOSE_BUCKET, ""))
 }
 
 // FillBucketMarkers closes so many absent buckets that the shard of firstID prunes its markers.
@@ -39,7 +48,8 @@ func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
 	if err := getFirstError(c.commitAll(ctx, commands)); err != nil {
 		return err
 	}
-	_, err := c.drainBucket(ctx, &metadata.Bucket{Id: firstID + state.MaxBucketMarkers, Generation: 1})
+	span := keys.GetBucketContentSpan(firstID + state.MaxBucketMarkers)
+	_, err := c.drainSpan(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_BUCKET_IS_DRAINED, Key: span.Start, EndKey: span.End, BucketGeneration: 1})
 	return err
 }
 

@@ -95,7 +95,8 @@ func (c *Client) DeleteObject(ctx context.Context, bucketName, key string, condi
 	return c.commitByName(ctx, bucketName, key, c.newDeleteCommand(conditions))
 }
 
-// DeleteObjects returns the result of DeleteObject for each deletion, or one error for the bucket.
+// DeleteObjects returns the result of DeleteObject for each deletion, or one error for the bucket. That error is
+// ErrNoSuchBucket only if no deletion can have had an effect.
 func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions []Deletion) ([]error, error) {
 	results := slices.Repeat([]error{metadata.ErrBucketClosed}, len(deletions))
 	err := c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
@@ -115,8 +116,26 @@ func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions
 		}
 		return err
 	})
-	if err != nil {
+	if err == nil {
+		return results, nil
+	}
+	if !slices.Contains(results, nil) {
+		if index := slices.IndexFunc(results, func(result error) bool { return errors.Is(result, metadata.ErrOutcomeUnknown) }); index >= 0 {
+			return nil, results[index]
+		}
 		return nil, err
+	}
+	for index, deletion := range deletions {
+		switch {
+		case !errors.Is(results[index], metadata.ErrBucketClosed):
+		case !errors.Is(err, metadata.ErrNoSuchBucket):
+			results[index] = err
+		case deletion.Conditions.IsEmpty():
+			// The bucket was deleted during this call, so the key was absent.
+			results[index] = nil
+		default:
+			results[index] = deletion.Conditions.Check(nil)
+		}
 	}
 	return results, nil
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// maxParallelShards bounds the concurrent requests of one liveness check.
+// maxParallelShards bounds the concurrent requests of one liveness check or bucket deletion.
 const maxParallelShards = 16
 
 // maxAbortsPerEntry bounds the work of one journal entry: the expiry of an upload reads up to 10,000 rows.

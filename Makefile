@@ -5,7 +5,7 @@ INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 RELEASE_COMMIT ?= b42705b
 
-.PHONY: bench release build test test-upgrade lint generate
+.PHONY: bench release build test test-alerts test-upgrade lint generate
 
 build:
 	go build -o bin/tyto ./cmd/tyto
@@ -28,6 +28,9 @@ release:
 
 test:
 	go test ./...
+
+test-alerts: bin/promtool
+	bin/promtool test rules test/alerts/alerts_test.yaml
 
 # A rolling upgrade from RELEASE_COMMIT to the working tree, under checked load, and downgrades during and after one.
 test-upgrade: bin/tyto-$(RELEASE_COMMIT)
@@ -61,3 +64,8 @@ bin/protoc-gen-go:
 
 bin/protoc-gen-go-vtproto:
 	$(INSTALL_TOOL) github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
+
+# Debian has promtool only in the package prometheus, whose installation would start a server.
+bin/promtool:
+	set -e; mkdir -p bin; directory=$$(mktemp -d); trap 'rm -rf $$directory' EXIT; cd $$directory; \
+		apt-get update; apt-get download prometheus; dpkg --extract prometheus_*.deb .; mv usr/bin/promtool $(CURDIR)/$@

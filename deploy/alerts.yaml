@@ -1,5 +1,5 @@
 # Prometheus rules for one cluster, scraped from each node's admin port as job "tyto".
-# docs/operations.md has the procedure for each alert.
+# docs/alerts.md has the procedure for each alert.
 groups:
   - name: tyto
     rules:
@@ -8,6 +8,16 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.instance }} does not answer."}
+      - alert: TytoNodePartitioned
+        expr: rate(tyto_node_heartbeats_total[2m]) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Node {{ $labels.instance }} runs, but does not reach the controller."}
+      - alert: TytoDataLost
+        # The range bridges a change of the leader that reports the extent.
+        expr: max(max_over_time(tyto_repair_unrecoverable_extents[2m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Some bytes are missing or damaged in every copy."}
       - alert: TytoShardWithoutLeader
         expr: sum(tyto_node_led_shards) < min(tyto_node_known_shards)
         for: 30s
@@ -17,7 +27,7 @@ groups:
         expr: min(tyto_node_min_live_voters) <= 6
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "A shard has {{ $value }} live voters, and stops with 4."}
+        annotations: {summary: "A shard has {{ $value }} live voters of nine. It needs five, and can need more after a restart."}
       - alert: TytoReplicaDiverged
         expr: tyto_journal_diverged_replicas > 0
         labels: {severity: critical}
@@ -50,7 +60,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has data that may not have been verified for {{ $value | humanizeDuration }}."}
       - alert: TytoServerErrors
-        expr: sum(rate(tyto_s3_requests_total{status=~"5.."}[5m])) / sum(rate(tyto_s3_requests_total[5m])) > 0.01
+        # 501 is the correct answer to a request for an unsupported feature.
+        expr: sum(rate(tyto_s3_requests_total{status=~"5..", status!="501"}[5m])) / sum(rate(tyto_s3_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $value | humanizePercentage }} of requests fail with a 5xx status."}

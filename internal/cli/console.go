@@ -9,7 +9,7 @@ import (
 )
 
 func newConsoleCommand() *cobra.Command {
-	var connection adminConnection
+	connection := adminConnection{isControllerOptional: true}
 	command := &cobra.Command{
 		Use:   "console",
 		Short: "Print the address and the password of the web console",

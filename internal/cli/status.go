@@ -94,6 +94,8 @@ func describeNodeState(node admin.NodeStatus) string {
 		return "down"
 	case node.Draining:
 		return "draining"
+	case len(node.Disks) > 0 && !node.HasJournal:
+		return "up, no journal"
 	default:
 		return "up"
 	}
@@ -104,7 +106,7 @@ func describeDisks(node admin.NodeStatus) string {
 	for _, disk := range node.Disks {
 		switch {
 		case disk.State != "active":
-			descriptions = append(descriptions, disk.State)
+			descriptions = append(descriptions, fmt.Sprintf("%s (%q)", disk.State, disk.Path))
 		case node.Up:
 			descriptions = append(descriptions, humanize.IBytes(disk.AvailableBytes)+" free")
 		default:

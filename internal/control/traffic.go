@@ -24,6 +24,9 @@ func ServeTraffic(transport *rpc.Transport, gatherer prometheus.Gatherer) {
 	})
 }
 
+// isServerError excludes 501, which is the correct answer to a request for an unsupported feature.
+func isServerError(status string) bool { return strings.HasPrefix(status, "5") && status != "501" }
+
 func summarizeTraffic(gatherer prometheus.Gatherer) (*Traffic, error) {
 	families, err := gatherer.Gather()
 	traffic := &Traffic{}
@@ -42,7 +45,7 @@ func summarizeTraffic(gatherer prometheus.Gatherer) (*Traffic, error) {
 			}
 			for _, label := range metric.Label {
 				switch {
-				case family.GetName() == "tyto_s3_requests_total" && label.GetName() == "status" && strings.HasPrefix(label.GetValue(), "5"):
+				case family.GetName() == "tyto_s3_requests_total" && label.GetName() == "status" && isServerError(label.GetValue()):
 					traffic.ServerErrors += metric.Counter.GetValue()
 				case family.GetName() == "tyto_s3_request_duration_seconds" && label.GetName() == "operation":
 					histogram := &LatencyHistogram{Operation: label.GetValue()}

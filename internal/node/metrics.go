@@ -17,6 +17,7 @@ var (
 	knownShardsMetric   = prometheus.NewDesc("tyto_node_known_shards", "Shards in this node's cluster map.", nil, nil)
 	ledShardsMetric     = prometheus.NewDesc("tyto_node_led_shards", "Shards that this node leads.", nil, nil)
 	liveVotersMetric    = prometheus.NewDesc("tyto_node_min_live_voters", "Fewest live voters of a shard that this node leads.", nil, nil)
+	heartbeatsMetric    = prometheus.NewDesc("tyto_node_heartbeats_total", "Heartbeats that the controller has accepted.", nil, nil)
 
 	crossZoneBytesMetric = prometheus.NewDesc("tyto_node_cross_zone_bytes_total",
 		"Bytes sent and received on the connections that this node opened to other zones.", nil, nil)
@@ -53,6 +54,7 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
 	sendGauge(ledShardsMetric, float64(len(reports)))
 	sendGauge(liveVotersMetric, float64(liveVoters))
+	metrics <- prometheus.MustNewConstMetric(heartbeatsMetric, prometheus.CounterValue, float64(c.agent.GetHeartbeatCount()))
 }
 
 // costCollector exports the bytes that a node sends across zones and to its devices.

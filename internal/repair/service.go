@@ -124,6 +124,7 @@ func NewService(config Config) *Service {
 	}
 	s.coordinator = newCoordinator(s)
 	s.registerGauge("under_replicated_bytes", "Bytes with too few copies", (*Summary).GetUnderReplicatedBytes)
+	s.registerGauge("unrecoverable_extents", "Extents with a block that is missing or damaged in every copy", (*Summary).GetUnrecoverableCount)
 	s.registerGauge("rebalance_pending_bytes", "Bytes that are to move to emptier disks", (*Summary).GetRebalanceBytes)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tyto_repair_unverified_age_seconds", Help: "Upper bound of the time since any local replica was written or verified.",

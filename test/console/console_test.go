@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"os/exec"
 	"regexp"
+	"strconv"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -66,8 +68,30 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 		require.NoError(t, os.WriteFile(*screenshotPath, picture, 0o644))
 	}
 
+	cluster.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: "0"}, "a2")
+	waitForText(t, browser, "#zones", "failed: "+regexp.QuoteMeta(cluster.GetNodes("a2")[0].Disks[0]))
+
 	load.Stop()
+	cluster.Apply(cluster.Restart, "c2")
+	for _, node := range cluster.GetNodes(devcluster.AllNodes) {
+		for index := range node.Disks {
+			if node.Name != "a2" || index != 0 {
+				cluster.InjectFault(admin.Fault{Action: admin.FaultCorruptDisk, Disk: strconv.Itoa(index)}, node.Name)
+			}
+		}
+	}
+	output, err := exec.CommandContext(t.Context(), clustertest.Binary, "scrub", "--dir", cluster.Directory).CombinedOutput()
+	require.Error(t, err, string(output))
+	waitForText(t, browser, "#health", "^Data lost$")
+
 	cluster.Apply(cluster.Kill, "b")
 	cluster.Apply(cluster.Kill, "c")
 	waitForText(t, browser, "#health", "^Status unavailable$")
+	waitForText(t, browser, "#zones", "^$")
+	waitForText(t, browser, "#redundancy", "^$")
+	output, err = exec.CommandContext(t.Context(), clustertest.Binary, "console", "--dir", cluster.Directory).CombinedOutput()
+	require.NoError(t, err, string(output))
+
+	cluster.Apply(cluster.Kill, "a1")
+	waitForText(t, browser, "#requests", "^–$")
 }

@@ -51,10 +51,10 @@ function createSparkline(values) {
   const namespace = "http://www.w3.org/2000/svg";
   const chart = document.createElementNS(namespace, "svg");
   const line = chart.appendChild(document.createElementNS(namespace, "polyline"));
-  const maximum = Math.max(...values) || 1;
+  const maximum = Math.max(0, ...values.filter(Number.isFinite)) || 1;
   chart.setAttribute("viewBox", `0 0 ${Math.max(values.length - 1, 1)} 1`);
   chart.setAttribute("preserveAspectRatio", "none");
-  line.setAttribute("points", values.map((value, index) => `${index},${1 - value / maximum}`).join(" "));
+  line.setAttribute("points", values.flatMap((value, index) => (Number.isFinite(value) ? `${index},${1 - value / maximum}` : [])).join(" "));
   return chart;
 }
 
@@ -63,16 +63,22 @@ function renderTraffic(history) {
   fillElement("traffic", TILES.map(([name, title, formatValue]) => {
     const latest = history.at(-1)?.[name];
     const value = createElement("div", { className: "value", id: name }, Number.isFinite(latest) ? formatValue(latest) : "–");
-    return createPanel(title, value, createSparkline(history.map((rates) => rates[name] || 0)));
+    return createPanel(title, value, createSparkline(history.map((rates) => rates[name])));
   }));
 }
 
 function createDiskSummary(node, disk) {
   if (disk.state !== "active" || !node.up) {
-    return createElement("div", { className: disk.state === "active" ? "muted" : "bad", title: disk.path }, disk.state === "active" ? "unreachable" : disk.state);
+    return createElement("div", { className: disk.state === "active" ? "muted" : "bad", title: disk.path }, disk.state === "active" ? "unreachable" : `${disk.state}: ${disk.path}`);
   }
   const usage = createElement("meter", { value: 1 - disk.available_bytes / (disk.total_bytes || 1), low: 0.8, high: 0.9, optimum: 0 });
   return createElement("div", { title: disk.path }, usage, `${formatBytes(disk.available_bytes)} free`);
+}
+
+function createNodeState(node) {
+  if (!node.up) return createText("bad", "down");
+  if (node.draining) return createText("warning", "draining");
+  return node.disks.length > 0 && !node.has_journal ? createText("warning", "up, no journal") : createText("good", "up");
 }
 
 function renderZones(status) {
@@ -82,7 +88,7 @@ function renderZones(status) {
     `Zone ${zone}: ${nodes.filter((node) => node.up).length} of ${nodes.length} nodes up`,
     createElement("table", {}, ...nodes.map((node) => createRow(
       node.name,
-      !node.up ? createText("bad", "down") : node.draining ? createText("warning", "draining") : createText("good", "up"),
+      createNodeState(node),
       createText("muted", node.disks.length > 0 ? `leads ${leaders[node.name]?.length ?? 0}` : "gateway"),
       createElement("div", {}, ...node.disks.map((disk) => createDiskSummary(node, disk))),
     ))),
@@ -112,7 +118,11 @@ function describeRebalancing({ rebalance_pending_bytes: pending, rebalance_bytes
   return ` Moving ${formatBytes(pending)} to emptier disks${rate > 0 ? ` at ${formatByteRate(rate)}` : ""}.`;
 }
 
-function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated }) {
+function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated, shards }) {
+  if (shards.some((shard) => !shard.leader)) {
+    fillElement("redundancy", [createText("muted", "Unknown while a shard has no leader.")]);
+    return;
+  }
   const sizes = redundancy.bytes_by_copy_count ?? [];
   const total = sizes.reduce((sum, size) => sum + size, 0);
   const rows = sizes.flatMap((size, copyCount) => (size === 0 ? [] : createRow(
@@ -124,6 +134,13 @@ function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated 
     createElement("table", {}, ...rows.reverse()),
     createElement("p", { className: "muted" }, `${formatBytes(underReplicated)} of ${formatBytes(total)} in closed extents under-replicated. ${describeRepair(redundancy)}${describeRebalancing(redundancy)}`),
   ]);
+}
+
+/** Returns the class name and the label of the badge. */
+function classifyHealth(status) {
+  if (status.redundancy.unrecoverable_extents > 0 || status.nodes.some((node) => node.diverged_shards)) return ["bad", "Data lost"];
+  if (status.shards.some((shard) => !shard.leader)) return ["bad", "Partly unavailable"];
+  return status.healthy ? ["good", "Healthy"] : ["warning", "Degraded"];
 }
 
 function renderHealth(className, label, problems) {
@@ -144,14 +161,13 @@ async function pollStatus() {
   try {
     const status = await fetchJSON("v1/status");
     document.getElementById("cluster").textContent = `cluster ${status.cluster_id}`;
-    renderHealth(status.healthy ? "good" : "warning", status.healthy ? "Healthy" : "Degraded", status.problems);
+    renderHealth(...classifyHealth(status), status.problems);
     renderRedundancy(status);
     renderZones(status);
     renderShards(status);
-    document.body.className = "";
   } catch (error) {
     renderHealth("bad", "Status unavailable", [error.message]);
-    document.body.className = "outdated";
+    for (const id of ["redundancy", "zones", "shards"]) fillElement(id, []);
   }
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }

@@ -1,7 +1,7 @@
 // Turns two readings of the nodes' cumulative counters into cluster-wide rates.
 
 /** @typedef {{time: number, nodes: Record<string, any>}} Reading */
-/** @typedef {Record<string, number>} Rates A value is NaN if the interval had no such request. */
+/** @typedef {Record<string, number>} Rates A value is NaN if the interval had no such request, or no node answered. */
 
 /** Returns the 99th percentile of one operation's latency in seconds, interpolated within its bucket. */
 function computeTailLatency(pairs, operation) {
@@ -31,7 +31,7 @@ export function computeRates(previous, current) {
   const pairs = Object.entries(current.nodes)
     .map(([name, after]) => [previous.nodes[name], after])
     .filter(([before, after]) => before && (after.requests ?? 0) >= (before.requests ?? 0));
-  const seconds = (current.time - previous.time) / 1000;
+  const seconds = pairs.length > 0 ? (current.time - previous.time) / 1000 : NaN;
   const getRate = (name) => pairs.reduce((sum, [before, after]) => sum + (after[name] ?? 0) - (before[name] ?? 0), 0) / seconds;
   return {
     requests: getRate("requests"),

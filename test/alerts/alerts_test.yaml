@@ -1,0 +1,53 @@
+# Run with `make test-alerts`.
+rule_files: [../../deploy/alerts.yaml]
+tests:
+  - name: only a node whose heartbeats stop is partitioned
+    interval: 1m
+    input_series:
+      - {series: 'tyto_node_heartbeats_total{instance="a1"}', values: 0+120x10}
+      - {series: 'tyto_node_heartbeats_total{instance="b1"}', values: 500x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="TytoNodePartitioned", instance="b1"}', value: 1}]
+  - name: lost data is critical, also while another leader takes over
+    interval: 1m
+    input_series:
+      - {series: tyto_repair_unrecoverable_extents, values: 0 1 1 0}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TytoDataLost", severity="critical"}', value: 1}]
+  - name: 501 is no server error, and 503 is one
+    interval: 1m
+    input_series:
+      - {series: 'tyto_s3_requests_total{status="200"}', values: 0+100x30}
+      - {series: 'tyto_s3_requests_total{status="501"}', values: 0+100x30}
+      - {series: 'tyto_s3_requests_total{status="503"}', values: 0x15 100+100x14}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 15m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="TytoServerErrors"}', value: 1}]
+  - name: every other alert fires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tyto"}', values: 0x70}
+      - {series: tyto_node_led_shards, values: 3x70}
+      - {series: tyto_node_known_shards, values: 4x70}
+      - {series: tyto_node_min_live_voters, values: 6x70}
+      - {series: tyto_journal_diverged_replicas, values: 1x70}
+      - {series: tyto_node_disk_failed, values: 1x70}
+      - {series: tyto_node_disk_available_bytes, values: 14x70}
+      - {series: tyto_node_disk_total_bytes, values: 100x70}
+      - {series: tyto_repair_under_replicated_bytes, values: 1x70}
+      - {series: tyto_repair_damaged_replicas_total, values: 0+1x70}
+      - {series: tyto_node_disk_read_errors_total, values: 0+1x70}
+      - {series: tyto_repair_unverified_age_seconds, values: 9000x70}
+      - {series: tyto_repair_scrub_period_seconds, values: 1000x70}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 65m
+        exp_samples: [{labels: "{}", value: 10}]

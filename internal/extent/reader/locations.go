@@ -71,6 +71,34 @@ func (l *locationCache) takeStale() map[extent.ID]bool {
 	return maps.Clone(l.stale)
 }
 
+// locateSegment returns the disks to read segment from, and whether they come from the extent's row. If a disk has
+// failed or was removed, the row is looked up: in the background, or at once if no second disk is left for a hedged read.
+func (r *Reader) locateSegment(ctx context.Context, segment *extent.Segment) (disks []topology.DiskID, isFromRow bool) {
+	id, snapshot := extent.ID(segment.ExtentId), r.config.View.Snapshot()
+	if disks, isFromRow = r.locations.findDisks(id); !isFromRow {
+		disks = segment.Disks
+	}
+	workingCount := 0
+	for _, diskID := range disks {
+		if disk, _ := snapshot.FindDisk(diskID); disk != nil && disk.State != topology.DiskState_DISK_STATE_FAILED {
+			workingCount++
+		}
+	}
+	if workingCount == len(disks) {
+		return disks, isFromRow
+	}
+	if workingCount <= 1 {
+		ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
+		defer cancel()
+		if row, err := r.config.Table.GetExtent(ctx, id); err == nil {
+			r.locations.setDisks(id, row.Disks)
+			return row.Disks, true
+		}
+	}
+	r.locations.markStale(id)
+	return disks, isFromRow
+}
+
 // RefreshLocations looks up the extents of which reads have missed a replica, until ctx ends. Reads
 // succeed without it, but each would keep asking the disk that the replica has left.
 func (r *Reader) RefreshLocations(ctx context.Context) {

@@ -133,7 +133,7 @@ func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) (fetchResul
 	return fetchResult{blocks: shared}, err
 }
 
-// fetchBlocks returns verified blocks. It asks the extent table only if the known disks fail.
+// fetchBlocks returns verified blocks. It depends on the extent table only if the known disks fail.
 func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResult, error) {
 	r.fetches.Inc()
 	r.fetchedBytes.Add(float64(blocks.getStoredSize()))
@@ -141,10 +141,7 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 		return fetchResult{blocks: [][]byte{block}}, nil
 	}
 	id := extent.ID(blocks.segment.ExtentId)
-	disks, found := r.locations.findDisks(id)
-	if !found {
-		disks = blocks.segment.Disks
-	}
+	disks, found := r.locateSegment(ctx, blocks.segment)
 	preferred := disks
 	if blocks.isNew && !found {
 		preferred = disks[:min(len(disks), extent.Replicated.WriteCopyCount)]

@@ -3,7 +3,9 @@ package repair
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
@@ -27,18 +29,21 @@ type referenceResult struct {
 	referenceEnd uint64
 }
 
-// referenceScan is the progress of one pass over all records. Its slices, except resumeKey, are parallel.
+// referenceScan is the progress of one pass over all records. Its slices, except ResumeKey, are parallel.
 type referenceScan struct {
-	replicas      []extent.Replica
-	ids           []extent.ID
-	referenceEnds []uint64
-	resumeKey     []byte
+	Replicas      []extent.Replica `json:"replicas"`
+	ReferenceEnds []uint64         `json:"reference_ends"`
+	ResumeKey     []byte           `json:"resume_key"`
+
+	savedAt time.Time
 }
 
 // referenceScanner finds the references into extents whose frames do not identify their owners, by fencing every
 // shard and reading all records (I12). One pass serves all replicas that were queued at its start.
 type referenceScanner struct {
 	config Config
+	// progressName is the name of the file that keeps scan across a restart.
+	progressName string
 	// scanSlot guards scan, which is nil between two passes.
 	scanSlot chan struct{}
 	scan     *referenceScan
@@ -48,7 +53,7 @@ type referenceScanner struct {
 }
 
 func newReferenceScanner(config Config) *referenceScanner {
-	return &referenceScanner{config: config, scanSlot: make(chan struct{}, 1), results: make(map[extent.Replica]referenceResult)}
+	return &referenceScanner{config: config, progressName: fileScanProgressName, scanSlot: make(chan struct{}, 1), results: make(map[extent.Replica]referenceResult)}
 }
 
 func (r *referenceScanner) run(ctx context.Context) {
@@ -101,7 +106,7 @@ func (r *referenceScanner) scanQueuedReplicas(ctx context.Context) {
 	for r.scan != nil || r.startScan() {
 		startTime := r.config.Clock.Now()
 		if err := r.scanPage(ctx); err != nil {
-			r.config.Logger.Warn("the scan of all records is interrupted", "replica_count", len(r.scan.replicas), "error", err)
+			r.config.Logger.Warn("the scan of all records is interrupted", "replica_count", len(r.scan.Replicas), "error", err)
 			return
 		}
 		// With one request at a time, this limits a scan to half of one core in the cluster, and slows it at a busy leader.
@@ -111,42 +116,62 @@ func (r *referenceScanner) scanQueuedReplicas(ctx context.Context) {
 	}
 }
 
-// startScan returns false if no replica is queued.
+// startScan returns false if no replica is queued. It resumes a saved scan that has a queued replica.
 func (r *referenceScanner) startScan() bool {
+	queued := r.listQueuedReplicas()
+	if len(queued) == 0 {
+		return false
+	}
+	if r.scan = r.loadScan(); !slices.ContainsFunc(r.scan.Replicas, func(replica extent.Replica) bool { return slices.Contains(queued, replica) }) {
+		queued = queued[:min(len(queued), maxScannedReplicas)]
+		r.scan = &referenceScan{Replicas: queued, ReferenceEnds: make([]uint64, len(queued))}
+	}
+	r.scan.savedAt = time.Now()
+	return true
+}
+
+func (r *referenceScanner) listQueuedReplicas() (queued []extent.Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	scan := &referenceScan{}
 	for replica, result := range r.results {
-		if result.state == scanQueued && len(scan.replicas) < maxScannedReplicas {
-			scan.replicas, scan.ids = append(scan.replicas, replica), append(scan.ids, replica.Extent)
+		if result.state == scanQueued {
+			queued = append(queued, replica)
 		}
 	}
-	if len(scan.replicas) > 0 {
-		scan.referenceEnds, r.scan = make([]uint64, len(scan.replicas)), scan
-	}
-	return r.scan != nil
+	return queued
 }
 
 // scanPage publishes the results after the last page.
 func (r *referenceScanner) scanPage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	referenceEnds, resumeKey, err := r.config.Table.FenceAndFindReferences(ctx, r.scan.ids, r.scan.resumeKey)
+	var ids []extent.ID
+	for _, replica := range r.scan.Replicas {
+		ids = append(ids, replica.Extent)
+	}
+	referenceEnds, resumeKey, err := r.config.Table.FenceAndFindReferences(ctx, ids, r.scan.ResumeKey)
 	if err != nil && !failpoint.IsEnabled("accept-partial-reference-scan") {
 		return err
 	}
 	for index, end := range referenceEnds {
-		r.scan.referenceEnds[index] = max(r.scan.referenceEnds[index], end)
+		r.scan.ReferenceEnds[index] = max(r.scan.ReferenceEnds[index], end)
 	}
-	if r.scan.resumeKey = resumeKey; len(resumeKey) > 0 {
+	if r.scan.ResumeKey = resumeKey; len(resumeKey) > 0 {
+		if time.Since(r.scan.savedAt) >= scanSaveInterval {
+			r.scan.savedAt = time.Now()
+			r.saveScan(r.scan)
+		}
 		return nil
+	}
+	if len(r.loadScan().Replicas) > 0 {
+		r.saveScan(&referenceScan{})
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, replica := range r.scan.replicas {
-		r.results[replica] = referenceResult{scanFinished, r.scan.referenceEnds[index]}
+	for index, replica := range r.scan.Replicas {
+		r.results[replica] = referenceResult{scanFinished, r.scan.ReferenceEnds[index]}
 	}
-	r.config.Logger.Info("finished a scan of all records", "replica_count", len(r.scan.replicas))
+	r.config.Logger.Info("finished a scan of all records", "replica_count", len(r.scan.Replicas))
 	r.scan = nil
 	return nil
 }

@@ -103,3 +103,29 @@ func TestReferenceScanKeepsAReplicaWithATransientReadError(t *testing.T) {
 		f.waitUntilRepaired(5*time.Second, id, content)
 	})
 }
+
+// slowScanTable takes scanSaveInterval for each page.
+type slowScanTable struct{ Table }
+
+func (t slowScanTable) FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) ([]uint64, []byte, error) {
+	time.Sleep(scanSaveInterval)
+	return t.Table.FenceAndFindReferences(ctx, ids, startKey)
+}
+
+func TestReferenceScanResumesAfterARestart(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
+		config, replica := f.services[f.GetOwner(disks[0])].config, extent.Replica{Extent: id, Disk: disks[0]}
+		table := &interruptedScanTable{Table: slowScanTable{config.Table}}
+		config.Table = table
+		for _, expected := range []referenceScanState{scanQueued, scanFinished, scanFinished} {
+			scanner := newReferenceScanner(config)
+			scanner.enqueueReplica(replica)
+			scanner.scanQueuedReplicas(t.Context())
+			referenceEnd, state := scanner.takeResult(replica)
+			require.Equal(t, expected, state)
+			require.Equal(t, expected == scanFinished, referenceEnd > 8192, "the first page has the reference")
+		}
+		require.Equal(t, []string{"", "second", "second", "", "second"}, table.startKeys, "a finished scan is not resumed")
+	})
+}

@@ -26,14 +26,20 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 	switch {
 	case row.NeedsReferenceScan, row.LacksReferencedBytes():
 		return true
-	case row.ReferenceEnd != nil, writer != writerDead:
+	case row.ReferenceEnd != nil:
 		return false
 	case row.HasFinalLength():
-		return len(filterDisks(row.UnexaminedDisks, p.mayReturn)) < len(row.UnexaminedDisks)
+		// The scan fails the uncommitted writes of a live writer, which only a decommission justifies.
+		return slices.ContainsFunc(row.UnexaminedDisks, func(disk topology.DiskID) bool {
+			_, node := p.snapshot.FindDisk(disk)
+			return !p.mayReturn(disk) && (writer == writerDead || writer == writerAlive && node.GetDraining())
+		})
+	case writer == writerAlive, p.planSeal(row).kind != stepNone:
+		return false
 	default:
 		// A decommission does not wait for the other down nodes, which may be next.
-		return p.planSeal(row).kind == stepNone &&
-			(hasDrainingCopy(p.snapshot, row) || !slices.ContainsFunc(subtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn))
+		return hasDrainingCopy(p.snapshot, row) ||
+			writer == writerDead && !slices.ContainsFunc(subtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn)
 	}
 }
 
@@ -53,6 +59,7 @@ func (p *planner) listNeededDisks(row *extent.Row) []topology.DiskID {
 // scanned again after each passInterval, because its records may have been deleted.
 func (c *coordinator) scanReferencesContinuously(ctx context.Context) {
 	references := newReferenceScanner(c.config)
+	references.progressName = rowScanProgressName
 	var nextRescan time.Time
 	for clock.Sleep(ctx, scanInterval) {
 		c.mutex.Lock()

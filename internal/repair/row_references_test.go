@@ -142,3 +142,18 @@ func TestListedTailWithAnUnknownOwnerLengthensTheExtentOnlyIfItIsReferenced(t *t
 		})
 	}
 }
+
+func TestDownNodeIsDrainedOfAnExtentThatItsLiveWriterHasAbandoned(t *testing.T) {
+	for _, downCount := range []int{1, 3} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			row := f.GetRow(f.writeClosed(5000).GetExtent())
+			f.replaceRow(extent.ID(row.Id), nil)
+			row.Id, row.State, row.Stopped, row.Length = uint64(extent.NewID(1)), extent.State_STATE_OPEN, false, 0
+			require.NoError(t, f.Table.CreateExtent(t.Context(), row))
+			down := f.getOwners(row.WriteDisks[:downCount])
+			f.kill(down...)
+			f.drainNodes(down[0])
+			f.WaitUntil(closeTimeout+10*time.Second, func() bool { return len(f.getSummary().DrainingReplicaCounts) == 0 })
+		})
+	}
+}

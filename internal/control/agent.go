@@ -52,6 +52,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var livenessVersion uint64
+	// lastContact is when the node sent its last accepted heartbeat, or 0.
+	var lastContact clock.Instant
 	isInContact := true
 	for previousMap := a.config.View.Snapshot().Map; ; {
 		request := a.describeNode()
@@ -78,6 +80,13 @@ func (a *Agent) Run(ctx context.Context) error {
 		}
 		interval := heartbeatInterval
 		if err == nil {
+			if uptime := time.Duration(response.UptimeNanoseconds); lastContact != 0 && uptime != 0 &&
+				uptime < clock.AddDriftMargin(a.config.Clock.Now().Sub(lastContact)) {
+				// The controller has started since, possibly on restored disks that never had a cached bucket or term.
+				a.config.Metadata.ForgetBuckets()
+				a.config.Metadata.ForgetRoutes()
+			}
+			lastContact = requested
 			// A new map is acknowledged early, since an operator's command may be waiting for that.
 			newMap := response.Map
 			if response.MapDelta != nil {

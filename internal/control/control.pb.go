@@ -586,6 +586,8 @@ type HeartbeatResponse struct {
 	Actions         []*ShardAction     `protobuf:"bytes,5,rep,name=actions,proto3" json:"actions,omitempty"`
 	// The receiver has not read the stored map in its term yet, or no longer leads. The response renews no KeyLease.
 	IsMapUnconfirmed bool `protobuf:"varint,7,opt,name=is_map_unconfirmed,json=isMapUnconfirmed,proto3" json:"is_map_unconfirmed,omitempty"`
+	// The time since the receiver started its services, or 0 if its build does not report it.
+	UptimeNanoseconds int64 `protobuf:"varint,8,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -669,6 +671,13 @@ func (x *HeartbeatResponse) GetIsMapUnconfirmed() bool {
 		return x.IsMapUnconfirmed
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetUptimeNanoseconds() int64 {
+	if x != nil {
+		return x.UptimeNanoseconds
+	}
+	return 0
 }
 
 func (x *HeartbeatResponse) GetMapOffer() *MapOffer {
@@ -834,6 +843,8 @@ type JoinRequest struct {
 	Registration *Registration          `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
 	// The sender's join addresses, sorted.
 	Seeds []string `protobuf:"bytes,2,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	// The operator gave no name, and the node has never been in a cluster.
+	IsNameDerived bool `protobuf:"varint,3,opt,name=is_name_derived,json=isNameDerived,proto3" json:"is_name_derived,omitempty"`
 	// The sender understands MapOffer.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -884,6 +895,13 @@ func (x *JoinRequest) GetSeeds() []string {
 	return nil
 }
 
+func (x *JoinRequest) GetIsNameDerived() bool {
+	if x != nil {
+		return x.IsNameDerived
+	}
+	return false
+}
+
 func (x *JoinRequest) GetAcceptsPages() bool {
 	if x != nil {
 		return x.AcceptsPages
@@ -898,6 +916,8 @@ type JoinResponse struct {
 	// A map that lists the sender. Unset if the receiver is not part of a cluster either.
 	Map     *topology.Map `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
 	Refusal string        `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Set instead of a map if the sender's derived name is that of another node.
+	UnusedName string `protobuf:"bytes,4,opt,name=unused_name,json=unusedName,proto3" json:"unused_name,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -955,6 +975,13 @@ func (x *JoinResponse) GetRefusal() string {
 	return ""
 }
 
+func (x *JoinResponse) GetUnusedName() string {
+	if x != nil {
+		return x.UnusedName
+	}
+	return ""
+}
+
 func (x *JoinResponse) GetMapOffer() *MapOffer {
 	if x != nil {
 		return x.MapOffer
@@ -966,8 +993,10 @@ func (x *JoinResponse) GetMapOffer() *MapOffer {
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's join addresses.
-	Seeds         []string `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
-	NodeId        uint32   `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Seeds  []string `protobuf:"bytes,1,rep,name=seeds,proto3" json:"seeds,omitempty"`
+	NodeId uint32   `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The sender is the controller of a cluster, which a receiver with the same seeds should join.
+	IsInvitation  bool `protobuf:"varint,3,opt,name=is_invitation,json=isInvitation,proto3" json:"is_invitation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1043,13 @@ func (x *ProbeRequest) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *ProbeRequest) GetIsInvitation() bool {
+	if x != nil {
+		return x.IsInvitation
+	}
+	return false
 }
 
 type ProbeResponse struct {
@@ -1797,7 +1833,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x98\x03\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xc7\x03\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
@@ -1805,7 +1841,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\bliveness\x18\x03 \x01(\v2\x17.tyto.topology.LivenessR\bliveness\x12)\n" +
 	"\x10liveness_version\x18\x04 \x01(\x04R\x0flivenessVersion\x123\n" +
 	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\x12,\n" +
-	"\x12is_map_unconfirmed\x18\a \x01(\bR\x10isMapUnconfirmed\x123\n" +
+	"\x12is_map_unconfirmed\x18\a \x01(\bR\x10isMapUnconfirmed\x12-\n" +
+	"\x12uptime_nanoseconds\x18\b \x01(\x03R\x11uptimeNanoseconds\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\\\n" +
 	"\bMapOffer\x126\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\x12\x18\n" +
@@ -1814,19 +1851,23 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"q\n" +
 	"\x0fMapPageResponse\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x04page\x126\n" +
-	"\bmanifest\x18\x02 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\"\x88\x01\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\"\xb0\x01\n" +
 	"\vJoinRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x14\n" +
-	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12#\n" +
-	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x97\x01\n" +
+	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12&\n" +
+	"\x0fis_name_derived\x18\x03 \x01(\bR\risNameDerived\x12#\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xb8\x01\n" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\x123\n" +
-	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"=\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vunused_name\x18\x04 \x01(\tR\n" +
+	"unusedName\x123\n" +
+	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"b\n" +
 	"\fProbeRequest\x12\x14\n" +
 	"\x05seeds\x18\x01 \x03(\tR\x05seeds\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\rR\x06nodeId\"u\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12#\n" +
+	"\ris_invitation\x18\x03 \x01(\bR\fisInvitation\"u\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vknown_seeds\x18\x02 \x03(\tR\n" +

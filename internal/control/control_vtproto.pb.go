@@ -196,6 +196,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Outcome = m.Outcome.CloneVT()
 	r.LivenessVersion = m.LivenessVersion
 	r.IsMapUnconfirmed = m.IsMapUnconfirmed
+	r.UptimeNanoseconds = m.UptimeNanoseconds
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -317,6 +318,7 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 	}
 	r := new(JoinRequest)
 	r.Registration = m.Registration.CloneVT()
+	r.IsNameDerived = m.IsNameDerived
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Seeds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -341,6 +343,7 @@ func (m *JoinResponse) CloneVT() *JoinResponse {
 	r := new(JoinResponse)
 	r.Name = m.Name
 	r.Refusal = m.Refusal
+	r.UnusedName = m.UnusedName
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -366,6 +369,7 @@ func (m *ProbeRequest) CloneVT() *ProbeRequest {
 	}
 	r := new(ProbeRequest)
 	r.NodeId = m.NodeId
+	r.IsInvitation = m.IsInvitation
 	if rhs := m.Seeds; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -973,6 +977,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	if this.IsMapUnconfirmed != that.IsMapUnconfirmed {
 		return false
 	}
+	if this.UptimeNanoseconds != that.UptimeNanoseconds {
+		return false
+	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
 		return false
 	}
@@ -1083,6 +1090,9 @@ func (this *JoinRequest) EqualVT(that *JoinRequest) bool {
 			return false
 		}
 	}
+	if this.IsNameDerived != that.IsNameDerived {
+		return false
+	}
 	if this.AcceptsPages != that.AcceptsPages {
 		return false
 	}
@@ -1115,6 +1125,9 @@ func (this *JoinResponse) EqualVT(that *JoinResponse) bool {
 	if this.Refusal != that.Refusal {
 		return false
 	}
+	if this.UnusedName != that.UnusedName {
+		return false
+	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
 		return false
 	}
@@ -1144,6 +1157,9 @@ func (this *ProbeRequest) EqualVT(that *ProbeRequest) bool {
 		}
 	}
 	if this.NodeId != that.NodeId {
+		return false
+	}
+	if this.IsInvitation != that.IsInvitation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2160,6 +2176,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.UptimeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeNanoseconds))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsMapUnconfirmed {
 		i--
 		if m.IsMapUnconfirmed {
@@ -2487,6 +2508,16 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsNameDerived {
+		i--
+		if m.IsNameDerived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Seeds) > 0 {
 		for iNdEx := len(m.Seeds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Seeds[iNdEx])
@@ -2550,6 +2581,13 @@ func (m *JoinResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.UnusedName) > 0 {
+		i -= len(m.UnusedName)
+		copy(dAtA[i:], m.UnusedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnusedName)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
@@ -2619,6 +2657,16 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsInvitation {
+		i--
+		if m.IsInvitation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.NodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
@@ -3622,6 +3670,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.IsMapUnconfirmed {
 		n += 2
 	}
+	if m.UptimeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeNanoseconds))
+	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3714,6 +3765,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsNameDerived {
+		n += 2
+	}
 	if m.AcceptsPages {
 		n += 3
 	}
@@ -3745,6 +3799,10 @@ func (m *JoinResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.UnusedName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3767,6 +3825,9 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	}
 	if m.NodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
+	}
+	if m.IsInvitation {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5734,6 +5795,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMapUnconfirmed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeNanoseconds", wireType)
+			}
+			m.UptimeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -6240,6 +6320,26 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Seeds = append(m.Seeds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNameDerived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNameDerived = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
@@ -6419,6 +6519,38 @@ func (m *JoinResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -6557,6 +6689,26 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInvitation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInvitation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9965,6 +10117,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMapUnconfirmed = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UptimeNanoseconds", wireType)
+			}
+			m.UptimeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UptimeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -10476,6 +10647,26 @@ func (m *JoinRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Seeds = append(m.Seeds, stringValue)
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNameDerived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNameDerived = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
@@ -10663,6 +10854,42 @@ func (m *JoinResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Refusal = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnusedName = stringValue
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -10805,6 +11032,26 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInvitation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInvitation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

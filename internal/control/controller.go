@@ -64,9 +64,9 @@ type Controller struct {
 
 // NewController registers the controller's handlers. Run must be called for them to serve.
 func NewController(config Config) *Controller {
-	controller := &Controller{config: config, writeSlot: make(chan struct{}, 1)}
+	controller, start := &Controller{config: config, writeSlot: make(chan struct{}, 1)}, config.Clock.Now()
 	heartbeatMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *HeartbeatRequest) (*HeartbeatResponse, error) {
-		response := &HeartbeatResponse{IsMapUnconfirmed: !config.hasCurrentMap()}
+		response := &HeartbeatResponse{IsMapUnconfirmed: !config.hasCurrentMap(), UptimeNanoseconds: int64(config.Clock.Now().Sub(start))}
 		response.Outcome = buildOutcome(controller.handleHeartbeat(ctx, request, response))
 		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map, request.AcceptsPages)
 		return response, nil

@@ -30,9 +30,12 @@ func newDuplicateRefusal(name, address string) error {
 	return newRefusal("node name %q is in use by the running node at %s", name, address)
 }
 
-func (j *Joiner) handleProbe(_ context.Context, _ rpc.Peer, request *ProbeRequest) (*ProbeResponse, error) {
+func (j *Joiner) handleProbe(_ context.Context, peer rpc.Peer, request *ProbeRequest) (*ProbeResponse, error) {
 	j.mutex.Lock()
 	view := j.view
+	if request.IsInvitation && slices.Equal(request.Seeds, j.seeds) {
+		j.invitation = announcement{peer.Address, time.Now()}
+	}
 	j.mutex.Unlock()
 	response, addresses := &ProbeResponse{Incarnation: j.incarnation}, slices.Clone(j.seeds)
 	if view != nil {
@@ -48,13 +51,13 @@ func (j *Joiner) handleProbe(_ context.Context, _ rpc.Peer, request *ProbeReques
 // CheckDuplicate returns a RefusalError if the node runs on a copy of disks whose original node or cluster answers.
 // It must precede the node's first message as a voter or disk. Silence proves nothing, but cannot block the start,
 // because all addresses may have changed. caller has no address, so its calls to the node's own one use the network.
-func (j *Joiner) CheckDuplicate(ctx context.Context, caller *rpc.Transport, clusterMap *topology.Map) error {
-	self, timeout := clusterMap.FindNodeByName(j.name), startProbeTimeout
+func (j *Joiner) CheckDuplicate(ctx context.Context, caller *rpc.Transport, clusterMap *topology.Map, self *topology.Node) error {
+	timeout := startProbeTimeout
 	hasMoved := self.Address != j.transport.Address()
 	if hasMoved {
 		timeout = movedProbeTimeout
 	}
-	addresses, foreignMember := j.probeMembers(ctx, caller, topology.NewSnapshot(clusterMap), timeout)
+	addresses, foreignMember := j.probeMembers(ctx, caller, topology.NewSnapshot(clusterMap), self.Id, timeout)
 	addresses[self.Address], addresses[j.transport.Address()] = true, true
 	delete(addresses, "")
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -69,7 +72,7 @@ func (j *Joiner) CheckDuplicate(ctx context.Context, caller *rpc.Transport, clus
 			// A build without the method is not this process either.
 			response, err := probeMethod.CallNode(ctx, caller, self.Id, address, &ProbeRequest{})
 			if errors.Is(err, rpc.ErrNoHandler) || err == nil && response.Incarnation != j.incarnation {
-				errs[index] = newDuplicateRefusal(j.name, address)
+				errs[index] = newDuplicateRefusal(self.Name, address)
 			}
 		})
 	}
@@ -79,25 +82,25 @@ func (j *Joiner) CheckDuplicate(ctx context.Context, caller *rpc.Transport, clus
 	}
 	return newRefusal("node %q has moved from %s, but its cluster still runs at %s and knows none of the --join addresses %q: "+
 		"start a restored copy on an isolated network or with another token, or add a running member to --join",
-		j.name, self.Address, foreignMember.Address, j.seeds)
+		self.Name, self.Address, foreignMember.Address, j.seeds)
 }
 
 // probeMembers asks the seeds, and the root shard's voters at their addresses in saved. It returns the addresses that
 // they list for this node. foreignMember is a voter that answered, if no such voter knows a seed or is one.
 func (j *Joiner) probeMembers(
-	ctx context.Context, caller *rpc.Transport, saved *topology.Snapshot, timeout time.Duration,
+	ctx context.Context, caller *rpc.Transport, saved *topology.Snapshot, self topology.NodeID, timeout time.Duration,
 ) (addresses map[string]bool, foreignMember *topology.Node) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	request := &ProbeRequest{Seeds: j.seeds, NodeId: saved.FindNodeByName(j.name).Id}
+	request := &ProbeRequest{Seeds: j.seeds, NodeId: self}
 	var targets []*topology.Node
 	for _, seed := range j.seeds {
 		targets = append(targets, &topology.Node{Address: seed})
 	}
 	for _, voter := range listRootVoters(saved.Map) {
-		if node := saved.FindNode(voter); node != nil && voter != request.NodeId {
+		if node := saved.FindNode(voter); node != nil && voter != self {
 			targets = append(targets, node)
 		}
 	}

@@ -35,6 +35,7 @@ type candidate struct {
 // node there. A new cluster is formed only by the seed with the lowest name, only when every seed
 // has answered that it is in no cluster, and only from nodes with unused disks and the same seeds.
 // So nodes that lost their disks cannot form a second cluster while one seed remembers the first.
+// If no seed does, the controller invites them.
 type Joiner struct {
 	transport *rpc.Transport
 	name      string
@@ -46,6 +47,8 @@ type Joiner struct {
 	candidates map[string]candidate // Nil if the node has ever been in a cluster.
 	view       *topology.View       // Set, with client, once the node is a member.
 	client     *Client
+	// invitation is the address of the last controller that has called this node as one of its seeds.
+	invitation announcement
 }
 
 // NewJoiner starts to answer join requests for the node with the given name. clusterID is that of
@@ -90,6 +93,9 @@ func (j *Joiner) handleJoin(ctx context.Context, _ rpc.Peer, request *JoinReques
 		inline, offer := offerMap(j.transport, view, clusterMap, request.AcceptsPages)
 		return &JoinResponse{Name: j.name, Map: inline, MapOffer: offer}, nil
 	}
+	if name := chooseUnusedName(clusterMap, registration); request.IsNameDerived && name != registration.GetName() {
+		return &JoinResponse{Name: j.name, UnusedName: name}, nil
+	}
 	heartbeat := &HeartbeatRequest{Registration: registration, AcceptsPages: request.AcceptsPages}
 	response, err := callController(ctx, client, heartbeatTimeout, heartbeat, heartbeatMethod.Call)
 	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
@@ -100,12 +106,21 @@ func (j *Joiner) handleJoin(ctx context.Context, _ rpc.Peer, request *JoinReques
 	return &JoinResponse{Name: j.name, Map: response.Map, MapOffer: response.MapOffer}, nil
 }
 
-// Join returns a map that lists the node. It retries until ctx ends or the cluster refuses the node.
-func (j *Joiner) Join(ctx context.Context, registration *Registration, logger *slog.Logger) (*topology.Map, error) {
+// NameConflictError says that the node's derived name is that of another node.
+type NameConflictError struct{ UnusedName string }
+
+func (e *NameConflictError) Error() string {
+	return fmt.Sprintf("the derived node name is in use, and %q is not", e.UnusedName)
+}
+
+// Join returns a map that lists the node. It retries until ctx ends, the cluster refuses the node, or, if
+// isNameDerived is set, it returns a NameConflictError.
+func (j *Joiner) Join(ctx context.Context, registration *Registration, isNameDerived bool, logger *slog.Logger) (*topology.Map, error) {
 	nextLog := time.Now().Add(joinLogInterval)
 	for {
-		clusterMap, err := j.askSeeds(ctx, registration)
-		if _, isRefusal := errors.AsType[*RefusalError](err); err == nil || isRefusal {
+		clusterMap, err := j.askSeeds(ctx, &JoinRequest{Registration: registration, Seeds: j.seeds, IsNameDerived: isNameDerived, AcceptsPages: true})
+		_, isConflict := errors.AsType[*NameConflictError](err)
+		if _, isRefusal := errors.AsType[*RefusalError](err); err == nil || isRefusal || isConflict {
 			return clusterMap, err
 		}
 		if time.Now().After(nextLog) {
@@ -120,7 +135,7 @@ func (j *Joiner) Join(ctx context.Context, registration *Registration, logger *s
 	}
 }
 
-func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*topology.Map, error) {
+func (j *Joiner) askSeeds(ctx context.Context, request *JoinRequest) (*topology.Map, error) {
 	callContext, cancel := context.WithTimeout(ctx, joinTimeout)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -129,13 +144,19 @@ func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*top
 		response *JoinResponse
 		err      error
 	}
-	answers := make(chan answer, len(j.seeds))
-	for index, err := range j.checkSeeds(callContext, registration) {
-		seed := j.seeds[index]
+	addresses, errs := slices.Clone(j.seeds), j.checkSeeds(callContext, request.Registration)
+	j.mutex.Lock()
+	if time.Since(j.invitation.received) < announcementLifetime {
+		addresses, errs = append(addresses, j.invitation.address), append(errs, nil)
+	}
+	j.mutex.Unlock()
+	answers := make(chan answer, len(addresses))
+	for index, err := range errs {
+		seed := addresses[index]
 		calls.Go(func() {
 			var response *JoinResponse
 			if err == nil {
-				response, err = joinMethod.Call(callContext, j.transport, seed, &JoinRequest{Registration: registration, Seeds: j.seeds, AcceptsPages: true})
+				response, err = joinMethod.Call(callContext, j.transport, seed, request)
 			}
 			if err != nil {
 				err = fmt.Errorf("--join address %s: %w", seed, err)
@@ -145,15 +166,17 @@ func (j *Joiner) askSeeds(ctx context.Context, registration *Registration) (*top
 	}
 	var failure error
 	var names []string
-	for range j.seeds {
+	for range addresses {
 		switch answer := <-answers; {
 		case answer.err != nil:
 			failure = answer.err
 		case answer.response.Refusal != "":
 			return nil, &RefusalError{Reason: answer.response.Refusal}
+		case answer.response.UnusedName != "":
+			return nil, &NameConflictError{answer.response.UnusedName}
 		case answer.response.Map != nil || answer.response.MapOffer != nil:
 			clusterMap, err := receiveMap(ctx, j.transport, nil, answer.response.Map, answer.response.MapOffer)
-			if err == nil && clusterMap.FindNodeByName(j.name) == nil {
+			if err == nil && clusterMap.FindNodeByName(request.Registration.Name) == nil {
 				return nil, errors.New("the node was removed while it fetched the cluster map")
 			}
 			return clusterMap, err

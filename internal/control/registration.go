@@ -61,6 +61,19 @@ func isRegistered(node *topology.Node, registration *Registration) bool {
 	})
 }
 
+// chooseUnusedName returns the name for a node whose name is derived from its address. Another node may have that name
+// because it once had the address. An entry is the sender's if they share a disk, or the address, zone and role.
+func chooseUnusedName(clusterMap *topology.Map, registration *Registration) string {
+	disks := registration.GetDisks()
+	for name, suffix := registration.GetName(), 2; ; name, suffix = fmt.Sprintf("%s-%d", registration.GetAddress(), suffix), suffix+1 {
+		node := clusterMap.FindNodeByName(name)
+		if node == nil || slices.ContainsFunc(disks, func(report *DiskReport) bool { return findDiskByLabel(node, report.Label) != nil }) ||
+			node.Address == registration.GetAddress() && node.Zone == registration.GetZone() && (len(node.Disks) > 0) == (len(disks) > 0) {
+			return name
+		}
+	}
+}
+
 // isUpgradePending returns the value that registration gives Node.IsUpgradePending.
 func isUpgradePending(clusterMap *topology.Map, registration *Registration) bool {
 	return registration.IsUpgradePending && !clusterMap.HasProtocolVersion(registration.ProtocolVersion)

@@ -8,12 +8,34 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // seedCheckTimeout is how long an unreachable seed delays a join.
 const seedCheckTimeout = time.Second
+
+// InviteSeeds calls, while this node is the controller, each seed that is in no cluster. If all seeds have lost their disks,
+// they know no member. It returns when ctx ends.
+func (j *Joiner) InviteSeeds(ctx context.Context, lease *KeyLease) {
+	for clock.Sleep(ctx, discoveryInterval) {
+		if lease.loadedTerm.Load() == 0 {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, seedCheckTimeout)
+		var calls sync.WaitGroup
+		for _, seed := range j.seeds {
+			calls.Go(func() {
+				if identity, err := j.transport.GetIdentity(callContext, seed); err == nil && identity.ClusterID == "" {
+					_ = probeMethod.Send(j.transport, seed, &ProbeRequest{Seeds: j.seeds, IsInvitation: true}) // The next round repeats it.
+				}
+			})
+		}
+		calls.Wait()
+		cancel()
+	}
+}
 
 // checkSeeds returns, for each seed, nil or the reason why the node must not announce itself there. A node of another
 // cluster may have taken a seed's address. So a node whose disks name no cluster joins only the cluster of the seeds'

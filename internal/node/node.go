@@ -143,7 +143,7 @@ func (n *Node) startLoop(loop func(ctx context.Context)) { n.tasks.Go(func() { l
 
 func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (err error) {
 	if clusterMap.FindNodeByName(n.identity.name) == nil {
-		if clusterMap, err = joiner.Join(n.ctx, n.buildRegistration(), n.logger); err != nil {
+		if clusterMap, err = n.joinCluster(joiner); err != nil {
 			return err
 		}
 		// The disks name the cluster before they hold any of its data, so they never enter another.
@@ -164,7 +164,21 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 	started := n.startServices(view)
 	joiner.SetMembership(view, started.controlClient)
 	n.services.Store(started)
+	joiner.InviteSeeds(n.ctx, started.keyLease)
 	return nil
+}
+
+// joinCluster changes a default name that another node has. The labels get the new name before any disk gets a map.
+func (n *Node) joinCluster(joiner *control.Joiner) (*topology.Map, error) {
+	for {
+		clusterMap, err := joiner.Join(n.ctx, n.buildRegistration(), n.config.Name == "" && n.identity.clusterID == "", n.logger)
+		conflict, isConflict := errors.AsType[*control.NameConflictError](err)
+		if !isConflict {
+			return clusterMap, err
+		}
+		n.identity.name = conflict.UnusedName
+		n.writeLabels()
+	}
 }
 
 // checkDuplicate uses a transport of its own, so that no peer takes a connection of a copy for one of the original.
@@ -175,7 +189,7 @@ func (n *Node) checkDuplicate(joiner *control.Joiner, clusterMap *topology.Map) 
 	}
 	defer caller.Close()
 	caller.SetIdentity(rpc.Identity{ClusterID: clusterMap.ClusterId})
-	return cmp.Or(joiner.CheckDuplicate(n.ctx, caller, clusterMap), n.ctx.Err())
+	return cmp.Or(joiner.CheckDuplicate(n.ctx, caller, clusterMap, clusterMap.FindNodeByName(n.identity.name)), n.ctx.Err())
 }
 
 // Done is closed when the node has been closed, or has stopped because the cluster refused it.

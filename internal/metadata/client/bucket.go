@@ -74,6 +74,9 @@ func (c *Client) ForgetBuckets() {
 	c.buckets.byName.Store(nil)
 }
 
+// ForgetRoutes discards what the client has learned about shards and their leaders.
+func (c *Client) ForgetRoutes() { c.router.Reset() }
+
 func isBeingDeleted(bucket *metadata.Bucket) bool { return bucket.Generation%2 == 1 }
 
 // CreateBucket returns ErrBucketExists if the name is taken. Like every *Bucket that the client

@@ -57,8 +57,19 @@ type routeTable struct {
 func New(transport *rpc.Transport, view *topology.View) *Router {
 	router := &Router{transport: transport, view: view}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
-	router.table.Store(&routeTable{routes: []*Route{router.newRoute(keys.Span{}, &topology.Shard{}, 0)}})
+	router.Reset()
 	return router
+}
+
+// Reset forgets the generations and terms that the router has seen, which a restored cluster may not have reached.
+func (r *Router) Reset() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if previous := r.table.Swap(&routeTable{routes: []*Route{r.newRoute(keys.Span{}, &topology.Shard{}, 0)}}); previous != nil {
+		for _, route := range previous.routes {
+			route.leader.Load().cancel()
+		}
+	}
 }
 
 // Close ends all calls.

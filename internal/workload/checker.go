@@ -137,20 +137,26 @@ func (k *keyChecker) retire(superseded version) {
 }
 
 // confirm records that v was current at some moment of during. It invalidates pointers to versions.
-func (k *keyChecker) confirm(v *version, during interval) (err error) {
+func (k *keyChecker) confirm(v *version, during interval) error {
 	if v.supersededBy < during.Call {
 		return fmt.Errorf("%w: %s was superseded %v before the request", errStale, v, during.Call-v.supersededBy)
 	}
 	v.visibleBy, v.currentAfter = min(v.visibleBy, during.Return), max(v.currentAfter, during.Call)
-	confirmed, liveCount := *v, 0
+	confirmed := *v
 	if confirmed.isUnresolved {
 		confirmed.isUnresolved = false
 		k.unresolved = slices.DeleteFunc(k.unresolved, func(v version) bool { return v.writeID == confirmed.writeID })
 		k.live = append(k.live, confirmed)
 	}
+	return k.retirePredecessors(confirmed, func(other *version) bool { return other.writeID == confirmed.writeID })
+}
+
+// retirePredecessors retires the versions that were visible before confirmed was current, except those that may be the same one.
+func (k *keyChecker) retirePredecessors(confirmed version, mayBeSame func(*version) bool) (err error) {
+	liveCount := 0
 	for index := range k.live {
 		other := &k.live[index]
-		if other.writeID == confirmed.writeID || other.visibleBy >= confirmed.currentAfter {
+		if mayBeSame(other) || other.visibleBy >= confirmed.currentAfter {
 			if liveCount != index {
 				k.live[liveCount] = *other
 			}
@@ -195,7 +201,7 @@ func (k *keyChecker) checkRead(actual observation, during interval) (uint64, err
 }
 
 // confirmAbsence needs the initial state or a DELETE that may have been current. Absences are not
-// unique, so the response proves an order only if there is one candidate.
+// unique, so with several candidates the response proves only that it follows the earlier objects.
 func (k *keyChecker) confirmAbsence(during interval) error {
 	var candidate *version
 	candidateCount := 0
@@ -212,7 +218,8 @@ func (k *keyChecker) confirmAbsence(during interval) error {
 	case 1:
 		return k.confirm(candidate, during)
 	}
-	return nil
+	absence := version{size: absentSize, visibleBy: during.Return, currentAfter: during.Call}
+	return k.retirePredecessors(absence, func(other *version) bool { return other.size == absentSize })
 }
 
 // mayBePresent reports whether the key may have had an object at some time from call on.

@@ -1,11 +1,14 @@
 package workload
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 func beginTestWrite(checker *keyChecker, id byte, call instant) *write {
@@ -143,4 +146,51 @@ func TestCheckerJudgesLateObservationsOfAHotKey(t *testing.T) {
 		_, err = checker.checkRead(read, interval{10*number + 12, 10 * writeCount})
 		require.ErrorContains(t, err, "before the request")
 	}
+}
+
+func beginTestDelete(checker *keyChecker, id byte, call instant) *write {
+	w := &write{id: uint64(id), size: absentSize}
+	checker.beginWrite(w, call, -1)
+	return w
+}
+
+func checkTestAbsence(checker *keyChecker, call, end instant) error {
+	_, err := checker.checkRead(absentObservation, interval{call, end})
+	return err
+}
+
+func TestObjectMustNotReturnAfterOverlappingDeletes(t *testing.T) {
+	for name, isAbsenceProcessedFirst := range map[string]bool{"in order": true, "absence processed late": false} {
+		var checker keyChecker
+		object := beginTestWrite(&checker, 1, 0)
+		require.NoError(t, checker.acknowledgeWrite(object, interval{0, 1}))
+		beginTestDelete(&checker, 2, 2)
+		checker.abandonWrite(beginTestDelete(&checker, 3, 2))
+		if isAbsenceProcessedFirst {
+			require.NoError(t, checkTestAbsence(&checker, 3, 5))
+			require.NoError(t, checkTestRead(&checker, object, 4, 6), "the read overlaps the absence")
+			require.ErrorIs(t, checkTestRead(&checker, object, 6, 7), errStale, name)
+		} else {
+			require.NoError(t, checkTestRead(&checker, object, 6, 7))
+			require.ErrorIs(t, checkTestAbsence(&checker, 3, 5), errStale, name)
+		}
+	}
+}
+
+func TestKnownIssueCheckerMissesARepeatedDeleteAmongOverlappingOnes(t *testing.T) {
+	var checker keyChecker
+	require.NoError(t, checker.acknowledgeWrite(beginTestWrite(&checker, 1, 0), interval{0, 1}))
+	checker.abandonWrite(beginTestDelete(&checker, 2, 2))
+	checker.abandonWrite(beginTestDelete(&checker, 3, 2))
+	var reported error
+	for round := range instant(3) {
+		start := 10 * (round + 1)
+		reported = errors.Join(reported, checkTestAbsence(&checker, start, start+1))
+		require.NoError(t, checker.acknowledgeWrite(beginTestWrite(&checker, byte(start), start+2), interval{start + 2, start + 3}))
+	}
+	var violation error
+	if reported == nil {
+		violation = errors.New("2 DELETEs removed 3 objects, and the checker reported nothing")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

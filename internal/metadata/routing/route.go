@@ -30,6 +30,9 @@ const (
 	// to other shards need.
 	outageDelay      = 2 * time.Second
 	maxCallsInOutage = 64
+	// At a high request rate, outageDelay is too late. The same limit applies at once while maxStalledCalls,
+	// half of the gateway's admission slots, wait on routes that served nothing in their last probeInterval.
+	maxStalledCalls = 8192
 )
 
 // Route is a span of keys that the router believes one shard owns. A split or merge replaces it.
@@ -50,6 +53,8 @@ type Route struct {
 	probeCursor  atomic.Uint32
 	// stalledIntervals counts the consecutive probe intervals in which calls waited and none succeeded.
 	stalledIntervals atomic.Int64
+	// isInOutage limits the route to maxCallsInOutage.
+	isInOutage atomic.Bool
 }
 
 // Leader is the node that a route presumes to lead its shard.
@@ -127,7 +132,7 @@ func (r *Route) setLeaderLocked(node topology.NodeID) {
 
 // IsRefusingCalls reports whether a new request should fail at once, instead of waiting for the leader.
 func (r *Route) IsRefusingCalls() bool {
-	return r.stalledIntervals.Load() >= int64(outageDelay/probeInterval) && r.waitingCalls.Load() >= maxCallsInOutage
+	return r.isInOutage.Load() && r.waitingCalls.Load() >= maxCallsInOutage
 }
 
 // BeginCall registers a call that waits for the leader. EndCall must follow.
@@ -157,8 +162,10 @@ func (r *Route) checkProgress() {
 	hasSucceeded := r.hasSucceeded.Load()
 	if hasSucceeded || r.waitingCalls.Load() == 0 {
 		r.stalledIntervals.Store(0)
+		r.isInOutage.Store(false)
 	} else {
-		r.stalledIntervals.Add(1)
+		r.isInOutage.Store(r.stalledIntervals.Add(1) >= int64(outageDelay/probeInterval) ||
+			r.waitingCalls.Load() >= maxCallsInOutage && r.router.countStalledCalls() >= maxStalledCalls)
 	}
 	r.isTimerArmed.Store(false)
 	if r.waitingCalls.Load() == 0 || r.router.ctx.Err() != nil {
@@ -168,6 +175,15 @@ func (r *Route) checkProgress() {
 	if !hasSucceeded && r.isProbeDue() {
 		r.probeVoters()
 	}
+}
+
+func (r *Router) countStalledCalls() (count int64) {
+	for _, route := range r.table.Load().routes {
+		if route.stalledIntervals.Load() > 0 {
+			count += route.waitingCalls.Load()
+		}
+	}
+	return count
 }
 
 func (r *Route) isProbeDue() bool {

@@ -136,3 +136,42 @@ func TestCallEndsAtItsDeadlineWithTheLastError(t *testing.T) {
 		require.Equal(t, 3*time.Second, time.Since(start))
 	})
 }
+
+func TestSilentShardsTogetherHoldABoundedNumberOfCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callsPerMillisecond, admissionLimit = 20, 16384
+		hint := &atomic.Pointer[Hint]{}
+		hint.Store(&Hint{Shard: makeShard(1, 1, "", ""), Leader: 1, Term: 1})
+		router := startVoters(t, hint)
+		shardKeys := []string{"", "b", "c", "d", "e"}
+		var routes []*Route
+		for index, start := range shardKeys[:4] {
+			router.Observe(&Hint{Shard: makeShard(uint64(index+1), 2, start, shardKeys[index+1]), Leader: 1, Term: 1})
+			routes = append(routes, router.Find([]byte(start)).Route)
+		}
+		silentRoutes, healthyRoute := routes[:3], routes[3]
+		for range 2 * maxCallsInOutage {
+			healthyRoute.BeginCall()
+		}
+		var waiting []*Route
+		for step := range 3000 {
+			for range callsPerMillisecond {
+				if route := silentRoutes[step%len(silentRoutes)]; !route.IsRefusingCalls() {
+					route.BeginCall()
+					waiting = append(waiting, route)
+				}
+			}
+			require.False(t, healthyRoute.IsRefusingCalls())
+			healthyRoute.BeginCall()
+			healthyRoute.EndCall(true)
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, len(waiting), admissionLimit*2/3)
+
+		for _, route := range waiting {
+			route.EndCall(true)
+		}
+		time.Sleep(5 * probeInterval)
+		require.False(t, healthyRoute.IsRefusingCalls(), "a short stall after the outage must refuse nothing")
+	})
+}

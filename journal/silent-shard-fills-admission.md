@@ -1,0 +1,15 @@
+# At a high request rate, one shard without a majority blocked a node's other shards
+
+**Found by** a review of the data path (a model), from the code.
+
+**Symptom.** At 20,000 requests a second to silent shards, a gateway let 40,020 calls wait. It admits 16,384 reads or writes, so requests to healthy shards
+would get `503 SlowDown` until those timed out. This was shown on the router in virtual time, and not on real processes.
+
+**Cause.** A route limited its waiting calls to 64 only after 2 s without an answer.
+
+**Fix.** The limit also applies while 8,192 calls wait on routes that served nothing in their last 40 ms. The count spans all routes, because a lost majority
+usually stops several shards.
+
+**Cost.** A gateway with over 8,192 requests waiting for a failover now refuses further ones to those shards with 503.
+
+**Test.** `TestSilentShardsTogetherHoldABoundedNumberOfCalls`.

@@ -10,7 +10,7 @@ gateway, and a write ignored such a floor. One DELETE through a clock that was b
 **Fix.** From protocol version 3 no time is discarded or ignored. A command says which rule applies, so all replicas agree during an upgrade.
 This reverses the choice in [version-times.md](version-times.md#limits): a date in the future is safe for every condition, and a wrong 304 is not.
 
-**Cost.** If over 2,048 versions from a clock that is ahead are deleted in one shard, its new versions get their time until the other clocks reach it,
+**Cost.** If thousands of versions from a clock that is ahead are deleted in one shard, its new versions can get their time until the other clocks reach it,
 and an equal date counts as modified. Such writes need a client whose clock is as far ahead, or their signatures are refused. A key that
 was written through such a clock keeps its time, as before: any lower time would give a 304 to a client that holds the old date.
 

@@ -49,7 +49,7 @@ func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
 	}
 	c.buckets.set(name, nil)
 	command := newRowDeletion(keys.EncodeBucket(name), 0)
-	command.TimeFloor = max(timeFloor, attempt.bucket.TimeFloor)
+	command.TimeFloor, command.GatewayTime = max(timeFloor, attempt.bucket.TimeFloor), c.clock.Wall().UnixMilli()
 	return attempt.swapRow(ctx, command)
 }
 

@@ -170,7 +170,7 @@ func TestClockFarAheadChangesNoOtherKeyInProtocolVersion2(t *testing.T) {
 func TestMinorityOfTombstonesFarAheadChangesNoOtherKey(t *testing.T) {
 	shard := newMemoryShard(t)
 	shard.putAndDeleteMany(testStartTime+testYear, maxTombstones/2)
-	shard.putAndDeleteMany(testStartTime, maxTombstones)
+	shard.putAndDeleteMany(testStartTime, maxRecentTombstones)
 	require.Equal(t, versionTime{testStartTime + 1000, false}, shard.putAt(testStartTime+1000, "other"))
 }
 
@@ -184,7 +184,8 @@ func TestDeletedTimeOutlastsEvictionUnderAnyClocks(t *testing.T) {
 		shard := newMemoryShard(t)
 		deleted := shard.putAt(testStartTime+offsets.firstPut, "key")
 		shard.deleteAt(testStartTime, "key")
-		shard.putAndDeleteMany(testStartTime+offsets.otherKeys, maxTombstones+1)
+		shard.putAndDeleteMany(testStartTime+offsets.otherKeys, maxRecentTombstones+1)
+		require.LessOrEqual(t, len(shard.state.tombstones.times), maxRecentTombstones, name)
 		shard.reopen()
 		require.Equal(t, versionTime{deleted.modifiedTime, true}, shard.putAt(testStartTime+offsets.secondPut, "key"), name)
 	}
@@ -203,4 +204,15 @@ func TestBucketIsNotCreatedWithAnOutdatedTimeFloor(t *testing.T) {
 	shard.requireStatus(metadata.Status_STATUS_CONFLICT, makeSwap(3, 0, 1, testStartTime-1))
 	require.Equal(t, testStartTime, shard.read(&metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Key: key}).TimeFloor)
 	shard.requireStatus(metadata.Status_STATUS_OK, makeSwap(4, 0, 1, testStartTime))
+}
+
+func TestDeletionsOfTheSameSecondDoNotMarkANewKey(t *testing.T) {
+	shard := newMemoryShard(t)
+	shard.putAndDeleteMany(testStartTime-10_000, maxTombstones/2)
+	shard.putAndDeleteMany(testStartTime, 3*maxTombstones)
+	require.Equal(t, versionTime{testStartTime, false}, shard.putAt(testStartTime, "new"))
+
+	shard.reopen()
+	shard.putAndDeleteMany(testStartTime+2000, maxTombstones/2)
+	require.LessOrEqual(t, len(shard.state.tombstones.times), maxTombstones)
 }

@@ -14,6 +14,8 @@ import (
 // Replicas must agree on these values, so changing one needs a new protocol version.
 const (
 	maxTombstones = 4096
+	// From protocol version 3, a shard keeps up to maxRecentTombstones to hold the floor below the current second.
+	maxRecentTombstones = 8 * maxTombstones
 	// maxGatewaySkew, in milliseconds, is the largest difference between two clocks that both accept
 	// one client's signatures. In protocol version 2, a shard forgets times that are further ahead.
 	maxGatewaySkew = 30 * 60 * 1000
@@ -92,10 +94,19 @@ func (t *tombstoneSet) add(batch journal.Batch, command *metadata.Command, modif
 	if _, isObjectKey := keys.GetBucketID(command.Key); isObjectKey && command.ProtocolVersion >= metadata.TimeFloorVersion {
 		added.bucketPrefix = string(command.Key[:keys.BucketPrefixSize])
 	}
+	previousCount := len(t.times)
 	if err := t.raiseTime(batch, keyHash, added); err != nil {
 		return err
 	}
-	return t.evictIfFull(batch, getMaxValidTime(command))
+	if command.ProtocolVersion < metadata.TimeFloorVersion || len(t.times) > maxRecentTombstones {
+		return t.evictIfFull(batch, getMaxValidTime(command), math.MaxInt64)
+	}
+	// An eviction may free nothing, so the next one waits until the set has grown.
+	if len(t.times) == previousCount || previousCount%(maxTombstones/2) != 0 {
+		return nil
+	}
+	// A floor in the second of a new version would mark its date as shared. Another gateway may still be in the previous second.
+	return t.evictIfFull(batch, math.MaxInt64, (toSecond(command.GatewayTime)-1)*1000-1)
 }
 
 func (t *tombstoneSet) raiseTime(batch journal.Batch, keyHash uint64, added tombstone) error {
@@ -112,9 +123,9 @@ func (t *tombstoneSet) setFloor(batch journal.Batch, floor int64) error {
 	return setLocalNumber(batch, counterPrefix, tombstoneFloorCounter, uint64(floor))
 }
 
-// evictIfFull discards the times after maxValidTime, and replaces the earlier half of the others with the floor.
-// Times from a clock that is ahead sort last, so they reach other keys only if they are the majority.
-func (t *tombstoneSet) evictIfFull(batch journal.Batch, maxValidTime int64) error {
+// evictIfFull discards the times after maxValidTime, and replaces the earlier half of the others with the floor,
+// which it does not raise above maxFloor.
+func (t *tombstoneSet) evictIfFull(batch journal.Batch, maxValidTime, maxFloor int64) error {
 	if len(t.times) <= maxTombstones {
 		return nil
 	}
@@ -129,7 +140,7 @@ func (t *tombstoneSet) evictIfFull(batch journal.Batch, maxValidTime int64) erro
 	}
 	if times = slices.DeleteFunc(times, isInvalid); len(times) > 0 {
 		slices.Sort(times)
-		floor = max(floor, times[len(times)/2])
+		floor = max(floor, min(times[len(times)/2], maxFloor))
 	}
 	for keyHash, stored := range t.times {
 		if stored.modifiedTime <= floor || isInvalid(stored.modifiedTime) {
@@ -151,5 +162,5 @@ func (t *tombstoneSet) merge(batch journal.Batch, absorbed *tombstoneSet) error 
 	if err := t.setFloor(batch, max(t.floor, absorbed.floor)); err != nil {
 		return err
 	}
-	return t.evictIfFull(batch, math.MaxInt64)
+	return t.evictIfFull(batch, math.MaxInt64, math.MaxInt64)
 }

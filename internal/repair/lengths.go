@@ -28,6 +28,8 @@ const (
 type lengthCheck struct {
 	incarnation uint64
 	expiry      time.Time
+	// laggingIDs are the open extents of which the disk lacked bytes. It is unchecked until they have closed or caught up.
+	laggingIDs []uint64
 }
 
 // lengthChecker finds deleted, truncated and rolled-back files without reading them, by comparing
@@ -36,12 +38,13 @@ type lengthChecker struct {
 	service  *Service
 	plan     *planner
 	previous map[topology.DiskID]lengthCheck
-	// due has the disks that this scan checks. The value turns false when a disk does not answer, or lacks bytes of an open extent.
-	due map[topology.DiskID]bool
+	// due has the disks that this scan checks. The value turns false when a disk does not answer.
+	due        map[topology.DiskID]bool
+	laggingIDs map[topology.DiskID][]uint64
 }
 
 func newLengthChecker(service *Service, plan *planner, previous map[topology.DiskID]lengthCheck) *lengthChecker {
-	checker := &lengthChecker{service: service, plan: plan, previous: previous, due: make(map[topology.DiskID]bool)}
+	checker := &lengthChecker{service: service, plan: plan, previous: previous, due: make(map[topology.DiskID]bool), laggingIDs: make(map[topology.DiskID][]uint64)}
 	for disk := range plan.disks {
 		if plan.isReachable(disk) && (checker.hasRestarted(disk) || time.Now().After(previous[disk].expiry)) {
 			checker.due[disk] = true
@@ -119,7 +122,9 @@ func (l *lengthChecker) checkOpenRows(ctx context.Context, rows []*extent.Row) {
 		if row.HasFinalLength() || len(row.ExaminedDisks) > 0 {
 			return nil
 		}
-		return filterDisks(row.Disks, func(disk topology.DiskID) bool { return l.due[disk] && l.hasRestarted(disk) })
+		return filterDisks(row.Disks, func(disk topology.DiskID) bool {
+			return l.due[disk] && (l.hasRestarted(disk) || slices.Contains(l.previous[disk].laggingIDs, row.Id))
+		})
 	}
 	expectedLengths := make(map[*extent.Row]uint64)
 	for _, q := range l.queryLengths(ctx, rows, func(row *extent.Row) []topology.DiskID {
@@ -142,7 +147,7 @@ func (l *lengthChecker) checkOpenRows(ctx context.Context, rows []*extent.Row) {
 		l.due[disk] = q.err == nil
 		for index, length := range q.lengths {
 			if row := q.rows[index]; length < expectedLengths[row] {
-				l.due[disk] = false
+				l.laggingIDs[disk] = append(l.laggingIDs[disk], row.Id)
 				if writer := l.plan.snapshot.FindNode(row.WriterNode); writer != nil && writer.Incarnation == row.WriterIncarnation {
 					writerAddresses[writer.Address] = true
 				}
@@ -160,9 +165,12 @@ func (l *lengthChecker) finish(scanCost time.Duration) (checks map[topology.Disk
 	checks = make(map[topology.DiskID]lengthCheck)
 	maps.Copy(checks, l.previous)
 	for disk, hasAnswered := range l.due {
-		if _, node := l.plan.snapshot.FindDisk(disk); hasAnswered {
-			checks[disk] = lengthCheck{node.Incarnation, time.Now().Add(max(lengthCheckInterval, lengthCheckFactor*scanCost))}
-		} else if l.hasRestarted(disk) {
+		if _, node := l.plan.snapshot.FindDisk(disk); hasAnswered && len(l.laggingIDs[disk]) > 0 {
+			checks[disk] = lengthCheck{incarnation: node.Incarnation, laggingIDs: l.laggingIDs[disk]}
+			uncheckedCount++
+		} else if hasAnswered {
+			checks[disk] = lengthCheck{incarnation: node.Incarnation, expiry: time.Now().Add(max(lengthCheckInterval, lengthCheckFactor*scanCost))}
+		} else if l.hasRestarted(disk) || len(l.previous[disk].laggingIDs) > 0 {
 			uncheckedCount++
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
 )
 
 func (f *fixture) isHealthy() bool {
@@ -51,5 +53,29 @@ func TestExtentIsClosedAndRepairedAfterALongOutageOfTheTable(t *testing.T) {
 		f.TruncateReplica(disks[4], id, 0)
 		f.Table.IsUnavailable.Store(false)
 		f.waitUntilRepaired(time.Minute, id, content)
+	})
+}
+
+// Under load, some open extent always has a lagging replica.
+func TestExtentsOpenedAfterARestartDoNotKeepItsDisksUnchecked(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, content := f.describe(f.writeClosed(5000))
+		row := f.GetRow(id)
+		row.State, row.Stopped, row.Length = extent.State_STATE_OPEN, false, 0
+		openLaggingExtent := func() extent.ID {
+			row.Id++
+			require.NoError(t, f.GetDisk(disks[0]).WriteFileAtomic(f.GetPath(disks[0], extent.ID(row.Id)), content))
+			require.NoError(t, f.Table.CreateExtent(t.Context(), row.CloneVT()))
+			return extent.ID(row.Id)
+		}
+		node := f.GetOwner(disks[1])
+		f.kill(node)
+		first := openLaggingExtent()
+		f.restart(node)
+		f.advance(5 * time.Second)
+		require.NotZero(t, f.getSummary().UncheckedDiskCount)
+		openLaggingExtent()
+		f.replaceRow(first, nil)
+		f.WaitUntil(5*time.Second, func() bool { return f.getSummary().UncheckedDiskCount == 0 })
 	})
 }

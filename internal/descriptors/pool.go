@@ -39,6 +39,9 @@ func NewPool(getCapacity func() int) *Pool {
 	return &Pool{getCapacity: getCapacity}
 }
 
+// GetCapacity returns the number of connections that the pool allows now.
+func (p *Pool) GetCapacity() int { return p.getCapacity() }
+
 // Admit returns a slot for connection. If authenticated connections hold all slots, it closes connection and
 // returns nil. An evicted connection is closed before Admit returns, so an accept loop that calls it exceeds
 // the capacity by one descriptor at most.

@@ -46,6 +46,7 @@ type connection struct {
 	isFinished bool
 	// hasUnreadInput is set if the client may still be sending the last request.
 	hasUnreadInput bool
+	closeHook      func()
 }
 
 func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *connection {
@@ -198,4 +199,7 @@ func (c *connection) close() {
 	}
 	_ = conn.Close()
 	c.slot.Release()
+	if c.closeHook != nil {
+		c.closeHook()
+	}
 }

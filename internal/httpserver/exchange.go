@@ -58,6 +58,12 @@ func acquireExchange(c *connection) *Exchange {
 // happened, and the handler must return without waiting for anything.
 func (e *Exchange) MarkAuthenticated() bool { return e.connection.slot.MarkAuthenticated() }
 
+// SetCloseHook makes the connection call hook once, after it has closed.
+func (e *Exchange) SetCloseHook(hook func()) { e.connection.closeHook = hook }
+
+// HasCloseHook reports whether this or an earlier request of the connection has called SetCloseHook.
+func (e *Exchange) HasCloseHook() bool { return e.connection.closeHook != nil }
+
 func (e *Exchange) release() {
 	clear(e.Headers)
 	*e = Exchange{Headers: e.Headers[:0], head: e.head[:statusLineCapacity]}

@@ -109,6 +109,9 @@ func (s *Server) startConnection(socket net.Conn, slot *descriptors.Slot) bool {
 	return true
 }
 
+// GetMaxConnections returns the current capacity of the server's descriptors.Pool.
+func (s *Server) GetMaxConnections() int { return s.pool.GetCapacity() }
+
 // CountConnections returns the number of open connections.
 func (s *Server) CountConnections() int {
 	s.mutex.Lock()

@@ -31,7 +31,7 @@ const (
 	Query_QUERY_ROW Query = 1
 	// Uses table, end_key and limit. Returns rows and resume_key.
 	Query_QUERY_ROW_PAGE Query = 2
-	// Returns value: an Object.
+	// Returns value: an Object. With a limit, it also returns parts: the first page of that version's layout rows.
 	Query_QUERY_OBJECT Query = 3
 	// Only checks bucket_generation.
 	Query_QUERY_BUCKET_IS_OPEN Query = 4

@@ -113,8 +113,7 @@ func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, by
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	for {
-		record, err := s.metadata.GetObjectForRange(ctx, bucket, key, byteRange)
+	for record, err := s.metadata.GetObjectForRange(ctx, bucket, key, byteRange); ; record, err = s.metadata.ReadObjectWithLayout(ctx, bucket, key) {
 		if err == nil {
 			err = read(ctx, record)
 		}

@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"io"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 func TestRanges(t *testing.T) {
@@ -174,5 +178,39 @@ func TestUnreadableObjectFailsBeforeBody(t *testing.T) {
 		output, err := f.reader.GetObject(background, GetInput{Bucket: testBucket, Key: "key"})
 		require.ErrorIs(f, err, ErrUnavailable)
 		require.True(f, output.Body == nil && output.Data == nil)
+	})
+}
+
+func TestReadFinishesAlthoughLayoutRowsAreReplacedInEveryRoundTrip(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		const partCount = 100
+		bucket, err := f.writer.host.ResolveBucket(background, testBucket)
+		require.NoError(f, err)
+		overwrite := func(partSize uint64) error {
+			writeID := extent.NewWriteID()
+			record := &metadata.Object{WriteId: writeID[:], Size: partCount * partSize, PartCount: partCount, ModifiedTime: 1}
+			for index := range uint64(partCount) {
+				record.Parts = append(record.Parts, &metadata.Part{WriteId: writeID[:], Size: partSize, Offset: index * partSize})
+			}
+			return f.writer.host.PutObject(background, bucket, "key", record, nil)
+		}
+		require.NoError(f, overwrite(1))
+		for _, node := range f.cluster.Nodes {
+			f.cluster.Network.SetConditions(node.Name, f.reader.host.Name, rpc.Conditions{Delay: 200 * time.Millisecond})
+		}
+		var isDone atomic.Bool
+		var overwrites errgroup.Group
+		overwrites.Go(func() (err error) {
+			for partSize := uint64(2); err == nil && !isDone.Load(); partSize++ {
+				time.Sleep(50 * time.Millisecond)
+				err = overwrite(partSize)
+			}
+			return err
+		})
+		actual, err := f.reader.HeadObject(background, GetInput{Bucket: testBucket, Key: "key", PartNumber: partCount})
+		isDone.Store(true)
+		require.NoError(f, overwrites.Wait())
+		require.NoError(f, err)
+		require.Equal(f, []int64{actual.Size / partCount, actual.Size}, []int64{actual.Length, actual.Offset + actual.Length})
 	})
 }

@@ -3,7 +3,6 @@ package s3
 import (
 	"container/list"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -24,18 +23,6 @@ const (
 	// do get served are served quickly.
 	maxFairWait = 10 * time.Millisecond
 )
-
-// limit counts a resource that requests hold.
-type limit struct{ used atomic.Int64 }
-
-func (l *limit) tryAcquire(amount, capacity int64) (used int64, isAcquired bool) {
-	if used = l.used.Add(amount); used > capacity {
-		l.release(amount)
-	}
-	return used, used <= capacity
-}
-
-func (l *limit) release(amount int64) { l.used.Add(-amount) }
 
 // gate admits requests. Unless overload is sustained, that costs one atomic addition each way.
 type gate struct {
@@ -63,7 +50,8 @@ type waiter struct {
 
 // permit is an admission. The zero value is none.
 type permit struct {
-	gate *gate
+	gate   *gate
+	demand allocation
 	// period is that of the slot, or 0 if the request needed none.
 	period int64
 }
@@ -78,19 +66,20 @@ func newGates(slotCount int) (readGate, writeGate *gate) {
 }
 
 // acquirePermit admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.
-func (g *gate) acquirePermit(now time.Time) (_ permit, isAdmitted bool) {
-	if _, isAdmitted = g.demand.tryAcquire(1, maxActiveRequests); !isAdmitted {
+func (g *gate) acquirePermit(accessKeyID string, now time.Time) (_ permit, isAdmitted bool) {
+	demand, isAdmitted := g.demand.tryAcquire(accessKeyID, 1, maxActiveRequests)
+	if !isAdmitted {
 		return permit{}, false
 	}
 	if !g.overload.checkOverload(now) {
-		return permit{gate: g}, true
+		return permit{gate: g, demand: demand}, true
 	}
 	if period := g.waitForSlot(now); period != 0 {
 		g.overload.countAdmission()
-		return permit{g, period}, true
+		return permit{g, demand, period}, true
 	}
 	time.Sleep(time.Until(now.Add(g.overload.getRefusalDelay())))
-	g.demand.release(1)
+	demand.release()
 	return permit{}, false
 }
 
@@ -141,7 +130,7 @@ func (g *gate) grantSlotsLocked() {
 func (t *permit) release() {
 	if t.gate != nil {
 		t.releaseSlot()
-		t.gate.demand.release(1)
+		t.demand.release()
 		t.gate = nil
 	}
 }
@@ -165,7 +154,7 @@ func (t *permit) releaseSlot() {
 
 // admit queues reads and writes apart, so that saturated disks do not stop reads.
 func (c *call) admit() error {
-	if !c.exchange.MarkAuthenticated() {
+	if !c.admitConnection() {
 		return errSlowDown
 	}
 	selected := c.server.readGate
@@ -173,8 +162,23 @@ func (c *call) admit() error {
 		selected = c.server.writeGate
 	}
 	var isAdmitted bool
-	if c.permit, isAdmitted = selected.acquirePermit(c.started); !isAdmitted {
+	if c.permit, isAdmitted = selected.acquirePermit(c.accessKey.Id, c.started); !isAdmitted {
 		return errSlowDown
 	}
 	return nil
+}
+
+// admitConnection counts the connection against the access key of its first authorized request. A refused
+// connection stays open, but a new one can evict it.
+func (c *call) admitConnection() bool {
+	if c.exchange.HasCloseHook() {
+		return true
+	}
+	connection, isAcquired := c.server.connections.tryAcquire(c.accessKey.Id, 1, int64(c.server.http.GetMaxConnections()))
+	if !isAcquired || !c.exchange.MarkAuthenticated() {
+		connection.release()
+		return false
+	}
+	c.exchange.SetCloseHook(connection.release)
+	return true
 }

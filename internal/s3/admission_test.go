@@ -31,7 +31,7 @@ func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index 
 	for index := 0; time.Now().Before(end.Add(queueTimeout)); index++ {
 		requests.Go(func() {
 			start := time.Now()
-			admission, isAdmitted := g.acquirePermit(start)
+			admission, isAdmitted := g.acquirePermit("key", start)
 			outcomes := &results.refused
 			if isAdmitted {
 				serve(index)
@@ -83,7 +83,7 @@ func TestClientsWithoutBackoffGetFewRefusals(t *testing.T) {
 		for range 300 {
 			clients.Go(func() {
 				for time.Since(start) < 20*time.Second {
-					admission, isAdmitted := g.acquirePermit(time.Now())
+					admission, isAdmitted := g.acquirePermit("key", time.Now())
 					counter := &refusedCount
 					if isAdmitted {
 						serve(0)

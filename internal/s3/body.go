@@ -159,10 +159,9 @@ func getSizeClass(size int) int {
 func (c *call) growBodyBuffer(budget *limit, size int) bool {
 	class := getSizeClass(size)
 	capacity := int64(1) << (class + minBufferSizeBits)
-	if capacity > maxUncountedSize {
-		if _, isAcquired := budget.tryAcquire(capacity, maxBufferedBytes); !isAcquired {
-			return false
-		}
+	allocated, isAcquired := c.acquireBytes(budget, capacity, maxUncountedSize)
+	if !isAcquired {
+		return false
 	}
 	buffer, _ := bufferPools[class].Get().(*[]byte)
 	if buffer == nil {
@@ -172,8 +171,16 @@ func (c *call) growBodyBuffer(budget *limit, size int) bool {
 		copy(*buffer, *c.bodyBuffer)
 		c.releaseBodyBuffer()
 	}
-	c.bodyBuffer, c.bodyBudget = buffer, budget
+	c.bodyBuffer, c.bodyBudget, c.bodyAllocation = buffer, budget, allocated
 	return true
+}
+
+// acquireBytes counts size against budget if it exceeds uncountedSize.
+func (c *call) acquireBytes(budget *limit, size, uncountedSize int64) (_ allocation, isAcquired bool) {
+	if size <= uncountedSize {
+		return allocation{}, true
+	}
+	return budget.tryAcquire(c.accessKey.Id, size, maxBufferedBytes)
 }
 
 // readWholeBody returns all of source, or tooLarge if that is more than maxSize bytes. It reads into
@@ -211,10 +218,7 @@ func (c *call) releaseBodyBuffer() {
 	if c.bodyBuffer == nil {
 		return
 	}
-	capacity := len(*c.bodyBuffer)
-	if capacity > maxUncountedSize {
-		c.bodyBudget.release(int64(capacity))
-	}
-	bufferPools[getSizeClass(capacity)].Put(c.bodyBuffer)
+	c.bodyAllocation.release()
+	bufferPools[getSizeClass(len(*c.bodyBuffer))].Put(c.bodyBuffer)
 	c.bodyBuffer = nil
 }

@@ -40,8 +40,9 @@ type call struct {
 	permit permit
 	// bodyBuffer holds a small request body until finish.
 	bodyBuffer *[]byte
-	// bodyBudget is the limit that bodyBuffer counts against.
-	bodyBudget *limit
+	// bodyBudget is the limit that bodyBuffer counts against, with bodyAllocation.
+	bodyBudget     *limit
+	bodyAllocation allocation
 	// scratch is for formatting one header value or the response body.
 	scratch []byte
 	// hasSentDeclaration is set once a long copy has begun its response.

@@ -12,6 +12,8 @@ const (
 	xmlDeclaration = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
 	xmlContentType = "application/xml"
 	storageClass   = "STANDARD"
+	// maxUncountedResultSize is within the memory that the documentation allows each connection.
+	maxUncountedResultSize = 64 << 10
 
 	// Every bucket and object has the same owner.
 	ownerID             = "tyto"
@@ -33,8 +35,17 @@ func (c *call) startResult(root string) document {
 	return c.startDocument().raw("<").raw(root).raw(` xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`)
 }
 
+// respondResult counts a large listing against the budget of documents until the client has read it. The result of
+// a write cannot be refused, and is large only if its request holds a part of that budget.
 func (c *call) respondResult(root string, body document) error {
-	return c.respondDocument(http.StatusOK, body.close(root))
+	if body = body.close(root); !c.operation.isWrite() {
+		allocated, isAcquired := c.acquireBytes(&c.server.documentBytes, int64(len(body)), maxUncountedResultSize)
+		if !isAcquired {
+			return errSlowDown
+		}
+		defer allocated.release()
+	}
+	return c.respondDocument(http.StatusOK, body)
 }
 
 func (c *call) respondDocument(status int, body document) error {

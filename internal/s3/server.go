@@ -62,8 +62,10 @@ type Server struct {
 	readGate, writeGate *gate
 	payloadBytes        limit
 	documentBytes       limit
-	metrics             *metrics
-	calls               sync.Pool
+	// connections counts those that are marked as authenticated.
+	connections limit
+	metrics     *metrics
+	calls       sync.Pool
 	// lastRequestID starts at a random value, so that IDs differ between nodes and restarts.
 	lastRequestID atomic.Uint64
 	// errorLogLimiter keeps an outage from writing one log line per request.

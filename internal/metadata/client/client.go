@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/clock"
@@ -46,6 +47,8 @@ type Client struct {
 	buckets   bucketCache
 	lookups   *lookupClient
 	leases    *leaseVerifier
+	// listEntries has the capacity maxListEntries.
+	listEntries *semaphore.Weighted
 	// sessionFloor is the highest floor that any shard has reported.
 	sessionFloor atomic.Uint64
 }
@@ -58,6 +61,8 @@ func New(config Config) *Client {
 		clock:     config.Clock,
 		router:    routing.New(config.Transport, config.View),
 		leases:    newLeaseVerifier(config),
+
+		listEntries: semaphore.NewWeighted(maxListEntries),
 	}
 	client.lookups = newLookupClient(client, config)
 	return client
@@ -126,8 +131,12 @@ func (c *Client) read(ctx context.Context, request *metadata.ReadRequest) (respo
 // readPages repeats request from each reply's resume key, and so crosses shards without a gap
 // whatever splits happen meanwhile. It advances request.Key.
 func (c *Client) readPages(ctx context.Context, request *metadata.ReadRequest, visit func(*metadata.ReadResponse) error) error {
+	read := c.read
+	if request.Query == metadata.Query_QUERY_OBJECT_PAGE || request.Query == metadata.Query_QUERY_UPLOAD_PAGE {
+		read = c.readWithinListLimits
+	}
 	for !request.GetSpan().IsEmpty() {
-		response, err := c.read(ctx, request)
+		response, err := read(ctx, request)
 		if err != nil {
 			return err
 		}

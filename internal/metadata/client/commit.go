@@ -7,22 +7,26 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/metadata/session"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// routeState is the client's state for writes to one route. Each route has its own session, so an
+// routeState is the client's state for one route. Each route has its own session, so an
 // unavailable shard does not hold back the watermark, and enlarge the session row, of the others.
 type routeState struct {
 	mutex   sync.Mutex
 	session *session.Session
 	queue   *commitQueue
+
+	listEntries *semaphore.Weighted
 }
 
 func getRouteState(route *routing.Route) *routeState {
-	return route.GetAttachment(func() any { return &routeState{} }).(*routeState)
+	return route.GetAttachment(func() any { return &routeState{listEntries: semaphore.NewWeighted(maxListEntriesPerShard)} }).(*routeState)
 }
 
 // write is one or more commands on their way to a final status.

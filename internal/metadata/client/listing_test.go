@@ -1,17 +1,23 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 func drawKey(random *rand.Rand, minLength, maxLength int) string {
@@ -131,5 +137,37 @@ func TestListingOfUploadsContinuesInsideAKey(t *testing.T) {
 			}
 		}
 		require.Equal(t, []string{"a:1", "a:2", "a\x00:1", "b/:", "c:1"}, actual)
+	})
+}
+
+func TestListingsInFlightAreBoundedForEachShard(t *testing.T) {
+	runInCluster(t, []string{"m"}, func(f *fixture) {
+		gateway := f.AddGateway()
+		list := func(prefix string) error {
+			_, err := gateway.ListObjects(f.ctx, bucketName, metadata.ListQuery{Prefix: prefix, Limit: 1000})
+			return err
+		}
+		require.NoError(f.t, errors.Join(list("a"), list("z")))
+		for _, node := range f.Nodes {
+			f.Network.SetConditions(node.Name, gateway.Name, rpc.Conditions{Delay: time.Second})
+		}
+		start := time.Now()
+		var listings sync.WaitGroup
+		var servedCount, refusedCount atomic.Int64
+		for range 200 {
+			listings.Go(func() {
+				if err := list("a"); err == nil {
+					servedCount.Add(1)
+				} else if errors.Is(err, metadata.ErrOverloaded) && time.Since(start) < 4*time.Second {
+					refusedCount.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		require.NoError(f.t, list("z"), "another shard")
+		listings.Wait()
+		require.GreaterOrEqual(f.t, servedCount.Load(), int64(16))
+		require.LessOrEqual(f.t, servedCount.Load(), int64(3*16), "three round trips start before the queue's timeout")
+		require.EqualValues(f.t, 200, servedCount.Load()+refusedCount.Load())
 	})
 }

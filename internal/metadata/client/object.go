@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -156,12 +157,26 @@ func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, upda
 
 // ReadObject returns the current version of key from the shard's leader, bypassing every cache.
 func (c *Client) ReadObject(ctx context.Context, bucketName, key string) (*metadata.Object, error) {
-	response, err := c.readByName(ctx, bucketName, key, &metadata.ReadRequest{Query: metadata.Query_QUERY_OBJECT})
+	return c.readObject(ctx, bucketName, key, 0)
+}
+
+// ReadObjectWithLayout is ReadObject that moves the layout rows into the result if one reply holds them all, so that
+// no overwrite can come between two calls. It can return ErrObjectReplaced.
+func (c *Client) ReadObjectWithLayout(ctx context.Context, bucketName, key string) (*metadata.Object, error) {
+	return c.readObject(ctx, bucketName, key, math.MaxInt32)
+}
+
+func (c *Client) readObject(ctx context.Context, bucketName, key string, maxLayoutRows uint32) (*metadata.Object, error) {
+	response, err := c.readByName(ctx, bucketName, key, &metadata.ReadRequest{Query: metadata.Query_QUERY_OBJECT, Limit: maxLayoutRows})
 	if err != nil {
 		return nil, err
 	}
 	object := &metadata.Object{}
-	return object, metadata.DecodeRecord(response.Value, object)
+	err = metadata.DecodeRecord(response.Value, object)
+	if len(response.Parts) > 0 && len(response.Parts) == int(object.ExternalPartCount) {
+		object.Parts, object.ExternalPartCount = response.Parts, 0
+	}
+	return object, err
 }
 
 // ReadParts returns the parts of object that overlap length bytes at offset, with at least the

@@ -109,7 +109,18 @@ func readObject(reader journal.Reader, request *metadata.ReadRequest) (*metadata
 	if !found {
 		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NO_SUCH_KEY}, err
 	}
-	return &metadata.ReadResponse{Value: value}, err
+	if err != nil || request.Limit == 0 {
+		return &metadata.ReadResponse{Value: value}, err
+	}
+	object := &metadata.Object{}
+	if err := metadata.DecodeRecord(value, object); err != nil || object.ExternalPartCount == 0 {
+		return &metadata.ReadResponse{Value: value}, err
+	}
+	response, err := readLayout(reader, &metadata.ReadRequest{Key: request.Key, WriteId: object.WriteId, Limit: min(request.Limit, object.ExternalPartCount)})
+	if err == nil {
+		response.Value = value
+	}
+	return response, err
 }
 
 // readLayout checks the object's write ID after it has read the rows. The client saw that version

@@ -1,0 +1,23 @@
+# Concurrent listings of long keys took memory past its bound
+
+**Found by** an independent stress tester (a model).
+
+**Symptom.** 2,700 clients that listed 1,000 keys of 1,024 bytes took a node to 3,935 MiB against a bound of 1,509, and half of another
+client's PUTs failed.
+
+**Cause.** Admission counts requests. Nothing counted the pages that a shard built and queued ahead of commit replies, or the XML that a
+gateway held.
+
+**Fix.** A gateway has at most 16,384 requested entries in flight to one shard, and 131,072 in all. A listing that waits 2.5 s for either
+gets `SlowDown`. A result of over 64 KiB counts against the budget of XML documents until the client has read it. The same load then peaked
+at 379 MiB, and all 137 PUTs succeeded, in one run on a busy machine.
+
+**Rejected.** One budget for the whole gateway, reserved before the read, would let one unavailable shard block the listings of all others.
+
+**Not changed.** A page still steps over the tombstones of deleted keys until Pebble compacts them. The client gets 503 at its deadline, but
+the scan is not interrupted. This was not reproduced.
+
+**Cost.** One gateway completes at most 16 listings with `max-keys=1000` of one shard in each round trip, however few keys they return. The
+effect on throughput was not measured.
+
+**Tests.** `TestListingsInFlightAreBoundedForEachShard` and `TestUnreadListingsCountAgainstTheDocumentBudget`.

@@ -15,11 +15,10 @@ entries in one batch. The entry was committed, so each start replayed it.
 - An abort reads the parts only to decide an expiry, and an expiry sends 8 aborts per entry. A completion reads only the parts that it names.
 - A replica ends its batch after the entry that takes it to 4 MiB.
 - Moving segments, the liveness read and the reference scan hold one part row at a time.
-
-**Not changed.** Moving a segment still scans all part rows of its key, in constant memory, because a frame does not name its upload. Compaction sends
-that command only after the same scan has finished as a read.
+- From protocol version 3, a command that moves segments reads at most 10,000 part rows of a key. If there are more, the client sends one for each upload.
 
 **Cost.** One range tombstone for each upload of more than 64 parts. An expiry takes one commit for each 8 uploads.
 
 **Tests.** `TestCommandDoesNotVisitEachRowThatItDeletes` (over 10,000 operations in each case before) and
-`TestLaggingReplicaAppliesEntriesInBoundedBatches` (23 entries of 1 MiB in one batch before).
+`TestLaggingReplicaAppliesEntriesInBoundedBatches` (23 entries of 1 MiB in one batch before). `TestMoveScansABoundedNumberOfParts` and
+`TestFrameIsMovedBehindTheManyPartsOfOtherUploads` cover the moves.

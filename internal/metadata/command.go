@@ -17,6 +17,9 @@ const TimeOrderingVersion = 2
 // ahead, and passes it on to the next bucket of the same name.
 const TimeFloorVersion = 3
 
+// BoundedMoveVersion is the protocol version from which OPERATION_MOVE_SEGMENTS reads a bounded number of part rows.
+const BoundedMoveVersion = 3
+
 // commandsField is the number of CommandBatch.commands.
 const commandsField = 5
 

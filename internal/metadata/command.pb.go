@@ -46,7 +46,8 @@ const (
 	Operation_OPERATION_CLOSE_BUCKET Operation = 9
 	// Uses extent_ids and oldest_active_epoch.
 	Operation_OPERATION_FENCE_EXTENTS Operation = 10
-	// Uses moves and extent_ids.
+	// Uses moves and extent_ids. From protocol version 3, upload_id restricts it to the object and that upload.
+	// Without one, STATUS_CONFLICT means that it covered the object but not all of the key's uploads.
 	Operation_OPERATION_MOVE_SEGMENTS Operation = 11
 	// Deletes the key's layout rows if its object no longer has any.
 	Operation_OPERATION_DROP_LAYOUT Operation = 12

@@ -53,6 +53,17 @@ func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
 	return err
 }
 
+// PutEmptyParts adds count parts to an upload in a few batches.
+func (c *Client) PutEmptyParts(ctx context.Context, bucket *metadata.Bucket, key string, uploadID []byte, count uint32) error {
+	var commands []*metadata.Command
+	for index := range count {
+		command := newCommand(bucket, metadata.Operation_OPERATION_PUT_PART, key)
+		command.UploadId, command.PartNumber, command.Value = uploadID, index+1, metadata.EncodeRecord(&metadata.Part{Number: index + 1})
+		commands = append(commands, command)
+	}
+	return getFirstError(c.commitAll(ctx, commands))
+}
+
 // ForgetSession makes the next write to the shard of key start a new session.
 func (c *Client) ForgetSession(bucket *metadata.Bucket, key string) {
 	state := getRouteState(c.router.Find(keys.EncodeObject(bucket.Id, key)).Route)

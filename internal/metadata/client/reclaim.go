@@ -21,8 +21,8 @@ import (
 // maxParallelShards bounds the concurrent requests of one liveness check or bucket deletion.
 const maxParallelShards = 16
 
-// maxAbortsPerEntry bounds the work of one journal entry: the expiry of an upload reads up to 10,000 rows.
-const maxAbortsPerEntry = 8
+// maxUploadsPerEntry bounds the work of one journal entry: an expiry or a move reads up to 10,000 rows of an upload.
+const maxUploadsPerEntry = 8
 
 // FindLiveFrames reports for each frame of extent id whether a record references it now. A frame
 // that is not live can still become so.
@@ -96,7 +96,41 @@ func (c *Client) MoveFrames(ctx context.Context, id extent.ID, frames []*extent.
 		command.Moves = append(command.Moves, &metadata.SegmentMove{OldExtentId: uint64(id), OldOffset: frame.Offset, Segment: segments[index]})
 		command.ExtentIds = append(command.ExtentIds, segments[index].ExtentId)
 	}
-	return getFirstError(c.commitAll(ctx, commands))
+	for index, err := range c.commitAll(ctx, commands) {
+		if errors.Is(err, metadata.ErrConflict) {
+			err = c.moveInEachUpload(ctx, commands[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveInEachUpload finishes a move in a key whose uploads have too many parts for one command.
+func (c *Client) moveInEachUpload(ctx context.Context, move *metadata.Command) error {
+	err := c.readPages(ctx, newRowPageRequest(metadata.UploadTable, keys.GetRowSpan(move.Key)), func(response *metadata.ReadResponse) error {
+		for rows := range slices.Chunk(response.Rows, maxUploadsPerEntry) {
+			var commands []*metadata.Command
+			for _, row := range rows {
+				command := move.CloneVT()
+				command.UploadId = bytes.TrimPrefix(row.Key, keys.EncodeUpload(move.Key, nil))
+				commands = append(commands, command)
+			}
+			if err := getFirstError(c.commitAll(ctx, commands)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// An upload that was completed before the listing has passed its frames to the object.
+	if err := c.commit(ctx, move); !errors.Is(err, metadata.ErrConflict) {
+		return err
+	}
+	return nil
 }
 
 func getFirstError(errs []error) error {
@@ -114,7 +148,7 @@ func (c *Client) ExpireUploads(ctx context.Context, shard *topology.Shard, idleS
 	request := newRowPageRequest(metadata.UploadTable, keys.GetObjectSpan().Intersect(routing.GetSpan(shard)))
 	err = c.readPages(ctx, request, func(response *metadata.ReadResponse) error {
 		commands, err := c.buildAborts(ctx, response.Rows, idleSince)
-		for chunk := range slices.Chunk(commands, maxAbortsPerEntry) {
+		for chunk := range slices.Chunk(commands, maxUploadsPerEntry) {
 			for _, result := range c.commitAll(ctx, chunk) {
 				if result == nil {
 					abortedCount++

@@ -132,3 +132,18 @@ func TestOnlyIdleUploadsAndThoseOfDeletedBucketsExpire(t *testing.T) {
 		require.False(t, f.isPartLive("active", activePart))
 	})
 }
+
+func TestFrameIsMovedBehindTheManyPartsOfOtherUploads(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		for _, id := range []string{"a", "b"} {
+			f.createUpload("key", id)
+			require.NoError(t, f.client.PutEmptyParts(f.ctx, f.bucket, "key", []byte(id), 6000))
+		}
+		part, moved := makePart(1, 1, 1), makePart(1, 2, 1)
+		f.createUpload("key", "c", part)
+		frame := &extent.Frame{Owner: extent.Owner{BucketID: bucketID, Key: "key"}, Offset: part.Segments[0].Offset}
+		require.NoError(t, f.client.MoveFrames(f.ctx, 1, []*extent.Frame{frame}, moved.Segments))
+		require.False(t, f.isPartLive("key", part))
+		require.True(t, f.isPartLive("key", moved))
+	})
+}

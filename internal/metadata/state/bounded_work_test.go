@@ -59,3 +59,22 @@ func TestCommandDoesNotVisitEachRowThatItDeletes(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveScansABoundedNumberOfParts(t *testing.T) {
+	shard, key, part := newMemoryShard(t), encodeTestKey("key"), makeTestPart(1)
+	for index := range uint32(3 * maxMoveScanRows) {
+		require.NoError(t, shard.Set(metadata.PartTable, keys.EncodePart(key, []byte("a"), index), metadata.EncodeRecord(&metadata.Part{})))
+	}
+	require.NoError(t, shard.Set(metadata.PartTable, keys.EncodePart(key, []byte("b"), 1), metadata.EncodeRecord(part)))
+
+	move := makeMove(1, "key", 1, 2)
+	move.ProtocolVersion = metadata.BoundedMoveVersion
+	shard.requireStatus(metadata.Status_STATUS_CONFLICT, move)
+	move.Sequence, move.UploadId = 2, []byte("b")
+	shard.requireStatus(metadata.Status_STATUS_OK, move)
+	require.Less(t, shard.stepCount, maxMoveScanRows+10)
+	require.Equal(t, []bool{true}, shard.checkLiveness("key", 2, false).IsLive)
+
+	shard.requireStatus(metadata.Status_STATUS_OK, makeMove(3, "key", 2, 3))
+	require.Equal(t, []bool{true}, shard.checkLiveness("key", 3, false).IsLive, "protocol version 2 scans every row")
+}

@@ -175,7 +175,7 @@ func (s *Machine) execute(batch journal.Batch, command *metadata.Command) (metad
 		return s.abortUpload(batch, command)
 	case metadata.Operation_OPERATION_MOVE_SEGMENTS:
 		s.uploads.remove(command)
-		return metadata.Status_STATUS_OK, moveSegments(batch, command)
+		return moveSegments(batch, command)
 	case metadata.Operation_OPERATION_DROP_LAYOUT:
 		return metadata.Status_STATUS_OK, dropUnusedLayout(batch, command.Key)
 	}

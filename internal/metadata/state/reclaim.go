@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -127,21 +128,31 @@ func applyMoves(part *metadata.Part, moves []*metadata.SegmentMove) (movedCount 
 	return movedCount
 }
 
-func moveRowSegments(batch journal.Batch, table journal.Table, span keys.Span, moves []*metadata.SegmentMove) error {
-	return scanParts(batch, table, span, func(key []byte, part *metadata.Part) error {
+// maxMoveScanRows is the most parts that an upload can have. Changing it needs a new protocol version.
+const maxMoveScanRows = 10000
+
+// moveRowSegments returns STATUS_CONFLICT if span has more than maxRows rows.
+func moveRowSegments(batch journal.Batch, table journal.Table, span keys.Span, moves []*metadata.SegmentMove, maxRows int) (metadata.Status, error) {
+	status := metadata.Status_STATUS_OK
+	err := scanParts(batch, table, span, func(key []byte, part *metadata.Part) error {
+		if maxRows--; maxRows < 0 {
+			status = metadata.Status_STATUS_CONFLICT
+			return errStopScan
+		}
 		if applyMoves(part, moves) == 0 {
 			return nil
 		}
 		return batch.Set(table, key, metadata.EncodeRecord(part))
 	})
+	return status, err
 }
 
 // moveSegments is a compare-and-set on each location: a frame that is no longer referenced, or was
 // already moved, is left alone.
-func moveSegments(batch journal.Batch, command *metadata.Command) error {
+func moveSegments(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
 	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	movedCount := 0
 	for _, part := range object.GetParts() {
@@ -151,15 +162,21 @@ func moveSegments(batch journal.Batch, command *metadata.Command) error {
 		object.Revision++
 		// A frame has one reference, so the other tables need no reading once all are found.
 		if err := batch.Set(metadata.MainTable, command.Key, metadata.EncodeRecord(object)); err != nil || movedCount == len(command.Moves) {
-			return err
+			return metadata.Status_STATUS_OK, err
 		}
 	}
 	if object.GetExternalPartCount() > 0 {
-		if err := moveRowSegments(batch, metadata.LayoutTable, getLayoutSpan(command.Key, 0), command.Moves); err != nil {
-			return err
+		if _, err := moveRowSegments(batch, metadata.LayoutTable, getLayoutSpan(command.Key, 0), command.Moves, math.MaxInt); err != nil {
+			return 0, err
 		}
 	}
-	return moveRowSegments(batch, metadata.PartTable, keys.GetRowSpan(command.Key), command.Moves)
+	switch {
+	case command.ProtocolVersion < metadata.BoundedMoveVersion:
+		return moveRowSegments(batch, metadata.PartTable, keys.GetRowSpan(command.Key), command.Moves, math.MaxInt)
+	case len(command.UploadId) > 0:
+		return moveRowSegments(batch, metadata.PartTable, getPartSpan(command), command.Moves, math.MaxInt)
+	}
+	return moveRowSegments(batch, metadata.PartTable, keys.GetRowSpan(command.Key), command.Moves, maxMoveScanRows)
 }
 
 // readUnusedLayouts examines up to request.Limit keys that have layout rows.

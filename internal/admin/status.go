@@ -71,11 +71,26 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 		status.addShard(snapshot, shard, ledShards[shard.Id], reports)
 	}
 	status.addShardProblems()
+	status.addUnreachableNodes(reports)
 	if !coversAllKeys(snapshot.Shards) {
 		status.addProblem("some keys belong to a new shard that has not had a leader yet")
 	}
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+func (s *Status) addUnreachableNodes(reports *control.ReportsResponse) {
+	callerNames := map[topology.NodeID][]string{}
+	for _, caller := range reports.Map.Nodes {
+		for _, target := range reports.Heartbeats[caller.Id].GetUnreachableNodes() {
+			callerNames[target] = append(callerNames[target], caller.Name)
+		}
+	}
+	for _, node := range reports.Map.Nodes {
+		if names := callerNames[node.Id]; len(names) > 0 {
+			s.addProblem("node %s is up, but %s cannot connect to %s: check its --advertise and the network", node.Name, strings.Join(names, ", "), node.Address)
+		}
+	}
 }
 
 // coversAllKeys reports whether the sorted directory has no gap. A shard is listed only once it has a leader.

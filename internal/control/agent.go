@@ -35,12 +35,17 @@ type Agent struct {
 	mutex      sync.Mutex
 	busyShards map[topology.ShardID]bool
 	hotShards  map[topology.ShardID]bool
-	actions    sync.WaitGroup
+	// unreachableNodes is HeartbeatRequest.UnreachableNodes.
+	unreachableNodes map[topology.NodeID]bool
+	actions          sync.WaitGroup
 }
 
 // NewAgent returns an agent that does nothing until Run is called.
 func NewAgent(config Config, client *Client, describeNode func() *HeartbeatRequest) *Agent {
-	return &Agent{config: config, client: client, describeNode: describeNode, busyShards: map[topology.ShardID]bool{}}
+	return &Agent{
+		config: config, client: client, describeNode: describeNode, busyShards: map[topology.ShardID]bool{},
+		unreachableNodes: map[topology.NodeID]bool{},
+	}
 }
 
 // GetHeartbeatCount returns the number of heartbeats that the controller has accepted.
@@ -66,6 +71,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		request.MapVersion, request.MapNonce, request.LivenessVersion = baseMap.Version, baseMap.GetNonce(), livenessVersion
 		request.Registration.NodeId = a.config.View.SelfID()
 		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()
+		request.UnreachableNodes = a.listUnreachableNodes()
 		if store := a.config.GetStore(); store != nil {
 			request.DivergedShards = store.ListDivergedShards()
 		}
@@ -200,18 +206,16 @@ func (a *Agent) executeAction(ctx context.Context, replica *journal.Replica, act
 		defer cancel()
 		return replica.TransferLeadership(ctx, action.TargetStore)
 	}
-	targetNode := topology.GetStoreNode(action.TargetStore)
-	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
+	replacementContext, cancel := context.WithTimeout(ctx, replacementTimeout)
 	defer cancel()
 	// A target that fails while it catches up would otherwise block the shard's next replacement.
 	a.actions.Go(func() {
-		for clock.Sleep(ctx, heartbeatInterval) {
-			if a.config.View.GetDowntime(targetNode) > 0 || a.config.View.Snapshot().FindNode(targetNode).GetStoreId() != action.TargetStore {
-				cancel()
-			}
+		if isUnreachable := a.watchTarget(replacementContext, action.TargetStore); isUnreachable {
+			a.reportUnreachable(ctx, topology.GetStoreNode(action.TargetStore))
 		}
+		cancel()
 	})
-	return replica.ReplaceVoter(ctx, action.ReplacedStore, action.TargetStore)
+	return replica.ReplaceVoter(replacementContext, action.ReplacedStore, action.TargetStore)
 }
 
 // HandOverLeadership moves every shard that the node leads to another voter, before a planned stop.

@@ -413,6 +413,8 @@ type HeartbeatRequest struct {
 	S3Failure string `protobuf:"bytes,16,opt,name=s3_failure,json=s3Failure,proto3" json:"s3_failure,omitempty"`
 	// The last of the map's version_nonces, or 0.
 	MapNonce uint64 `protobuf:"fixed64,17,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
+	// The targets of voter replacements that the sender cannot dial, although they are up.
+	UnreachableNodes []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The sender understands MapOffer.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -510,6 +512,13 @@ func (x *HeartbeatRequest) GetMapNonce() uint64 {
 		return x.MapNonce
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetUnreachableNodes() []uint32 {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetAcceptsPages() bool {
@@ -1816,7 +1825,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\x9f\x03\n" +
+	"isAddition\"\xcc\x03\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1829,7 +1838,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\x12\x1d\n" +
 	"\n" +
 	"s3_failure\x18\x10 \x01(\tR\ts3Failure\x12\x1b\n" +
-	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x12#\n" +
+	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x12+\n" +
+	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"J\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +

@@ -26,11 +26,11 @@ func setDraining(clusterMap *topology.Map, id topology.NodeID, isDraining bool) 
 	return nil
 }
 
-// CountVoters returns the number of shards that have a voter on node.
+// CountVoters returns the number of shards that have a voter or a learner on node.
 func CountVoters(clusterMap *topology.Map, node topology.NodeID) int {
 	count := 0
 	for _, shard := range clusterMap.Shards {
-		if slices.ContainsFunc(shard.Voters, func(voter topology.StoreID) bool { return topology.GetStoreNode(voter) == node }) {
+		if slices.ContainsFunc(slices.Concat(shard.Voters, shard.Learners), func(voter topology.StoreID) bool { return topology.GetStoreNode(voter) == node }) {
 			count++
 		}
 	}

@@ -146,8 +146,9 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 	for id, node := range o.nodes {
 		heartbeat := o.getHeartbeat(id, now)
 		plan.conditions[id] = nodeCondition{
-			downtime: o.getDowntime(id, now),
-			isStable: heartbeat != nil && !heartbeat.IsStopping && now.Sub(node.upSince) > stableThreshold,
+			downtime:         o.getDowntime(id, now),
+			isStable:         heartbeat != nil && !heartbeat.IsStopping && now.Sub(node.upSince) > stableThreshold,
+			unreachableNodes: heartbeat.GetUnreachableNodes(),
 		}
 	}
 	plan.shards = slices.SortedFunc(maps.Values(FindLedShards(o.getHeartbeats(now))), func(left, right LedShard) int {

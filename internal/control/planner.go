@@ -17,6 +17,8 @@ type nodeCondition struct {
 	downtime time.Duration
 	// isStable is true for a node that has been up long enough to be given optional work.
 	isStable bool
+	// unreachableNodes are the nodes that this one cannot dial.
+	unreachableNodes []topology.NodeID
 }
 
 // LedShard is a shard and the node that leads it.
@@ -131,17 +133,11 @@ func (p *planner) planReplacement(shard LedShard) *ShardAction {
 
 // planAddition fills a zone that a rebuild left with fewer than three voters.
 func (p *planner) planAddition(shard LedShard) *ShardAction {
-	voterCounts := map[string]int{}
-	for _, voter := range shard.Report.Shard.Voters {
-		voterCounts[p.snapshot.FindNode(topology.GetStoreNode(voter)).GetZone()]++
+	if len(shard.Report.Shard.Voters) >= topology.ZoneCount*topology.VotersPerZone {
+		return nil
 	}
-	for _, zone := range p.snapshot.Zones {
-		if voterCounts[zone] >= topology.VotersPerZone || len(shard.Report.Shard.Voters) >= topology.ZoneCount*topology.VotersPerZone {
-			continue
-		}
-		if target := p.chooseTargetInZone(shard, 0, zone); target != nil {
-			return &ShardAction{TargetStore: target.StoreId, IsAddition: true}
-		}
+	if target := p.chooseTargetInIncompleteZone(shard, 0); target != nil {
+		return &ShardAction{TargetStore: target.StoreId, IsAddition: true}
 	}
 	return nil
 }
@@ -160,7 +156,27 @@ func (p *planner) buildReplacement(shard LedShard, voter topology.StoreID, targe
 // chooseTarget returns the node that should take over from voter, or nil. It is in the voter's
 // zone and holds no other voter of the shard (I1).
 func (p *planner) chooseTarget(shard LedShard, voter topology.StoreID) *topology.Node {
-	return p.chooseTargetInZone(shard, voter, p.snapshot.FindNode(topology.GetStoreNode(voter)).GetZone())
+	if node := p.snapshot.FindNode(topology.GetStoreNode(voter)); node != nil {
+		return p.chooseTargetInZone(shard, voter, node.Zone)
+	}
+	return p.chooseTargetInIncompleteZone(shard, voter) // The voter's node was removed, and its zone is unknown.
+}
+
+// chooseTargetInIncompleteZone returns a target in a zone that has fewer than three voters on listed nodes, or nil.
+func (p *planner) chooseTargetInIncompleteZone(shard LedShard, voter topology.StoreID) *topology.Node {
+	voterCounts := map[string]int{}
+	for _, other := range shard.Report.Shard.Voters {
+		voterCounts[p.snapshot.FindNode(topology.GetStoreNode(other)).GetZone()]++
+	}
+	for _, zone := range p.snapshot.Zones {
+		if voterCounts[zone] >= topology.VotersPerZone {
+			continue
+		}
+		if target := p.chooseTargetInZone(shard, voter, zone); target != nil {
+			return target
+		}
+	}
+	return nil
 }
 
 func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zone string) *topology.Node {
@@ -170,7 +186,8 @@ func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zon
 		holdsVoter := slices.ContainsFunc(descriptor.Voters, func(other topology.StoreID) bool {
 			return other == node.StoreId || other != voter && topology.GetStoreNode(other) == node.Id
 		})
-		if node.Zone != zone || node.StoreId == 0 || node.Draining || holdsVoter || p.conditions[node.Id].downtime > 0 {
+		if node.Zone != zone || node.StoreId == 0 || node.Draining || holdsVoter || p.conditions[node.Id].downtime > 0 ||
+			slices.Contains(p.conditions[shard.Leader].unreachableNodes, node.Id) {
 			continue
 		}
 		// A learner is left by an interrupted replacement, and has already received a snapshot.

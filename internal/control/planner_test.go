@@ -65,7 +65,7 @@ func (c *plannedCluster) converge() int {
 		for _, shard := range c.clusterMap.Shards {
 			live := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
 				node := plan.snapshot.FindNode(topology.GetStoreNode(voter))
-				return c.downtimes[node.Id] > 0 || node.StoreId != voter
+				return c.downtimes[node.GetId()] > 0 || node.GetStoreId() != voter
 			})
 			plan.shards = append(plan.shards, LedShard{
 				Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], isHot: slices.Contains(c.hotShards, shard.Id),
@@ -230,4 +230,13 @@ func TestBalancingGivesNoLeadershipToASlowVoter(t *testing.T) {
 	actions := plan.planActions()[leader]
 	require.NotEmpty(t, actions)
 	require.Equal(t, voters[8], actions[0].TargetStore)
+}
+
+func TestPlannerReplacesAVoterOfARemovedNode(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 6)
+	applyRegistration(cluster.clusterMap, newRegistration("a", 4))
+	applyRegistration(cluster.clusterMap, newRegistration("b", 4))
+	cluster.clusterMap.Nodes = slices.DeleteFunc(cluster.clusterMap.Nodes, func(node *topology.Node) bool { return node.Name == "b2" })
+	cluster.converge()
+	require.Equal(t, 6, cluster.countVoters("b4"))
 }

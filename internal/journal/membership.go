@@ -101,13 +101,17 @@ func (g *group) proposeChanges(changes []*raftpb.ConfChangeSingle) {
 }
 
 // removeAbandonedLearner ends a replacement that nobody resumes. Its learner would keep the log from
-// being reclaimed if it failed.
+// being reclaimed if it failed, and would delay the decommission of its node.
 func (g *group) removeAbandonedLearner() {
 	l := g.leadership
 	if len(g.state.Shard.Learners) == 0 || l.isChangingVoters || l.learnerDeadline == 0 {
 		l.learnerDeadline = g.store.now.Add(learnerTimeout)
-	} else if g.store.now > l.learnerDeadline && g.isMembershipSettled() && l.suspension == nil {
-		g.proposeChanges([]*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &g.state.Shard.Learners[0]}})
+		return
+	}
+	learner := g.state.Shard.Learners[0]
+	isDraining := g.store.config.View.Snapshot().FindNode(topology.GetStoreNode(learner)).GetDraining()
+	if (isDraining || g.store.now > l.learnerDeadline) && g.isMembershipSettled() && l.suspension == nil {
+		g.proposeChanges([]*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &learner}})
 	}
 }
 
@@ -159,6 +163,8 @@ func (g *group) checkReplacement(oldStore, newStore topology.StoreID) error {
 	switch {
 	case newNode == nil:
 		err = errors.New("the cluster map does not list the new store's node")
+	case newNode.Draining:
+		err = errors.New("the new store's node is draining")
 	case oldStore != 0 && !hasOld:
 		err = errors.New("the old store is not a voter")
 	case zoneVoterCount >= topology.VotersPerZone:

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -21,13 +22,16 @@ type mapChanges struct {
 	// epoch and oldestActiveEpoch are 0 if they do not change.
 	epoch             uint32
 	oldestActiveEpoch uint32
+	// epochAge is 0, or the age to store for agedEpoch.
+	epochAge  time.Duration
+	agedEpoch uint32
 	// foreignHeartbeat is nil unless a node has reported a map that may be of a lost history.
 	foreignHeartbeat *HeartbeatRequest
 }
 
 func (c mapChanges) isEmpty() bool {
 	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0 &&
-		c.foreignHeartbeat == nil
+		c.epochAge == 0 && c.foreignHeartbeat == nil
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
@@ -50,7 +54,11 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 			disk.AvailableBytes = cmp.Or(c.diskSpace[disk.Id].GetAvailableBytes(), disk.AvailableBytes)
 		}
 	}
-	clusterMap.Epoch = max(clusterMap.Epoch, c.epoch)
+	if c.epoch > clusterMap.Epoch {
+		clusterMap.Epoch, clusterMap.EpochAgeNanoseconds = c.epoch, 0
+	} else if c.agedEpoch == clusterMap.Epoch {
+		clusterMap.EpochAgeNanoseconds = max(clusterMap.EpochAgeNanoseconds, int64(c.epochAge))
+	}
 	clusterMap.OldestActiveEpoch = max(clusterMap.OldestActiveEpoch, c.oldestActiveEpoch)
 	return nil
 }

@@ -27,6 +27,8 @@ const (
 	// settleTime lets the heartbeats reflect an action or a new controller before anything relies on them.
 	settleTime    = 3 * heartbeatInterval
 	roundInterval = 100 * time.Millisecond
+	// epochAgeResolution is how many times in an epoch a controller that has just started stores the epoch's age.
+	epochAgeResolution = 10
 
 	// DefaultVoterGracePeriod is the default of Config.VoterGracePeriod.
 	DefaultVoterGracePeriod = time.Minute
@@ -89,13 +91,15 @@ func (c *Controller) Run(ctx context.Context) {
 	var checkedVersion uint64
 	// Followers time the epoch too, or a change of the controller would start its interval again.
 	var epoch uint32
-	var epochSeenAt clock.Instant
-	for clock.Sleep(ctx, roundInterval) {
+	var epochStart clock.Instant
+	for start := c.config.Clock.Now(); clock.Sleep(ctx, roundInterval); {
 		term := c.config.getRootStatus().Term
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		if snapshot.Epoch != epoch {
-			epoch, epochSeenAt = snapshot.Epoch, now
+			epoch, epochStart = snapshot.Epoch, now
 		}
+		storedAge := time.Duration(snapshot.EpochAgeNanoseconds)
+		epochStart = min(epochStart, now.Add(-storedAge))
 		var changes mapChanges
 		c.mutex.Lock()
 		if term == 0 {
@@ -108,7 +112,11 @@ func (c *Controller) Run(ctx context.Context) {
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)
 			c.observations.planActions(snapshot, now, c.config.VoterGracePeriod)
-			changes = c.observations.collectChanges(snapshot, now, now.Sub(epochSeenAt), c.config.EpochInterval)
+			changes = c.observations.collectChanges(snapshot, now, now.Sub(epochStart), c.config.EpochInterval)
+			// Processes that each run for less than an epoch add up their times in the map.
+			if age, interval := now.Sub(epochStart), c.config.EpochInterval; now.Sub(start) < interval && age-storedAge > interval/epochAgeResolution {
+				changes.agedEpoch, changes.epochAge = epoch, age
+			}
 		}
 		c.mutex.Unlock()
 		if term != 0 && (checkedVersion != snapshot.Version || !changes.isEmpty()) {

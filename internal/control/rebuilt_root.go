@@ -46,7 +46,7 @@ func supersedeLostMaps(clusterMap *topology.Map, lostVersion uint64) {
 	clusterMap.Version = max(clusterMap.Version, lostVersion) + rebuildVersionStep
 	clusterMap.LastNodeId += rebuildNodeIDStep
 	clusterMap.LastDiskId += rebuildDiskIDStep
-	clusterMap.Epoch += rebuildEpochStep
+	clusterMap.Epoch, clusterMap.EpochAgeNanoseconds = clusterMap.Epoch+rebuildEpochStep, 0
 }
 
 // hasForeignMap reports whether the sender of heartbeat, which may be nil, has a map that clusterMap neither includes

@@ -34,3 +34,23 @@ func TestEpochAdvancesWhileTheControllerKeepsChanging(t *testing.T) {
 		require.InDelta(t, firstEpoch+epochCount, getEpoch(), 1)
 	})
 }
+
+func TestEpochAdvancesWhileAllNodesKeepRestarting(t *testing.T) {
+	const epochInterval, uptime = 30 * time.Second, 15 * time.Second
+	t.Parallel()
+	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		startedAt := time.Now()
+		for _, name := range nineNodes {
+			config := cluster.newConfig(name)
+			config.EpochInterval = epochInterval
+			cluster.startNode(config)
+		}
+		for range 5 {
+			time.Sleep(uptime)
+			require.LessOrEqual(t, cluster.getView("c3").Snapshot().Epoch, 1+uint32(time.Since(startedAt)/epochInterval))
+			cluster.startNodes(cluster.stopNodes(nineNodes))
+		}
+		time.Sleep(uptime)
+		require.GreaterOrEqual(t, cluster.getView("c3").Snapshot().Epoch, uint32(2))
+	})
+}

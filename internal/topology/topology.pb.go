@@ -97,8 +97,10 @@ type Map struct {
 	// A random number for each of the latest versions, ending with this one. After a rollback of the root shard, two
 	// maps can have one version. Empty if a build before protocol version 3 has written or copied the map.
 	VersionNonces []uint64 `protobuf:"fixed64,13,rep,packed,name=version_nonces,json=versionNonces,proto3" json:"version_nonces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A lower bound of the time since the epoch began, for a process that has started since.
+	EpochAgeNanoseconds int64 `protobuf:"varint,14,opt,name=epoch_age_nanoseconds,json=epochAgeNanoseconds,proto3" json:"epoch_age_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -220,6 +222,13 @@ func (x *Map) GetVersionNonces() []uint64 {
 		return x.VersionNonces
 	}
 	return nil
+}
+
+func (x *Map) GetEpochAgeNanoseconds() int64 {
+	if x != nil {
+		return x.EpochAgeNanoseconds
+	}
+	return 0
 }
 
 // MapDelta turns the map of one version into a later one.
@@ -862,7 +871,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\x8b\x04\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\xbf\x04\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -881,7 +890,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"lastDiskId\x12\"\n" +
 	"\rlast_shard_id\x18\v \x01(\x04R\vlastShardId\x12;\n" +
 	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\x12%\n" +
-	"\x0eversion_nonces\x18\r \x03(\x06R\rversionNonces\"\xd7\x01\n" +
+	"\x0eversion_nonces\x18\r \x03(\x06R\rversionNonces\x122\n" +
+	"\x15epoch_age_nanoseconds\x18\x0e \x01(\x03R\x13epochAgeNanoseconds\"\xd7\x01\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x12.tyto.topology.MapR\achanges\x12#\n" +

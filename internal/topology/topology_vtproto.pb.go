@@ -34,6 +34,7 @@ func (m *Map) CloneVT() *Map {
 	r.LastNodeId = m.LastNodeId
 	r.LastDiskId = m.LastDiskId
 	r.LastShardId = m.LastShardId
+	r.EpochAgeNanoseconds = m.EpochAgeNanoseconds
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -413,6 +414,9 @@ func (this *Map) EqualVT(that *Map) bool {
 			return false
 		}
 	}
+	if this.EpochAgeNanoseconds != that.EpochAgeNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -782,6 +786,11 @@ func (m *Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EpochAgeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochAgeNanoseconds))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.VersionNonces) > 0 {
 		for iNdEx := len(m.VersionNonces) - 1; iNdEx >= 0; iNdEx-- {
@@ -1562,6 +1571,9 @@ func (m *Map) SizeVT() (n int) {
 	if len(m.VersionNonces) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.VersionNonces)*8)) + len(m.VersionNonces)*8
 	}
+	if m.EpochAgeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochAgeNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2199,6 +2211,25 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionNonces", wireType)
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochAgeNanoseconds", wireType)
+			}
+			m.EpochAgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochAgeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -4416,6 +4447,25 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionNonces", wireType)
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochAgeNanoseconds", wireType)
+			}
+			m.EpochAgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochAgeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

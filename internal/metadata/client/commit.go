@@ -15,12 +15,13 @@ import (
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// routeState is the client's state for one route. Each route has its own session, so an
+// routeState is the client's state for one route. Each route has its own sessions, so an
 // unavailable shard does not hold back the watermark, and enlarge the session row, of the others.
 type routeState struct {
-	mutex   sync.Mutex
-	session *session.Session
-	queue   *commitQueue
+	sessions session.Pool
+	// mutex guards queue.
+	mutex sync.Mutex
+	queue *commitQueue
 
 	listEntries *semaphore.Weighted
 }
@@ -44,20 +45,9 @@ type write struct {
 	storedTime int64
 }
 
-// beginWrite numbers commands in the route's session, which it replaces if it is expired or full.
+// beginWrite numbers commands in one of the route's sessions other than expired.
 func (c *Client) beginWrite(w *write, route *routing.Route, expired *session.Session) {
-	state := getRouteState(route)
-	state.mutex.Lock()
-	isReserved := false
-	if state.session != nil && state.session != expired {
-		w.firstSequence, isReserved = state.session.Begin(len(w.commands))
-	}
-	if !isReserved {
-		state.session = session.New(c.sessionFloor.Load())
-		w.firstSequence, _ = state.session.Begin(len(w.commands))
-	}
-	w.session = state.session
-	state.mutex.Unlock()
+	w.session, w.firstSequence = getRouteState(route).sessions.Begin(len(w.commands), c.sessionFloor.Load(), expired)
 	var protocolVersion uint32
 	if c.view.Snapshot().HasProtocolVersion(metadata.TimeFloorVersion) {
 		protocolVersion = metadata.TimeFloorVersion

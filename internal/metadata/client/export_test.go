@@ -66,8 +66,7 @@ func (c *Client) PutEmptyParts(ctx context.Context, bucket *metadata.Bucket, key
 
 // ForgetSession makes the next write to the shard of key start a new session.
 func (c *Client) ForgetSession(bucket *metadata.Bucket, key string) {
-	state := getRouteState(c.router.Find(keys.EncodeObject(bucket.Id, key)).Route)
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	state.session = nil
+	sessions := &getRouteState(c.router.Find(keys.EncodeObject(bucket.Id, key)).Route).sessions
+	current, _ := sessions.Begin(0, c.sessionFloor.Load(), nil)
+	sessions.Begin(0, c.sessionFloor.Load(), current)
 }

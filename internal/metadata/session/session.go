@@ -21,7 +21,7 @@ type Session struct {
 func New(floor uint64) *Session { return &Session{ID: rand.Uint64(), Floor: floor} }
 
 // Begin reserves count consecutive numbers and returns the first. It returns false if an unfinished
-// command is more than MaxWindow behind them; the client then continues in a new session.
+// command is more than MaxWindow behind them; the client then continues in another session.
 func (s *Session) Begin(count int) (uint64, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -115,3 +115,33 @@ func TestMergeRefusesASessionThatEitherShardEvicted(t *testing.T) {
 		require.Nil(t, left.Open(1, 0, 0))
 	}
 }
+
+func TestPoolReusesSessionsWhoseWindowWasFull(t *testing.T) {
+	const writeSize, concurrentWriteCount = 1000, 256
+	type write struct {
+		session *Session
+		first   uint64
+	}
+	var pool Pool
+	var writes []write
+	sessions := map[*Session]bool{}
+	for range 20 * concurrentWriteCount {
+		if len(writes) == concurrentWriteCount {
+			writes[0].session.Finish(writes[0].first, writeSize)
+			writes = writes[1:]
+		}
+		session, first := pool.Begin(writeSize, 0, nil)
+		sessions[session], writes = true, append(writes, write{session, first})
+	}
+	require.Len(t, sessions, concurrentWriteCount/(MaxWindow/writeSize))
+}
+
+func TestPoolReplacesAnExpiredSession(t *testing.T) {
+	var pool Pool
+	expired, _ := pool.Begin(1, 0, nil)
+	replacement, _ := pool.Begin(1, 5, expired)
+	require.NotEqual(t, expired.ID, replacement.ID)
+	require.EqualValues(t, 5, replacement.Floor)
+	next, _ := pool.Begin(MaxWindow, 5, nil)
+	require.NotContains(t, []*Session{expired, replacement}, next)
+}

@@ -27,8 +27,14 @@ type Entry struct {
 	floor     uint64
 	lastUsed  uint64
 	applied   window
-	outcomes  []*Outcome
+	refusals  []refusalSet
 	isChanged bool
+}
+
+// refusalSet holds the applied numbers with one status other than 0. It has the watermark of Entry.applied.
+type refusalSet struct {
+	status int32
+	window
 }
 
 // NewTable returns a table without sessions that evicts the least recently used beyond capacity.
@@ -38,10 +44,11 @@ func NewTable(capacity int, floor uint64) *Table {
 
 // Load adds a row that Flush produced.
 func (t *Table) Load(id uint64, row *Row) {
-	t.entries[id] = &Entry{
-		id: id, floor: row.Floor, lastUsed: row.LastUsed,
-		applied: window{row.Watermark, row.Applied}, outcomes: row.Outcomes,
+	entry := &Entry{id: id, floor: row.Floor, lastUsed: row.LastUsed, applied: window{row.Watermark, row.Applied}}
+	for _, outcome := range row.Outcomes {
+		entry.Record(outcome.Sequence, outcome.Status)
 	}
+	t.entries[id] = entry
 	t.logicalTime = max(t.logicalTime, row.LastUsed)
 }
 
@@ -124,7 +131,7 @@ func (t *Table) Flush(write func(id uint64, row *Row) error) error {
 		if t.entries[entry.id] == entry {
 			row = &Row{
 				Floor: entry.floor, LastUsed: entry.lastUsed,
-				Watermark: entry.applied.watermark, Applied: entry.applied.words, Outcomes: entry.outcomes,
+				Watermark: entry.applied.watermark, Applied: entry.applied.words, Outcomes: entry.listOutcomes(),
 			}
 		}
 		if err := write(entry.id, row); err != nil {
@@ -138,7 +145,17 @@ func (t *Table) Flush(write func(id uint64, row *Row) error) error {
 
 func (e *Entry) advanceTo(watermark uint64) {
 	e.applied.advanceTo(watermark)
-	e.outcomes = slices.DeleteFunc(e.outcomes, func(outcome *Outcome) bool { return outcome.Sequence < watermark })
+	for index := range e.refusals {
+		e.refusals[index].advanceTo(watermark)
+	}
+	e.refusals = slices.DeleteFunc(e.refusals, func(set refusalSet) bool { return len(set.words) == 0 })
+}
+
+func (e *Entry) listOutcomes() (outcomes []*Outcome) {
+	for _, set := range e.refusals {
+		set.visitMembers(func(sequence uint64) { outcomes = append(outcomes, &Outcome{Sequence: sequence, Status: set.status}) })
+	}
+	return outcomes
 }
 
 func (e *Entry) merge(source *Entry) {
@@ -162,18 +179,23 @@ func (e *Entry) Find(sequence uint64) (int32, bool) {
 	if !e.applied.contains(sequence) {
 		return 0, false
 	}
-	for _, outcome := range e.outcomes {
-		if outcome.Sequence == sequence {
-			return outcome.Status, true
+	for _, set := range e.refusals {
+		if set.contains(sequence) {
+			return set.status, true
 		}
 	}
 	return 0, true
 }
 
-// Record stores the outcome of sequence. Status 0 takes one bit.
+// Record stores the outcome of sequence. Status 0 takes one bit, and any other takes two.
 func (e *Entry) Record(sequence uint64, status int32) {
 	e.applied.add(sequence)
-	if status != 0 {
-		e.outcomes = append(e.outcomes, &Outcome{Sequence: sequence, Status: status})
+	if status == 0 {
+		return
 	}
+	index := slices.IndexFunc(e.refusals, func(set refusalSet) bool { return set.status == status })
+	if index < 0 {
+		index, e.refusals = len(e.refusals), append(e.refusals, refusalSet{status, window{watermark: e.applied.watermark}})
+	}
+	e.refusals[index].add(sequence)
 }

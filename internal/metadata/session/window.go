@@ -36,6 +36,17 @@ func (w *window) add(sequence uint64) {
 	w.words[index] |= 1 << (sequence % wordBits)
 }
 
+// visitMembers visits the numbers in ascending order.
+func (w *window) visitMembers(visit func(sequence uint64)) {
+	for index, word := range w.words {
+		for ; word != 0; word &= word - 1 {
+			if sequence := (w.watermark/wordBits+uint64(index))*wordBits + uint64(bits.TrailingZeros64(word)); sequence >= w.watermark {
+				visit(sequence)
+			}
+		}
+	}
+}
+
 func (w *window) advanceTo(watermark uint64) {
 	if watermark <= w.watermark {
 		return

@@ -3,6 +3,7 @@ package s3
 import (
 	"net/http"
 	"net/mail"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -119,10 +120,14 @@ func (c *call) parseConditions(names *conditionHeaders) object.Conditions {
 	}
 }
 
+// dateEndPattern matches UTC, a numeric offset, or the year of the asctime format. Package time would read any other
+// zone name as UTC, unless it is the node's own.
+var dateEndPattern = regexp.MustCompile(`:\d\d (GMT|UTC|[+-]?\d{4})$`)
+
 // parseDate returns the zero time, which is no condition, only for an invalid date. Like the recipients that
 // RFC 9110 recommends, it also accepts the dates of RFC 5322, such as one with a one-digit day.
 func parseDate(text string) time.Time {
-	if text == "" {
+	if text == "" || !dateEndPattern.MatchString(text) {
 		return time.Time{}
 	}
 	date, err := http.ParseTime(text)

@@ -74,8 +74,15 @@ func TestEmptyOrMalformedConditionIsRefused(t *testing.T) {
 
 func TestConditionDateFormats(t *testing.T) {
 	expected := time.Date(2020, time.March, 2, 10, 0, 0, 0, time.UTC)
-	for _, text := range []string{"Mon, 02 Mar 2020 10:00:00 GMT", "Mon, 2 Mar 2020 10:00:00 GMT", "Mon, 02 Mar 2020 11:00:00 +0100", "Mon Mar  2 10:00:00 2020"} {
+	for _, text := range []string{
+		"Mon, 02 Mar 2020 10:00:00 GMT", "Mon, 2 Mar 2020 10:00:00 GMT", "Mon, 02 Mar 2020 11:00:00 +0100", "Mon Mar  2 10:00:00 2020",
+		"Mon, 02 Mar 2020 10:00:00 UTC", "Monday, 02-Mar-20 10:00:00 GMT",
+	} {
 		require.True(t, expected.Equal(parseDate(text)), text)
+	}
+	for _, zone := range []string{"CET", "EST", "GMT+1", "+03"} {
+		require.Zero(t, parseDate("Mon, 02 Mar 2020 10:00:00 "+zone), zone)
+		require.Zero(t, parseDate("Monday, 02-Mar-20 10:00:00 "+zone), zone)
 	}
 	require.False(t, parseDate("Mon, 01 Jan 0001 00:00:00 GMT").IsZero(), "the zero time means that there is no condition")
 }

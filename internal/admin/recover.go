@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -23,17 +25,24 @@ type Recoverer struct {
 type RecoverOptions struct {
 	// Without Confirm, the call changes nothing.
 	Confirm bool `json:"confirm"`
+	// AssumeIntactDisks also rebuilds the shards that lose a write only if a survivor's disk was rolled back or damaged.
+	AssumeIntactDisks bool `json:"assume_intact_disks"`
 	// AcceptDataLoss also rebuilds the shards that may lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss"`
 }
 
-// LostShard describes a shard with too few reachable voters to elect a leader.
+// LostShard describes a shard with too few reachable voters, or too few restored ones, to elect a leader.
 type LostShard struct {
 	ID         topology.ShardID `json:"id"`
 	VoterCount int              `json:"voter_count"`
 	// Survivors are node names, the one with the most current log first.
 	Survivors []string `json:"survivors"`
 	NewVoters []string `json:"new_voters"`
+	// AbsentVoters are the nodes for which the shard waits.
+	AbsentVoters []string `json:"absent_voters"`
+	// If HasMajority is true, a rebuild loses a write only if the disk of one of UnrestoredSurvivors has lost it.
+	HasMajority         bool     `json:"has_majority"`
+	UnrestoredSurvivors []string `json:"unrestored_survivors"`
 	// If MayLoseWrites is true, the writes after log entry LastIndex may be missing. A survivor last heard
 	// from a leader, or restarted, LeaderlessSeconds ago.
 	MayLoseWrites     bool    `json:"may_lose_writes"`
@@ -51,21 +60,17 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		return nil, err
 	}
 	ctx, snapshot := request.Context(), recoverer.View.Snapshot()
-	listNames := func(stores []topology.StoreID) (names []string) {
-		for _, store := range stores {
-			names = append(names, snapshot.FindNode(topology.GetStoreNode(store)).GetName())
-		}
-		return names
-	}
+	listNames := func(stores []topology.StoreID) []string { return listNodeNames(snapshot, stores) }
 	shards := []LostShard{}
 	mayRebuild := func(lost journal.LostShard) bool {
-		return options.Confirm && (options.AcceptDataLoss || !lost.MayLoseWrites)
+		return options.Confirm && (options.AcceptDataLoss || options.AssumeIntactDisks && lost.HasMajority || !lost.MayLoseWrites)
 	}
 	for _, lost := range journal.RebuildLostShards(ctx, recoverer.Transport, recoverer.View, mayRebuild) {
 		shard := LostShard{
 			ID: lost.Shard.Id, VoterCount: len(lost.Shard.Voters), Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters),
 			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
 			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt,
+			AbsentVoters: listNames(lost.AbsentVoters), HasMajority: lost.HasMajority, UnrestoredSurvivors: listNames(lost.UnrestoredSurvivors),
 		}
 		if lost.Err != nil {
 			shard.Error = lost.Err.Error()
@@ -73,6 +78,48 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		shards = append(shards, shard)
 	}
 	return shards, nil
+}
+
+func listNodeNames(snapshot *topology.Snapshot, stores []topology.StoreID) (names []string) {
+	for _, store := range stores {
+		names = append(names, snapshot.FindNode(topology.GetStoreNode(store)).GetName())
+	}
+	return names
+}
+
+// describeAbsentVoters names the nodes for which the lost shards wait, or returns "" if there are none.
+func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
+	var shards []topology.ShardID
+	var voters []topology.StoreID
+	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
+		if len(lost.AbsentVoters) > 0 {
+			shards, voters = append(shards, lost.Shard.Id), append(voters, lost.AbsentVoters...)
+		}
+	}
+	if len(shards) == 0 {
+		return ""
+	}
+	names := slices.Compact(slices.Sorted(slices.Values(listNodeNames(recoverer.View.Snapshot(), voters))))
+	return fmt.Sprintf("shards %v wait for their voters on %s, which may hold acknowledged writes", shards, strings.Join(names, ", "))
+}
+
+// addAbsentVoters extends the error of a call to the controller, whose own shard may be lost.
+func addAbsentVoters(ctx context.Context, backend Backend, cause error) error {
+	if recoverer, err := backend.GetRecoverer(); err == nil && ctx.Err() == nil {
+		if description := describeAbsentVoters(ctx, recoverer); description != "" {
+			return fmt.Errorf("%w; %s", cause, description)
+		}
+	}
+	return cause
+}
+
+func (s *Status) reportAbsentVoters(ctx context.Context, recoverer Recoverer) {
+	if !slices.ContainsFunc(s.Shards, func(shard ShardStatus) bool { return shard.Leader == "" }) {
+		return
+	}
+	if description := describeAbsentVoters(ctx, recoverer); description != "" {
+		s.addProblem("%s", description)
+	}
 }
 
 // reportForkedShards asks all stores, because the other group of a forked shard may have its own controller.

@@ -45,6 +45,7 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 	if status.Healthy {
 		status.confirmVoters(ctx, recoverer, reports.Map)
 	}
+	status.reportAbsentVoters(ctx, recoverer)
 	status.reportForkedShards(ctx, recoverer, reports.Map)
 	summary, err := getSummary(ctx, backend, reports)
 	if err != nil {

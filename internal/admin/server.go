@@ -140,7 +140,7 @@ func getReports(ctx context.Context, backend Backend) (*control.ReportsResponse,
 	}
 	reports, err := client.GetReports(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("%w (%s)", err, recoverHint)
+		return nil, fmt.Errorf("%w (%s)", addAbsentVoters(ctx, backend, err), recoverHint)
 	}
 	return reports, nil
 }

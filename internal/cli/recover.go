@@ -19,10 +19,10 @@ func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Rebuild the shards whose majority is lost for good",
-		Long: "Lists the shards that have too few reachable voters to elect a leader. With --confirm, rebuilds\n" +
-			"each from its most current survivor. A shard heals by itself when its voters return, so confirm\n" +
-			"only if they will not return soon. Before --accept-data-loss, make sure that they are not running\n" +
-			"behind a partition.",
+		Long: "Lists the shards that have too few reachable voters to elect a leader, or too few that can prove\n" +
+			"that their disks are intact. With --confirm, rebuilds each from its most current survivor. A shard\n" +
+			"heals by itself when its voters return, so confirm only if they will not return soon. Before\n" +
+			"--accept-data-loss, make sure that they are not running behind a partition.",
 		Args: cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
 			shards, err := client.Recover(command.Context(), options)
@@ -38,7 +38,9 @@ func newRecoverCommand() *cobra.Command {
 		}),
 	}
 	connection.addFlags(command)
-	command.Flags().BoolVar(&options.Confirm, "confirm", false, "rebuild the shards whose survivors hold every acknowledged write")
+	command.Flags().BoolVar(&options.Confirm, "confirm", false, "rebuild the shards whose survivors provably hold every acknowledged write")
+	command.Flags().BoolVar(&options.AssumeIntactDisks, "assume-intact-disks", false,
+		"with --confirm, also rebuild the shards that lose acknowledged writes only if a survivor's disk was restored from a copy or damaged")
 	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false, "with --confirm, also rebuild the shards that may lose acknowledged writes")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
@@ -50,12 +52,18 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 	}
 	for _, shard := range shards {
 		fmt.Fprintf(output, "Shard %d: %d of %d voters are reachable (%s).\n", shard.ID, len(shard.Survivors), shard.VoterCount, strings.Join(shard.Survivors, ", "))
+		if len(shard.AbsentVoters) > 0 {
+			fmt.Fprintf(output, "  It waits for %s.\n", strings.Join(shard.AbsentVoters, ", "))
+		}
 		if shard.IsInterrupted {
 			fmt.Fprintln(output, "  An earlier rebuild has not finished.")
 		}
 		switch {
 		case len(shard.Survivors) == 0:
 			fmt.Fprintln(output, "  It cannot be rebuilt until one of them returns.")
+		case shard.MayLoseWrites && shard.HasMajority:
+			fmt.Fprintf(output, "  Writes may be missing, but only if the journal disk of one of these nodes was restored from a copy or damaged: %s.\n",
+				strings.Join(shard.UnrestoredSurvivors, ", "))
 		case shard.MayLoseWrites:
 			fmt.Fprintf(output, "  Writes after log entry %d may be missing. A survivor last heard from a leader, or restarted, %.0f s ago.\n",
 				shard.LastIndex, shard.LeaderlessSeconds)
@@ -77,6 +85,8 @@ func checkRebuilt(shards []admin.LostShard, isConfirmed bool) error {
 		case shard.IsRebuilt:
 		case !isConfirmed:
 			return errors.New("nothing was changed: add --confirm to rebuild")
+		case shard.Error == "" && shard.HasMajority:
+			return fmt.Errorf("shard %d was not rebuilt: it needs --assume-intact-disks or --accept-data-loss", shard.ID)
 		case shard.Error == "":
 			return fmt.Errorf("shard %d was not rebuilt: it needs --accept-data-loss", shard.ID)
 		default:

@@ -223,6 +223,9 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tyto_log_dropped_lines_total", Help: "Log lines that were lost because standard error was blocked or closed.",
 	}, func() float64 { return float64(log.droppedLines.Load()) }))
+	if o.config.MarkerDisk, err = openMarkerDisk(); err != nil && len(o.diskPaths) > 0 {
+		o.config.Logger.Warn("the journal keeps no marker, so every restart counts as a reboot; set RUNTIME_DIRECTORY to a directory on tmpfs", "error", err)
+	}
 	setTimerSlack(serverTimerSlack)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 

@@ -58,7 +58,8 @@ func (c *Cluster) probeNodes(ctx context.Context, condition string, probe func(a
 	if err != nil {
 		return admin.Client{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 8*time.Second)
+	// A node takes up to 8 s to give up on the controller and find the absent voters.
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	type result struct {
 		client admin.Client

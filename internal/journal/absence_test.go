@@ -7,11 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestAbsentZoneIsOutwaitedOnceForAParentAndItsChild(t *testing.T) {
+func TestAbsentVoterIsOutwaitedOnceForAParentAndItsChild(t *testing.T) {
 	runCluster(t, shortLog, func(t *testing.T, c *testCluster) {
 		leader := c.WaitForLeader(1)
-		absentZone := c.listZoneNodes('a' + (leader.Name[0]-'a'+1)%3)
-		for _, lagging := range c.listOthers(append(absentZone, leader)...)[:2] {
+		absent := c.listOthers(leader)[0]
+		for _, lagging := range c.listOthers(absent, leader)[:3] {
 			c.Crash(lagging)
 		}
 		c.split(1, "m", 2)
@@ -21,7 +21,7 @@ func TestAbsentZoneIsOutwaitedOnceForAParentAndItsChild(t *testing.T) {
 		for _, node := range c.Nodes {
 			c.Crash(node)
 		}
-		for _, node := range c.listOthers(absentZone...) {
+		for _, node := range c.listOthers(absent) {
 			c.Restart(node)
 		}
 		c.WaitForLeader(1)

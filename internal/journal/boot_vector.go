@@ -21,7 +21,8 @@ const firstBootID = 1
 // boot ID, which voids the responses of earlier boots. See journal/boot-ids.md.
 type bootVector struct {
 	// own exceeds the boot IDs of the store's earlier replicas of the shard. The wall clock is only the
-	// first guess: a replica that learns of a higher one raises its own and polls again.
+	// first guess: a replica that learns of a higher one raises its own and polls again. An intact replica has
+	// lost nothing, so it keeps the boot IDs of its marker.
 	own uint64
 	// others has the highest known boot ID of each other store. It is replaced, never modified.
 	others map[topology.StoreID]uint64
@@ -75,6 +76,10 @@ func (g *group) mergeBootIDs(from topology.StoreID, message *Message) {
 	if earlier := message.BootIds[g.store.ID()]; earlier > g.boots.own && !failpoint.IsEnabled("boot-id-trusts-wall-clock") {
 		g.boots.own, g.recovery.nonce = earlier+1+rand.Uint64N(1<<20), rand.Int64()
 		clear(g.recovery.evidence.answers)
+		g.markBootIDs()
+		if g.recovery.isIntact && !failpoint.IsEnabled("trust-outdated-marker") {
+			g.discardMarker()
+		}
 		if g.recovery.isComplete {
 			g.sendPolls()
 		}
@@ -90,6 +95,7 @@ func (g *group) recordBootID(store topology.StoreID, bootID uint64) {
 	maps.Copy(others, boots.others)
 	others[store] = bootID
 	boots.others, boots.digest = others, computeBootDigest(others)
+	g.markBootIDs()
 	if failpoint.IsEnabled("keep-responses-of-earlier-boot") {
 		return
 	}

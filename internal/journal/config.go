@@ -20,7 +20,10 @@ type Config struct {
 	StoreID topology.StoreID
 	Disk    *disk.Disk
 	// Directory is the store's subdirectory of Disk. It defaults to "journal".
-	Directory   string
+	Directory string
+	// MarkerDisk keeps the store's marker. It must outlive the process, and must never be restored from a copy.
+	// If it is nil, every start counts as a reboot of the machine.
+	MarkerDisk  *disk.Disk
 	Transport   *rpc.Transport
 	View        *topology.View
 	Clock       clock.Clock
@@ -42,6 +45,10 @@ type Config struct {
 	// RosterReadRate is the number of shared reads a second from which a shard's followers answer them too.
 	// A negative value means never. The default depends on the number of nodes.
 	RosterReadRate float64
+
+	// MaxSilentVoters is the number of voters that a recovery may outwait, by default 1. A higher value loses
+	// writes, and lets tests create the diverged replicas that protocol version 2 can leave behind.
+	MaxSilentVoters int
 }
 
 // Timing holds the protocol's durations. Safety needs the same LeaseDuration and RecoveryWait on
@@ -55,8 +62,8 @@ type Timing struct {
 	// RecoveryWait is how long a started store stays passive, and so the greatest age at which a vote
 	// or an acknowledgment is counted (I3).
 	RecoveryWait time.Duration
-	// AbsenceTimeout is how long a recovering replica waits for a silent voter that may hold the only
-	// copies of a committed entry (I3). A restart of all nodes with one of them down takes this much longer.
+	// AbsenceTimeout is how long a recovering replica waits if exactly one voter is silent (I3). A reboot
+	// of all machines with one of them down takes this much longer. For two or more it waits without limit.
 	AbsenceTimeout time.Duration
 	// MaxBatchDelay is the longest time that a command waits for others to share its entry.
 	MaxBatchDelay time.Duration
@@ -74,6 +81,7 @@ func (c *Config) applyDefaults() error {
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
+	c.MaxSilentVoters = cmp.Or(c.MaxSilentVoters, 1)
 	timing := &c.Timing
 	timing.HeartbeatInterval = cmp.Or(timing.HeartbeatInterval, 100*time.Millisecond)
 	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)

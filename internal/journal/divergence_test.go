@@ -12,8 +12,9 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// recoverWithoutZoneB loses the entries of change, which only the absent zone b holds.
+// recoverWithoutZoneB loses the entries of change, which only the absent zone b holds, as protocol version 2 does.
 func (c *testCluster) recoverWithoutZoneB(change func()) {
+	c.outwaitsZone = true
 	c.commitOnlyOnZoneB(change)
 	c.isolate(c.listZoneNodes('b')[:3]...)
 	c.restartZones("ac")

@@ -11,17 +11,17 @@ import (
 func TestFloorThatFallsAfterTheRecoveryDrawsATermGap(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
 		s.answerPollsFor(2*recoveryWait, func(peer int) *message {
-			if peer == 6 {
+			if peer == silentPeer {
 				return s.makeReport(30)
 			}
 			return s.makeReport(10)
 		})
 		require.False(t, s.getStatus().IsRecovering)
 		require.Equal(t, uint64(1), s.getStatus().Term)
-		s.answerPollsFor(absenceTimeout+time.Second, answerFromFivePeers(s.makeReport(10)))
+		s.answerPollsFor(absenceTimeout+time.Second, answerFromSevenPeers(s.makeReport(10)))
 		term := s.getStatus().Term
 		require.Greater(t, term, uint64(1024))
-		s.answerPollsFor(time.Second, answerFromFivePeers(s.makeReport(10)))
+		s.answerPollsFor(time.Second, answerFromSevenPeers(s.makeReport(10)))
 		require.True(t, s.isVoteGranted(term+1, 10))
 	})
 }

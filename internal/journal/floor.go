@@ -23,7 +23,8 @@ const (
 	basisNone floorBasis = iota
 	// basisProof means that no silent voter can hold the only copies of such an entry.
 	basisProof
-	// basisTimeout means that some can, but have been silent for AbsenceTimeout.
+	// basisTimeout means that one voter has been silent for AbsenceTimeout. It holds the only copy of such an
+	// entry only if four other disks have lost it, and no marker shows a loss.
 	basisTimeout
 )
 
@@ -34,7 +35,9 @@ type pollAnswer struct {
 	hasReplica bool
 	// isRestored is false if the store may have lost entries too.
 	isRestored bool
-	time       clock.Instant
+	// isIntact and isRolledBack are the result of the store's comparison with its marker.
+	isIntact, isRolledBack bool
+	time                   clock.Instant
 }
 
 // logSighting is the latest description of a store's log in any message. It may precede this replica's
@@ -55,6 +58,8 @@ type floorEvidence struct {
 	highestTerm uint64
 	// committed is the highest position that any other replica has applied.
 	committed position
+	// hasSeenRollback is true once a voter has reported that its disk was rolled back.
+	hasSeenRollback bool
 	// quorumSince is when enough voters for an election began to answer without interruption. Silence
 	// counts only from then, so that neither a pause nor a partition of this replica shortens the wait.
 	quorumSince clock.Instant
@@ -71,6 +76,9 @@ type floorQuery struct {
 	timing *Timing
 	// absenceTimes is Store.absenceTimes.
 	absenceTimes map[topology.StoreID]clock.Instant
+	// isRolledBack is recovery.isRolledBack.
+	isRolledBack    bool
+	maxSilentVoters int
 }
 
 func newFloorEvidence() floorEvidence {
@@ -94,6 +102,30 @@ func (e *floorEvidence) recordAnswer(query floorQuery, from topology.StoreID, an
 	}
 	answer.time = query.now
 	e.answers[from] = answer
+	e.hasSeenRollback = e.hasSeenRollback || answer.isRolledBack
+}
+
+// confirmsMarker reports whether an intact replica and the voters that have lost nothing are a majority. Any later boot
+// than the marker's has announced itself to one of them, whose report would have discarded the marker.
+func (e *floorEvidence) confirmsMarker(query floorQuery) bool {
+	return query.state.hasMajority(func(voter topology.StoreID) bool {
+		return voter == query.self || e.answers[voter].isRestored || e.answers[voter].isIntact
+	})
+}
+
+// hasMajority reports whether isCounted accepts a majority of the voters, and of the outgoing voters if there are any.
+func (s *ShardState) hasMajority(isCounted func(topology.StoreID) bool) bool {
+	for _, voters := range [][]topology.StoreID{s.Shard.Voters, s.OutgoingVoters} {
+		if len(voters) > 0 && 2*len(slices.DeleteFunc(slices.Clone(voters), isCounted)) >= len(voters) {
+			return false
+		}
+	}
+	return true
+}
+
+// listVoters returns the sorted voters, including the outgoing ones.
+func (s *ShardState) listVoters() []topology.StoreID {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Shard.Voters, s.OutgoingVoters))))
 }
 
 // computeFloor returns the lower of two bounds on the committed entries that the replica may have
@@ -108,7 +140,7 @@ func (e *floorEvidence) computeFloor(query floorQuery) (position, floorBasis) {
 	floor, basis := e.findHighestReachable(query), basisNone
 	if len(e.listSilentVoters(query)) == 0 {
 		basis = basisProof
-	} else if e.hasTimedOut(query) {
+	} else if e.mayOutwaitSilentVoters(query) && e.hasTimedOut(query) {
 		basis = basisTimeout
 	}
 	if isProven && (basis == basisNone || comparePositions(restoredFloor, floor) <= 0) {
@@ -148,10 +180,20 @@ func (e *floorEvidence) findQuorumPosition(query floorQuery, isEligible func(pol
 }
 
 func (e *floorEvidence) listSilentVoters(query floorQuery) []topology.StoreID {
-	return slices.DeleteFunc(slices.Concat(query.state.Shard.Voters, query.state.OutgoingVoters), func(voter topology.StoreID) bool {
+	return slices.DeleteFunc(query.state.listVoters(), func(voter topology.StoreID) bool {
 		answer, found := e.answers[voter]
 		return voter == query.self || found && !query.hasExpired(answer.time)
 	})
+}
+
+// mayOutwaitSilentVoters is false if the loss of one zone's disks could leave a committed entry only on silent voters.
+func (e *floorEvidence) mayOutwaitSilentVoters(query floorQuery) bool {
+	if (query.isRolledBack || e.hasSeenRollback) && !failpoint.IsEnabled("outwait-voter-after-rollback") {
+		return false
+	}
+	// A rebuilt shard can have fewer voters, and so fewer copies of an entry.
+	missingCount := topology.ZoneCount*topology.VotersPerZone - len(query.state.Shard.Voters)
+	return missingCount+len(e.listSilentVoters(query)) <= query.maxSilentVoters || failpoint.IsEnabled("outwait-several-voters")
 }
 
 // needsFullWait is false if another local replica has just outwaited store, which has been silent since.
@@ -175,7 +217,9 @@ func (e *floorEvidence) hasTimedOut(query floorQuery) bool {
 // listSightedLogs returns the logs that voters have recently described as their own, later than after.
 func (e *floorEvidence) listSightedLogs(query floorQuery, after clock.Instant) (logs []position) {
 	for store, sighting := range e.sightings {
-		if query.state.isVoter(store) && sighting.time > after && !query.hasExpired(sighting.time) {
+		// A merge is committed, so its tombstone does not expire.
+		isCurrent := !query.hasExpired(sighting.time) || sighting.last == unreachablePosition && !failpoint.IsEnabled("merge-tombstone-expires")
+		if query.state.isVoter(store) && sighting.time > after && isCurrent {
 			logs = append(logs, sighting.last)
 		}
 	}

@@ -47,6 +47,8 @@ type group struct {
 	election   election
 	boots      bootVector
 	divergence divergence
+	// isMarkedRestored is IsRestored of the last mark that was enqueued.
+	isMarkedRestored bool
 
 	// leaseNonce identifies the read grants for this group. newestRound is the term and the round of its newest heartbeat.
 	leaseNonce  int64
@@ -96,11 +98,15 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 
 func (g *group) getTiming() *Timing { return &g.store.config.Timing }
 
-// openNode starts Raft from the applied state and the log.
-func (g *group) openNode() {
-	if g.log.alignWithState(position{g.state.AppliedTerm, g.state.AppliedIndex}) {
+func (g *group) alignLog() {
+	if g.log.alignWithState(g.state.getApplied()) {
 		g.enqueueRecord(nil, true)
 	}
+}
+
+// openNode starts Raft from the applied state and the log.
+func (g *group) openNode() {
+	g.alignLog()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: g.store.ID(), Storage: raftStorage{g}, Applied: g.state.AppliedIndex,
 		ElectionTick: 2, HeartbeatTick: 1,
@@ -150,6 +156,9 @@ func (g *group) tick(pause time.Duration) {
 	}
 	if g.node != nil {
 		g.tickMerge()
+	}
+	if g.node != nil && !g.isMarkedRestored && g.isRestored() {
+		g.enqueueMark()
 	}
 	g.tickDivergence()
 	if len(g.applyQueue) > 0 {

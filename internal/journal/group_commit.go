@@ -34,6 +34,7 @@ func (g *group) enqueueRecord(entries []*raftpb.Entry, isReset bool) {
 		log.appendEntry(entry, queue.location)
 	}
 	queue.records = append(queue.records, record)
+	g.enqueueMark()
 	if !queue.isWriting {
 		signal(queue.wake)
 	}

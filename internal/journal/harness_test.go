@@ -111,6 +111,8 @@ type testCluster struct {
 	*journaltest.Cluster
 	test        *testing.T
 	application *keyValueApplication
+	// outwaitsZone makes the stores that start from now on outwait three silent voters, as protocol version 2 does.
+	outwaitsZone bool
 }
 
 func startCluster(t *testing.T, config journaltest.Config) *testCluster {
@@ -119,6 +121,9 @@ func startCluster(t *testing.T, config journaltest.Config) *testCluster {
 	config.NewApplication = func(*node) journal.Application { return c.application }
 	config.Configure = func(node *node, config *journal.Config) {
 		config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name)
+		if c.outwaitsZone {
+			config.MaxSilentVoters = topology.VotersPerZone
+		}
 		if configure != nil {
 			configure(node, config)
 		}

@@ -746,6 +746,10 @@ type Message struct {
 	BootIds map[uint64]uint64 `protobuf:"bytes,36,rep,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// In a heartbeat: the digest of the last boot_ids that the leader has received from the recipient in this term.
 	BootIdsDigest uint64 `protobuf:"fixed64,37,opt,name=boot_ids_digest,json=bootIdsDigest,proto3" json:"boot_ids_digest,omitempty"`
+	// In a report: the sender's disk matches its marker.
+	IsIntact bool `protobuf:"varint,38,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
+	// In a report: the sender's marker has shown that its disk lost a promise, and it is not restored yet.
+	IsRolledBack  bool `protobuf:"varint,39,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1008,193 @@ func (x *Message) GetBootIdsDigest() uint64 {
 	return 0
 }
 
+func (x *Message) GetIsIntact() bool {
+	if x != nil {
+		return x.IsIntact
+	}
+	return false
+}
+
+func (x *Message) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
+// Marker is a store's record of its promises in the machine's memory.
+type Marker struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Replicas      map[uint64]*ReplicaMark `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marker) Reset() {
+	*x = Marker{}
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marker) ProtoMessage() {}
+
+func (x *Marker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marker.ProtoReflect.Descriptor instead.
+func (*Marker) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Marker) GetReplicas() map[uint64]*ReplicaMark {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+// ReplicaMark is at least what a replica has promised in votes and acknowledgments.
+type ReplicaMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Term 0 means that the replica was removed.
+	Term        uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Vote        uint64 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
+	LastTerm    uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	FenceNumber uint64 `protobuf:"varint,5,opt,name=fence_number,json=fenceNumber,proto3" json:"fence_number,omitempty"`
+	// The log up to last_index holds every committed entry that the replica ever acknowledged.
+	IsRestored   bool              `protobuf:"varint,6,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	IsRolledBack bool              `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	BootId       uint64            `protobuf:"fixed64,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	BootIds      map[uint64]uint64 `protobuf:"bytes,9,rep,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The floor of the replica's last recovery without a marker.
+	FloorTerm     uint64 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex    uint64 `protobuf:"varint,11,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaMark) Reset() {
+	*x = ReplicaMark{}
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMark) ProtoMessage() {}
+
+func (x *ReplicaMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMark.ProtoReflect.Descriptor instead.
+func (*ReplicaMark) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReplicaMark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaMark) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *ReplicaMark) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *ReplicaMark) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaMark) GetFenceNumber() uint64 {
+	if x != nil {
+		return x.FenceNumber
+	}
+	return 0
+}
+
+func (x *ReplicaMark) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
+}
+
+func (x *ReplicaMark) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *ReplicaMark) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *ReplicaMark) GetBootIds() map[uint64]uint64 {
+	if x != nil {
+		return x.BootIds
+	}
+	return nil
+}
+
+func (x *ReplicaMark) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
+}
+
+func (x *ReplicaMark) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
 // ReadGrant gives a follower a read lease, or renews it.
 type ReadGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1020,7 +1211,7 @@ type ReadGrant struct {
 
 func (x *ReadGrant) Reset() {
 	*x = ReadGrant{}
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1223,7 @@ func (x *ReadGrant) String() string {
 func (*ReadGrant) ProtoMessage() {}
 
 func (x *ReadGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journal_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1236,7 @@ func (x *ReadGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadGrant.ProtoReflect.Descriptor instead.
 func (*ReadGrant) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadGrant) GetNonce() int64 {
@@ -1095,7 +1286,7 @@ type StoreLatencies struct {
 
 func (x *StoreLatencies) Reset() {
 	*x = StoreLatencies{}
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1298,7 @@ func (x *StoreLatencies) String() string {
 func (*StoreLatencies) ProtoMessage() {}
 
 func (x *StoreLatencies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1311,7 @@ func (x *StoreLatencies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLatencies.ProtoReflect.Descriptor instead.
 func (*StoreLatencies) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoreLatencies) GetRoundTripNanoseconds() int64 {
@@ -1175,7 +1366,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1378,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1391,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{11}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotRequest) GetToStore() uint64 {
@@ -1255,7 +1446,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1458,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1471,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotResponse) GetIsInstalled() bool {
@@ -1301,7 +1492,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1504,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1517,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeCommand) GetRight() *ShardState {
@@ -1354,7 +1545,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1557,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1570,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1407,7 +1598,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1610,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1623,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MergeRequest) GetCommand() *MergeCommand {
@@ -1464,7 +1655,7 @@ type MergeResponse struct {
 
 func (x *MergeResponse) Reset() {
 	*x = MergeResponse{}
-	mi := &file_internal_journal_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1667,7 @@ func (x *MergeResponse) String() string {
 func (*MergeResponse) ProtoMessage() {}
 
 func (x *MergeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journal_proto_msgTypes[16]
+	mi := &file_internal_journal_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1680,7 @@ func (x *MergeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeResponse.ProtoReflect.Descriptor instead.
 func (*MergeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journal_proto_rawDescGZIP(), []int{16}
+	return file_internal_journal_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MergeResponse) GetIsLeader() bool {
@@ -1570,7 +1761,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xd6\t\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\x99\n" +
+	"\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1609,7 +1801,34 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x12removal_generation\x18\" \x01(\x04R\x11removalGeneration\x12\x17\n" +
 	"\aboot_id\x18# \x01(\x06R\x06bootId\x12=\n" +
 	"\bboot_ids\x18$ \x03(\v2\".tyto.journal.Message.BootIdsEntryR\abootIds\x12&\n" +
-	"\x0fboot_ids_digest\x18% \x01(\x06R\rbootIdsDigest\x1a:\n" +
+	"\x0fboot_ids_digest\x18% \x01(\x06R\rbootIdsDigest\x12\x1b\n" +
+	"\tis_intact\x18& \x01(\bR\bisIntact\x12$\n" +
+	"\x0eis_rolled_back\x18' \x01(\bR\fisRolledBack\x1a:\n" +
+	"\fBootIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x06Marker\x12>\n" +
+	"\breplicas\x18\x01 \x03(\v2\".tyto.journal.Marker.ReplicasEntryR\breplicas\x1aV\n" +
+	"\rReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tyto.journal.ReplicaMarkR\x05value:\x028\x01\"\xb3\x03\n" +
+	"\vReplicaMark\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12!\n" +
+	"\ffence_number\x18\x05 \x01(\x04R\vfenceNumber\x12\x1f\n" +
+	"\vis_restored\x18\x06 \x01(\bR\n" +
+	"isRestored\x12$\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12\x17\n" +
+	"\aboot_id\x18\b \x01(\x06R\x06bootId\x12A\n" +
+	"\bboot_ids\x18\t \x03(\v2&.tyto.journal.ReplicaMark.BootIdsEntryR\abootIds\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\n" +
+	" \x01(\x04R\tfloorTerm\x12\x1f\n" +
+	"\vfloor_index\x18\v \x01(\x04R\n" +
+	"floorIndex\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"p\n" +
@@ -1677,7 +1896,7 @@ func file_internal_journal_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_journal_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_journal_journal_proto_goTypes = []any{
 	(Kind)(0),                // 0: tyto.journal.Kind
 	(*ShardState)(nil),       // 1: tyto.journal.ShardState
@@ -1689,19 +1908,23 @@ var file_internal_journal_journal_proto_goTypes = []any{
 	(*LogRecord)(nil),        // 7: tyto.journal.LogRecord
 	(*Envelope)(nil),         // 8: tyto.journal.Envelope
 	(*Message)(nil),          // 9: tyto.journal.Message
-	(*ReadGrant)(nil),        // 10: tyto.journal.ReadGrant
-	(*StoreLatencies)(nil),   // 11: tyto.journal.StoreLatencies
-	(*SnapshotRequest)(nil),  // 12: tyto.journal.SnapshotRequest
-	(*SnapshotResponse)(nil), // 13: tyto.journal.SnapshotResponse
-	(*MergeCommand)(nil),     // 14: tyto.journal.MergeCommand
-	(*Row)(nil),              // 15: tyto.journal.Row
-	(*MergeRequest)(nil),     // 16: tyto.journal.MergeRequest
-	(*MergeResponse)(nil),    // 17: tyto.journal.MergeResponse
-	nil,                      // 18: tyto.journal.Message.BootIdsEntry
-	(*topology.Shard)(nil),   // 19: tyto.topology.Shard
+	(*Marker)(nil),           // 10: tyto.journal.Marker
+	(*ReplicaMark)(nil),      // 11: tyto.journal.ReplicaMark
+	(*ReadGrant)(nil),        // 12: tyto.journal.ReadGrant
+	(*StoreLatencies)(nil),   // 13: tyto.journal.StoreLatencies
+	(*SnapshotRequest)(nil),  // 14: tyto.journal.SnapshotRequest
+	(*SnapshotResponse)(nil), // 15: tyto.journal.SnapshotResponse
+	(*MergeCommand)(nil),     // 16: tyto.journal.MergeCommand
+	(*Row)(nil),              // 17: tyto.journal.Row
+	(*MergeRequest)(nil),     // 18: tyto.journal.MergeRequest
+	(*MergeResponse)(nil),    // 19: tyto.journal.MergeResponse
+	nil,                      // 20: tyto.journal.Message.BootIdsEntry
+	nil,                      // 21: tyto.journal.Marker.ReplicasEntry
+	nil,                      // 22: tyto.journal.ReplicaMark.BootIdsEntry
+	(*topology.Shard)(nil),   // 23: tyto.topology.Shard
 }
 var file_internal_journal_journal_proto_depIdxs = []int32{
-	19, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
+	23, // 0: tyto.journal.ShardState.shard:type_name -> tyto.topology.Shard
 	3,  // 1: tyto.journal.ShardState.origin:type_name -> tyto.journal.SplitOrigin
 	3,  // 2: tyto.journal.ShardState.ancestor_origins:type_name -> tyto.journal.SplitOrigin
 	2,  // 3: tyto.journal.ShardState.term_gaps:type_name -> tyto.journal.TermGap
@@ -1712,19 +1935,22 @@ var file_internal_journal_journal_proto_depIdxs = []int32{
 	0,  // 8: tyto.journal.Message.kind:type_name -> tyto.journal.Kind
 	4,  // 9: tyto.journal.Message.entries:type_name -> tyto.journal.Entry
 	1,  // 10: tyto.journal.Message.state:type_name -> tyto.journal.ShardState
-	11, // 11: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
-	10, // 12: tyto.journal.Message.read_grant:type_name -> tyto.journal.ReadGrant
-	18, // 13: tyto.journal.Message.boot_ids:type_name -> tyto.journal.Message.BootIdsEntry
-	1,  // 14: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
-	1,  // 15: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
-	15, // 16: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
-	14, // 17: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
-	19, // 18: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 11: tyto.journal.Message.latencies:type_name -> tyto.journal.StoreLatencies
+	12, // 12: tyto.journal.Message.read_grant:type_name -> tyto.journal.ReadGrant
+	20, // 13: tyto.journal.Message.boot_ids:type_name -> tyto.journal.Message.BootIdsEntry
+	21, // 14: tyto.journal.Marker.replicas:type_name -> tyto.journal.Marker.ReplicasEntry
+	22, // 15: tyto.journal.ReplicaMark.boot_ids:type_name -> tyto.journal.ReplicaMark.BootIdsEntry
+	1,  // 16: tyto.journal.SnapshotRequest.state:type_name -> tyto.journal.ShardState
+	1,  // 17: tyto.journal.MergeCommand.right:type_name -> tyto.journal.ShardState
+	17, // 18: tyto.journal.MergeCommand.rows:type_name -> tyto.journal.Row
+	16, // 19: tyto.journal.MergeRequest.command:type_name -> tyto.journal.MergeCommand
+	23, // 20: tyto.journal.MergeResponse.successor:type_name -> tyto.topology.Shard
+	11, // 21: tyto.journal.Marker.ReplicasEntry.value:type_name -> tyto.journal.ReplicaMark
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journal_proto_init() }
@@ -1738,7 +1964,7 @@ func file_internal_journal_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journal_proto_rawDesc), len(file_internal_journal_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,6 +66,7 @@ func TestSnapshotOfADivergedShardDeletesNoServingShard(t *testing.T) {
 
 // recoverWithoutHolders is recoverWithoutZoneB, except that the spare nodes of zone b are absent too.
 func (c *testCluster) recoverWithoutHolders(change func()) {
+	c.outwaitsZone = true
 	c.commitOnlyOnZoneB(change)
 	c.isolate(c.listZoneNodes('b')...)
 	c.restartZones("ac")

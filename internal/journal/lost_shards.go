@@ -21,7 +21,7 @@ const (
 	resurveyTimeout  = 4 * LostShardDelay
 )
 
-// LostShard is a shard with too few reachable voters to elect a leader.
+// LostShard is a shard with too few reachable voters, or too few restored ones, to elect a leader.
 type LostShard struct {
 	Shard *topology.Shard
 	// Survivors are the reachable voters, the one with the most current log first. A shard without any
@@ -29,8 +29,14 @@ type LostShard struct {
 	Survivors []topology.StoreID
 	// LastIndex is the end of the most current log. Later entries are lost.
 	LastIndex uint64
-	// MayLoseWrites is false if a majority of the voters survives, and a majority of the new voters of
-	// each interrupted rebuild is reachable.
+	// AbsentVoters are the other voters, for which the shard waits.
+	AbsentVoters []topology.StoreID
+	// UnrestoredSurvivors have no proof that their disks hold everything that they have acknowledged (I3).
+	UnrestoredSurvivors []topology.StoreID
+	// HasMajority is true if a majority of the voters survives, and a majority of the new voters of each interrupted
+	// rebuild is reachable. A rebuild then loses a write only if one of UnrestoredSurvivors has lost it.
+	HasMajority bool
+	// MayLoseWrites is false if HasMajority is true, and a majority of the voters is restored or none is absent.
 	MayLoseWrites bool
 	// IsInterrupted is true if an earlier rebuild has fenced a store, and no reachable store has its result.
 	IsInterrupted bool
@@ -43,6 +49,8 @@ type LostShard struct {
 	Err       error
 
 	newest, next *ShardState
+	// isLossAccepted is true if an interrupted rebuild was started although it might lose writes.
+	isLossAccepted bool
 	// maxLeaderlessFor is the maximum over the survivors, where LeaderlessFor is the minimum.
 	maxLeaderlessFor time.Duration
 	// lastRebuildNumber is the highest number that a reachable store has seen.
@@ -59,6 +67,9 @@ func FindLostShards(ctx context.Context, transport *rpc.Transport, view *topolog
 func (l LostShard) isTooRecent() bool {
 	return len(l.Survivors) > 0 && l.LeaderlessFor < LostShardDelay && !l.IsInterrupted
 }
+
+// isResumable reports whether an interrupted rebuild may be repeated without an operator.
+func (l LostShard) isResumable() bool { return !l.MayLoseWrites || l.HasMajority && l.isLossAccepted }
 
 // RebuildLostShards rebuilds the lost shards that mayRebuild accepts, and returns the last outcome for each
 // lost shard. A rebuild applies the splits in a survivor's log. Their new shards have the old voters, so it
@@ -104,8 +115,8 @@ func waitForLostShards(ctx context.Context, transport *rpc.Transport, view *topo
 	}
 }
 
-// findLeaderlessShards returns the shards without a leader that have too few reachable voters to elect one,
-// and those with an interrupted rebuild.
+// findLeaderlessShards returns the shards without a leader that have too few reachable or restored voters
+// to elect one, and those with an interrupted rebuild.
 func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
 	survey := SurveyCluster(ctx, transport, view)
 	var lost []LostShard
@@ -119,7 +130,7 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 		// The fenced voters already keep the shard from serving, so it must not wait for an upgrade.
 		if shard.IsInterrupted && len(shard.outdatedStores) > 0 && !failpoint.IsEnabled("resumption-waits-for-upgrade") {
 			fenceable := survey.omitOutdatedStores(state.Shard.Id)
-			if reduced, _ := fenceable.assessShard(state); !reduced.MayLoseWrites {
+			if reduced, _ := fenceable.assessShard(state); reduced.isResumable() {
 				shard, candidates = reduced, fenceable.stores
 			}
 		}
@@ -150,6 +161,9 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 			shard.LastIndex, shard.LeaderlessFor = survey.LastIndex, leaderlessFor
 		}
 		shard.Survivors = append(shard.Survivors, survey.store)
+		if !survey.IsRestored {
+			shard.UnrestoredSurvivors = append(shard.UnrestoredSurvivors, survey.store)
+		}
 		shard.LeaderlessFor = min(shard.LeaderlessFor, leaderlessFor)
 		shard.maxLeaderlessFor = max(shard.maxLeaderlessFor, leaderlessFor)
 		// Rounding leaves at least half a step between this term and that of the next rebuild.
@@ -157,10 +171,14 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 	}
 	for _, voters := range [][]topology.StoreID{state.Shard.Voters, state.OutgoingVoters} {
 		count := len(intersectStores(voters, shard.Survivors))
-		// A bare majority is lost too, once one of it has restarted (I3). So is an only voter, which has none to poll.
+		// A bare majority is lost too, once one of it has rebooted (I3). So is an only voter, which has none to poll.
 		isLost = isLost || count < len(voters) && count <= len(voters)/2+1 || len(state.Shard.Voters) == 1
-		shard.MayLoseWrites = shard.MayLoseWrites || len(voters) > 0 && 2*count <= len(voters)
 	}
+	isSurvivor := func(voter topology.StoreID) bool { return slices.Contains(shard.Survivors, voter) }
+	shard.AbsentVoters, shard.HasMajority = slices.DeleteFunc(state.listVoters(), isSurvivor), state.hasMajority(isSurvivor)
+	isProven := len(shard.AbsentVoters) == 0 || state.hasMajority(func(voter topology.StoreID) bool {
+		return isSurvivor(voter) && (!slices.Contains(shard.UnrestoredSurvivors, voter) || failpoint.IsEnabled("rebuild-trusts-unrestored-survivors"))
+	})
 	shard.storesToFence = slices.Clone(shard.Survivors)
 	for _, fence := range c.fences[state.Shard.Id] {
 		if fence.Number <= finishedNumber {
@@ -168,14 +186,16 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 		}
 		// The unreachable voters of that rebuild may have received its result, and may serve it.
 		reachable := intersectStores(fence.Voters, c.stores)
-		shard.MayLoseWrites = shard.MayLoseWrites || 2*len(reachable) <= len(fence.Voters) && !failpoint.IsEnabled("ignore-interrupted-rebuild")
+		shard.HasMajority = shard.HasMajority && (2*len(reachable) > len(fence.Voters) || failpoint.IsEnabled("ignore-interrupted-rebuild"))
+		shard.isLossAccepted = shard.isLossAccepted || fence.IsLossAccepted
 		shard.storesToFence = append(shard.storesToFence, reachable...)
 		shard.IsInterrupted, shard.lastRebuildNumber = true, max(shard.lastRebuildNumber, fence.Number)
 	}
 	slices.Sort(shard.storesToFence)
 	shard.storesToFence = slices.Compact(shard.storesToFence)
 	shard.outdatedStores = intersectStores(shard.storesToFence, c.outdatedStores)
-	return shard, shard.IsInterrupted || isLost && !c.hasLeader(state)
+	shard.MayLoseWrites = !shard.HasMajority || !isProven
+	return shard, shard.IsInterrupted || (isLost || !isProven) && !c.hasLeader(state)
 }
 
 func intersectStores(first, second []topology.StoreID) []topology.StoreID {

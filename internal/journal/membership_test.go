@@ -104,7 +104,7 @@ func TestNewStoreReplacesTheFailedStoreOfItsNode(t *testing.T) {
 	})
 }
 
-func TestReplacementWithAZoneDownSurvivesALossOfPower(t *testing.T) {
+func TestReplacementWithAZoneDownSurvivesALossOfUnsyncedWrites(t *testing.T) {
 	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
 		c.put(1, "key", "value")
 		for _, index := range []int{0, 1, 4, 7} {
@@ -112,8 +112,10 @@ func TestReplacementWithAZoneDownSurvivesALossOfPower(t *testing.T) {
 		}
 		c.replaceVoter(1, c.Nodes[0].StoreID, c.Nodes[9].StoreID)
 		survivors := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *node) bool { return node.Store == nil })
+		// Only the markers survive, because with a zone down a reboot of all machines needs an operator.
 		for _, node := range survivors {
-			c.Crash(node)
+			c.Kill(node)
+			node.Disk = node.Disk.CloneAfterPowerLoss(nil)
 		}
 		for _, node := range survivors {
 			c.Restart(node)

@@ -69,7 +69,7 @@ func (s *Store) send(to topology.StoreID, message *Message) {
 }
 
 func (s *Store) sendOutbox() {
-	if len(s.outbox.envelopes) == 0 {
+	if s.writeMarker(); len(s.outbox.envelopes) == 0 {
 		return
 	}
 	var messageCount int

@@ -50,6 +50,7 @@ func (g *group) describeReplica(kind Kind, nonce int64) *Message {
 		ShardId: g.id, Kind: kind, Round: nonce, Term: g.log.term, LogTerm: last.term, Index: last.index, State: g.state,
 		IsRestored: g.isRestored(), RelayedTerm: relayed.term, RelayedIndex: relayed.index,
 		BootId: g.boots.own, BootIds: g.boots.others,
+		IsIntact: g.recovery.isIntact, IsRolledBack: g.recovery.isRolledBack && !g.isRestored(),
 	}
 }
 
@@ -130,7 +131,10 @@ func (g *group) handleReport(from topology.StoreID, report *Message) {
 	if g.getNewestState().isVoter(from) {
 		g.recovery.evidence.highestTerm = max(g.recovery.evidence.highestTerm, report.Term)
 	}
-	g.recordAnswer(from, pollAnswer{last: position{report.LogTerm, report.Index}, hasReplica: true, isRestored: report.IsRestored})
+	g.recordAnswer(from, pollAnswer{
+		last: position{report.LogTerm, report.Index}, hasReplica: true,
+		isRestored: report.IsRestored, isIntact: report.IsIntact, isRolledBack: report.IsRolledBack,
+	})
 }
 
 // recordMissing takes note of a store without a replica. A tombstone from a generation that this replica

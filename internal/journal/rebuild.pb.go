@@ -108,8 +108,10 @@ type ReplicaSurvey struct {
 	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The time since the replica last led or heard from a leader, or since it started. It is 0 only on a leader.
 	LeaderlessNanoseconds int64 `protobuf:"varint,5,opt,name=leaderless_nanoseconds,json=leaderlessNanoseconds,proto3" json:"leaderless_nanoseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The log holds every committed entry that the replica ever acknowledged (I3). Always false before protocol version 3.
+	IsRestored    bool `protobuf:"varint,6,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaSurvey) Reset() {
@@ -175,6 +177,13 @@ func (x *ReplicaSurvey) GetLeaderlessNanoseconds() int64 {
 		return x.LeaderlessNanoseconds
 	}
 	return 0
+}
+
+func (x *ReplicaSurvey) GetIsRestored() bool {
+	if x != nil {
+		return x.IsRestored
+	}
+	return false
 }
 
 // RebuildRequest makes a replica the origin of a new membership.
@@ -274,9 +283,11 @@ type RebuildFence struct {
 	// Distinguishes a duplicate request from another rebuild that chose the same number.
 	Nonce uint64 `protobuf:"varint,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The membership that the rebuild creates.
-	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Voters []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// The operator has accepted that the rebuild may lose writes, so it may resume from voters that are not restored.
+	IsLossAccepted bool `protobuf:"varint,5,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RebuildFence) Reset() {
@@ -335,6 +346,13 @@ func (x *RebuildFence) GetVoters() []uint64 {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *RebuildFence) GetIsLossAccepted() bool {
+	if x != nil {
+		return x.IsLossAccepted
+	}
+	return false
 }
 
 // FenceRequest is answered with a SurveyResponse for the fenced shard.
@@ -420,26 +438,29 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"is_passive\x18\x03 \x01(\bR\tisPassive\x122\n" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
-	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\"\xc6\x01\n" +
+	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\"\xe7\x01\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x125\n" +
-	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\"\xd6\x01\n" +
+	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\x12\x1f\n" +
+	"\vis_restored\x18\x06 \x01(\bR\n" +
+	"isRestored\"\xd6\x01\n" +
 	"\x0eRebuildRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12,\n" +
 	"\x04next\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\x04next\x120\n" +
 	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newest\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\"o\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\"\x99\x01\n" +
 	"\fRebuildFence\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x16\n" +
-	"\x06voters\x18\x04 \x03(\x04R\x06voters\"\xa9\x01\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12(\n" +
+	"\x10is_loss_accepted\x18\x05 \x01(\bR\x0eisLossAccepted\"\xa9\x01\n" +
 	"\fFenceRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x120\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1a.tyto.journal.RebuildFenceR\x05fence\x12\x1e\n" +

@@ -51,7 +51,7 @@ func (l LostShard) fenceSurvivors(ctx context.Context, transport *rpc.Transport,
 	if len(l.outdatedStores) > 0 {
 		return 0, fmt.Errorf("node %q runs an older version, which cannot be fenced: upgrade it first", getNodeName(l.outdatedStores[0]))
 	}
-	fence := &RebuildFence{ShardId: l.Shard.Id, Number: l.lastRebuildNumber + 1, Nonce: rand.Uint64(), Voters: l.NewVoters}
+	fence := &RebuildFence{ShardId: l.Shard.Id, Number: l.lastRebuildNumber + 1, Nonce: rand.Uint64(), Voters: l.NewVoters, IsLossAccepted: l.MayLoseWrites}
 	var responses []*SurveyResponse
 	for index, store := range l.storesToFence {
 		request := &FenceRequest{ToStore: store, Fence: fence, Generation: l.Shard.Generation, RequiresNoLeader: index == 0 && !l.IsInterrupted}
@@ -64,7 +64,8 @@ func (l LostShard) fenceSurvivors(ctx context.Context, transport *rpc.Transport,
 	}
 	survey := newClusterSurvey(responses, []*topology.Shard{l.Shard})
 	fenced, _ := survey.assessShard(survey.states[0])
-	if fenced.Shard.Generation != l.Shard.Generation || len(fenced.Survivors) < len(l.Survivors) || fenced.MayLoseWrites && !l.MayLoseWrites {
+	isRiskHigher := fenced.MayLoseWrites && !l.MayLoseWrites || l.HasMajority && !fenced.HasMajority
+	if fenced.Shard.Generation != l.Shard.Generation || len(fenced.Survivors) < len(l.Survivors) || isRiskHigher {
 		return 0, fmt.Errorf("%w: the shard has changed since the survey of generation %d", ErrBusy, l.Shard.Generation)
 	}
 	// The shard may have had a leader since the survey, of whose leases the new voters know nothing (I4).
@@ -75,7 +76,7 @@ func (l LostShard) fenceSurvivors(ctx context.Context, transport *rpc.Transport,
 }
 
 // resumeRebuilds repeats each rebuild that has fenced a replica of this store and then stopped, as soon as
-// that can lose no write. A fence is never withdrawn, because the origin may have finished.
+// isResumable allows. A fence is never withdrawn, because the origin may have finished.
 func (s *Store) resumeRebuilds() error {
 	var previous map[topology.ShardID]*RebuildFence
 	for clock.Sleep(s.ctx, resumptionDelay+rand.N(resumptionDelay)) {
@@ -94,7 +95,7 @@ func (s *Store) resumeRebuilds() error {
 			continue
 		}
 		for _, lost := range findLeaderlessShards(s.ctx, s.config.Transport, s.config.View) {
-			if isOverdue[lost.Shard.Id] && lost.IsInterrupted && !lost.MayLoseWrites {
+			if isOverdue[lost.Shard.Id] && lost.IsInterrupted && lost.isResumable() {
 				// After the timeout, the fenced voters ask the origin for the snapshots that it has not sent.
 				ctx, cancel := context.WithTimeout(s.ctx, 2*fenceTimeout)
 				err := lost.Rebuild(ctx, s.config.Transport, s.config.View)

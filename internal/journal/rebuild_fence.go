@@ -95,6 +95,11 @@ func (s *Store) handleFence(ctx context.Context, _ rpc.Peer, request *FenceReque
 	if err == nil {
 		err = s.writeFence(fence)
 	}
+	s.update(func() {
+		if g := s.groups[shard]; err == nil && g != nil && g.node != nil {
+			g.enqueueMark()
+		}
+	})
 	if err != nil || !s.waitForLogSync() {
 		return nil, errors.Join(err, s.Err())
 	}

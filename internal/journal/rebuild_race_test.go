@@ -17,7 +17,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// restartBareMajority leaves five restarted voters of shard 1. Zone c and one more voter are absent.
+// restartBareMajority leaves five rebooted voters of shard 1. Zone c and one more voter are absent.
 func (c *testCluster) restartBareMajority() (lost journal.LostShard, survivors, absent []*node) {
 	survivors = c.listOthers(c.listZoneNodes('c')...)[:5]
 	absent = c.listOthers(survivors...)[:4]
@@ -27,7 +27,7 @@ func (c *testCluster) restartBareMajority() (lost journal.LostShard, survivors, 
 	c.restartEach(survivors)
 	shards := c.findLostShards(survivors[0])
 	require.Len(c.test, shards, 1)
-	require.False(c.test, shards[0].MayLoseWrites)
+	require.True(c.test, shards[0].HasMajority)
 	return shards[0], survivors, absent
 }
 
@@ -161,6 +161,7 @@ func TestSecondRebuildNeedsAMajorityOfTheVotersOfTheFirst(t *testing.T) {
 		second := c.findLostShards(absent[0])
 		require.Len(t, second[0].Survivors, 8)
 		require.True(t, second[0].MayLoseWrites)
+		require.False(t, second[0].HasMajority)
 	})
 }
 
@@ -210,7 +211,7 @@ func (c *testCluster) raceRebuilds(random *rand.Rand) {
 			commands.Go(func() {
 				defer cancel()
 				if action == 0 {
-					journal.RebuildLostShards(ctx, admin, view, func(lost journal.LostShard) bool { return !lost.MayLoseWrites })
+					journal.RebuildLostShards(ctx, admin, view, func(lost journal.LostShard) bool { return lost.HasMajority })
 				} else {
 					_ = lost.Rebuild(ctx, admin, view)
 				}

@@ -18,6 +18,7 @@ func TestOldMembershipStaysFencedAfterARollbackOfOneZone(t *testing.T) {
 		snapshots := c.cloneZoneDisks('a')
 		require.NoError(t, lost.FenceSurvivors(t.Context(), survivors[0].Transport, survivors[0].View))
 		c.restoreDisks(snapshots)
+		c.outwaitsZone = true // The fenced voter answers no poll, so two voters are silent.
 		c.restartEach(c.Nodes)
 		c.Crash(c.Nodes[1]) // The others cannot know whether this survivor has rebuilt the shard.
 		time.Sleep(absenceTimeout)
@@ -40,6 +41,7 @@ func TestShardServesAfterARollbackHasRemovedTheFencesOfARebuild(t *testing.T) {
 		require.Len(t, origin.Store.Replica(1).Shard().Voters, 5)
 		c.isolate(c.listZoneNodes('b')[:2]...)
 		c.restoreDisks(snapshots)
+		c.outwaitsZone = true
 		c.restartZones("a")
 		c.restartEach(absent)
 		c.putSecondVersion()

@@ -68,9 +68,32 @@ func TestRestartedBareMajorityIsRebuiltWithoutLoss(t *testing.T) {
 		}
 		lost := c.findLostShards(c.Nodes[0])
 		require.Len(t, lost, 1)
-		require.False(t, lost[0].MayLoseWrites)
+		require.True(t, lost[0].HasMajority)
+		require.True(t, lost[0].MayLoseWrites, "no survivor can prove that its disk is intact")
+		require.Equal(t, lost[0].Survivors, lost[0].UnrestoredSurvivors)
 		require.NoError(t, lost[0].Rebuild(t.Context(), c.Nodes[0].Transport, c.Nodes[0].View))
 		c.requireValue(1, "key", "value")
+	})
+}
+
+func TestPartitionedIntactMajorityIsRebuiltWithoutLoss(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.crashEach(c.Nodes[5:])
+		c.put(1, "key", "value")
+		c.Network.Partition(listNames(c.Nodes[:2]), listNames(c.Nodes[2:]))
+		admin := c.NewTransport("admin")
+		time.Sleep(2 * journal.LostShardDelay)
+		lost := journal.FindLostShards(t.Context(), admin, c.Nodes[0].View)
+		require.Len(t, lost, 1)
+		require.False(t, lost[0].MayLoseWrites)
+		require.NoError(t, lost[0].FenceSurvivors(t.Context(), admin, c.Nodes[0].View))
+		// The markers keep the proof, so the rebuild resumes without an operator.
+		c.killEach(c.Nodes)
+		c.Network.Heal()
+		c.restartEach(c.Nodes[:5])
+		time.Sleep(20 * time.Second)
+		c.requireValue(1, "key", "value")
+		require.Len(t, c.getLeaderReplica(1).Shard().Voters, 5)
 	})
 }
 
@@ -117,7 +140,7 @@ func TestRebuildWaitsForASurvivorThatMissedASplit(t *testing.T) {
 		}
 		lost := c.findLostShards(survivors[0])
 		require.Len(t, lost, 2)
-		require.True(t, lost[1].MayLoseWrites, "the first survivor has no replica of shard 2")
+		require.False(t, lost[1].HasMajority, "the first survivor has no replica of shard 2")
 		c.rebuildWithoutLoss(survivors[0], 2)
 		c.requireValue(2, "z", "value")
 	})
@@ -160,7 +183,9 @@ func TestOnlyVoterIsRebuiltAgainAfterItsRestart(t *testing.T) {
 
 		c.Crash(survivor)
 		c.Restart(survivor)
-		require.Len(t, c.findLostShards(survivor), 1)
+		lost := c.findLostShards(survivor)
+		require.Len(t, lost, 1)
+		require.False(t, lost[0].MayLoseWrites)
 		c.rebuildWithoutLoss(survivor, 1)
 		c.requireValue(1, "key", "new")
 	})
@@ -168,7 +193,7 @@ func TestOnlyVoterIsRebuiltAgainAfterItsRestart(t *testing.T) {
 
 func (c *testCluster) rebuildWithoutLoss(from *node, expectedCount int) {
 	c.test.Helper()
-	outcomes := journal.RebuildLostShards(c.test.Context(), from.Transport, from.View, func(lost journal.LostShard) bool { return !lost.MayLoseWrites })
+	outcomes := journal.RebuildLostShards(c.test.Context(), from.Transport, from.View, func(lost journal.LostShard) bool { return lost.HasMajority })
 	require.Len(c.test, outcomes, expectedCount)
 	for _, outcome := range outcomes {
 		require.True(c.test, outcome.IsRebuilt, "shard %d: %v", outcome.Shard.Id, outcome.Err)

@@ -62,6 +62,7 @@ func (m *ReplicaSurvey) CloneVT() *ReplicaSurvey {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.LeaderlessNanoseconds = m.LeaderlessNanoseconds
+	r.IsRestored = m.IsRestored
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -107,6 +108,7 @@ func (m *RebuildFence) CloneVT() *RebuildFence {
 	r.ShardId = m.ShardId
 	r.Number = m.Number
 	r.Nonce = m.Nonce
+	r.IsLossAccepted = m.IsLossAccepted
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -223,6 +225,9 @@ func (this *ReplicaSurvey) EqualVT(that *ReplicaSurvey) bool {
 	if this.LeaderlessNanoseconds != that.LeaderlessNanoseconds {
 		return false
 	}
+	if this.IsRestored != that.IsRestored {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -296,6 +301,9 @@ func (this *RebuildFence) EqualVT(that *RebuildFence) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsLossAccepted != that.IsLossAccepted {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -447,6 +455,16 @@ func (m *ReplicaSurvey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestored {
+		i--
+		if m.IsRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LeaderlessNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderlessNanoseconds))
 		i--
@@ -597,6 +615,16 @@ func (m *RebuildFence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLossAccepted {
+		i--
+		if m.IsLossAccepted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Voters) > 0 {
 		var pksize2 int
@@ -752,6 +780,9 @@ func (m *ReplicaSurvey) SizeVT() (n int) {
 	if m.LeaderlessNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderlessNanoseconds))
 	}
+	if m.IsRestored {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -811,6 +842,9 @@ func (m *RebuildFence) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsLossAccepted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1158,6 +1192,26 @@ func (m *ReplicaSurvey) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1598,6 +1652,26 @@ func (m *RebuildFence) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLossAccepted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLossAccepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2084,6 +2158,26 @@ func (m *ReplicaSurvey) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2524,6 +2618,26 @@ func (m *RebuildFence) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Voters", wireType)
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLossAccepted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLossAccepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

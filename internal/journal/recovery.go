@@ -14,11 +14,15 @@ import (
 
 // recovery enforces I3. A disk can come back rolled back, and cannot tell by itself, so no new group
 // trusts its log or its vote. It waits until nothing that the store said before its start can still
-// be counted, and then asks the other voters what it may have promised.
+// be counted, and then asks the other voters what it may have promised, or whether its marker is current.
 type recovery struct {
 	// isComplete allows the replica to handle Raft messages.
 	isComplete bool
-	// isFirstReplica is set if a snapshot created the group and the store has no trace of an earlier one.
+	// isIntact is true until the recovery completes, if the replica was restored and its disk matches the marker.
+	isIntact bool
+	// isRolledBack is true if the marker has shown that the store lost a promise.
+	isRolledBack bool
+	// isFirstReplica is set if a snapshot or a start created the group, and the store has no trace of an earlier one's promises.
 	isFirstReplica bool
 	// nonce identifies the reports that answer this group's polls.
 	nonce int64
@@ -50,7 +54,18 @@ func (g *group) isRestored() bool {
 	return g.recovery.isComplete && !g.recovery.isProvisional && g.recovery.isCurrentEnough(g.log.getLast())
 }
 
-// isCommittedAfterStart is false for every entry that was committed before the store started. A shard
+// discardMarker follows the news of a later boot than the marker's: the store has run elsewhere or without the marker.
+func (g *group) discardMarker() {
+	g.logger.Warn("the marker is outdated, because another voter knows a later start of this store")
+	g.recovery.isIntact, g.isMarkedRestored = false, false
+	// The new boot ID is recorded in this update, and must not appear with the former mark.
+	if mark := g.store.marker.marks[g.id]; mark != nil {
+		mark.IsRestored = false
+	}
+	g.enqueueMark()
+}
+
+// isCommittedAfterStart is false for every committed entry that the store may have held before its start. A shard
 // that a later entry splits off cannot have existed on this store, so its replica has nothing to
 // recover. That lets it serve with five voters, where a poll would never end.
 func (r *recovery) isCommittedAfterStart(committed position) bool {
@@ -162,6 +177,9 @@ func (g *group) updateFloor() {
 	}
 	recovery := &g.recovery
 	floor, basis := recovery.evidence.computeFloor(g.getFloorQuery())
+	if recovery.isIntact && recovery.evidence.confirmsMarker(g.getFloorQuery()) {
+		floor, basis = recovery.floor, basisProof // The marker's floor.
+	}
 	if recovery.isProvisional && !failpoint.IsEnabled("floor-ignores-late-voter") {
 		recovery.floor = findHighestPosition(recovery.floor, floor)
 	}
@@ -181,7 +199,10 @@ func (g *group) isLeaderless() bool {
 }
 
 func (g *group) getFloorQuery() floorQuery {
-	return floorQuery{state: g.getNewestState(), self: g.store.ID(), now: g.store.now, timing: g.getTiming(), absenceTimes: g.store.absenceTimes}
+	return floorQuery{
+		state: g.getNewestState(), self: g.store.ID(), now: g.store.now, timing: g.getTiming(), absenceTimes: g.store.absenceTimes,
+		isRolledBack: g.recovery.isRolledBack, maxSilentVoters: g.store.config.MaxSilentVoters,
+	}
 }
 
 // adoptCommit commits the log up to the applied position of a newer membership, if the log has that
@@ -222,7 +243,7 @@ func (g *group) completeRecovery(basis floorBasis) {
 		Type: raftpb.MsgVote.Enum(), From: &self, To: &self, Term: &term, LogTerm: new(uint64(math.MaxUint64)),
 	})
 	g.processReady(nil)
-	g.recovery.isComplete = true
+	g.recovery.isComplete, g.recovery.isIntact = true, false
 	g.scheduleFirstCampaign()
 }
 

@@ -135,7 +135,8 @@ func TestWholeClusterRestartsWithZoneDown(t *testing.T) {
 		c.putMany(1, "a", 500, 100)
 		c.put(6, "key", "value")
 		for _, node := range c.Nodes {
-			c.Crash(node)
+			c.Kill(node)
+			node.Disk = node.Disk.CloneAfterPowerLoss(nil)
 		}
 		for _, node := range c.Nodes {
 			if node.Name[0] != 'a' {

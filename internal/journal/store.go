@@ -68,6 +68,7 @@ type Store struct {
 	tombstones         map[topology.ShardID]uint64
 	logQueue           logQueue
 	outbox             outbox
+	marker             marker
 	lastTick           clock.Instant
 	isDiskStalled      bool
 	declinesReadLeases bool
@@ -150,8 +151,11 @@ func (s *Store) start() error {
 	var groups []*group
 	s.update(func() {
 		for shard, state := range states {
-			groups = append(groups, s.addGroup(state, logs[shard]))
+			g := s.addGroup(state, logs[shard])
+			g.alignLog()
+			groups = append(groups, g)
 		}
+		s.openMarker(groups)
 	})
 	s.startWorker(func() error { return s.runLogWriter(writer) })
 	s.startWorker((&logReclaimer{store: s, spare: writer.spare}).run)
@@ -323,6 +327,7 @@ func (s *Store) stopGroups() {
 		group.closeNode()
 	}
 	s.sendOutbox()
+	s.marker.closeFile()
 }
 
 func (s *Store) tick(isDiskStalled bool) {

@@ -3,6 +3,7 @@ package journal_test
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -136,6 +137,10 @@ func TestRolledBackZoneLosesNoWriteThatAReachableVoterHolds(t *testing.T) {
 			c.Crash(holders[0])
 			c.Crash(holders[1])
 			c.restartZones("ac")
+			if !c.outwaitsZone {
+				c.requireNoLeader(1) // Nothing proves that the two absent voters have no later write.
+				c.Restart(holders[0])
+			}
 		},
 		"holders start later": func(c *testCluster) {
 			c.crashZones("b")
@@ -170,13 +175,17 @@ func TestRolledBackZoneLosesNoWriteThatAReachableVoterHolds(t *testing.T) {
 			c.Network.Heal()
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
-				c.commitOnlyOnZoneB(c.putSecondVersionUnapplied)
-				returnZones(c)
-				c.requireValue(1, "key", "version 2")
+		// With outwaitsZone, only the rules of the absence timeout protect the write.
+		for _, outwaitsZone := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, outwaitsZone=%v", name, outwaitsZone), func(t *testing.T) {
+				runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
+					c.outwaitsZone = outwaitsZone
+					c.commitOnlyOnZoneB(c.putSecondVersionUnapplied)
+					returnZones(c)
+					c.requireValue(1, "key", "version 2")
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -225,6 +234,19 @@ func TestI3ReplicaDoesNotVoteInAShardThatAnotherVoterHasMerged(t *testing.T) {
 	})
 }
 
+func TestI3MergeTombstoneOutlastsTheSilenceOfItsVoter(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		s.answerPollsFor(2*recoveryWait, func(peer int) *message {
+			if peer == silentPeer {
+				return &message{Kind: journal.Kind_KIND_MISSING, RemovalGeneration: math.MaxUint64}
+			}
+			return s.makeReport(1)
+		})
+		s.answerPollsFor(2*absenceTimeout, answerFromSevenPeers(s.makeReport(1)))
+		require.False(t, s.isVoteGranted(s.getStatus().Term+1, 1))
+	})
+}
+
 func TestRolledBackZoneThatForgotAMergeLosesNoWrite(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		time.Sleep(time.Second)
@@ -248,7 +270,7 @@ func TestRestartOfAllNodesWithAZoneDownRecoversUnattended(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		c.moveLeaderToNode(1, c.Nodes[1])
 		c.put(1, "key", "version 1")
-		c.crashZones("ac")
+		c.killEach(c.listOthers(c.listZoneNodes('b')...))
 		_, err := propose(c.Nodes[1].Store.Replica(1), "key=uncommitted")
 		require.ErrorIs(t, err, journal.ErrOutcomeUnknown)
 		c.crashZones("b")
@@ -277,10 +299,13 @@ func (s *script) answerPollsFor(duration time.Duration, makeAnswer func(peer int
 	}
 }
 
-// answerFromFivePeers returns a function for answerPollsFor.
-func answerFromFivePeers(answer *message) func(int) *message {
+// silentPeer is the only voter that answerFromSevenPeers omits.
+const silentPeer = 6
+
+// answerFromSevenPeers returns a function for answerPollsFor.
+func answerFromSevenPeers(answer *message) func(int) *message {
 	return func(peer int) *message {
-		if peer >= 5 {
+		if peer == silentPeer {
 			return nil
 		}
 		return answer.CloneVT()
@@ -291,13 +316,13 @@ func TestI3FloorFallsOnlyToTheAppliedEntriesOfADeadVoter(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
 		s.answerPollsFor(2*recoveryWait, func(peer int) *message {
 			report := s.makeReport(10)
-			if peer == 6 {
+			if peer == silentPeer {
 				report.Index, report.State.AppliedTerm, report.State.AppliedIndex = 30, 1, 20
 			}
 			return report
 		})
 		require.False(t, s.isVoteGranted(2, 29))
-		s.answerPollsFor(absenceTimeout+time.Second, answerFromFivePeers(s.makeReport(10)))
+		s.answerPollsFor(absenceTimeout+time.Second, answerFromSevenPeers(s.makeReport(10)))
 		require.False(t, s.isVoteGranted(s.getStatus().Term+1, 19))
 		require.True(t, s.isVoteGranted(s.getStatus().Term+1, 20))
 	})
@@ -307,7 +332,7 @@ func TestI3FloorIncludesALogThatOnlyAnotherVoterReaches(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
 		report := s.makeReport(10)
 		report.RelayedTerm, report.RelayedIndex = 1, 20
-		s.answerPollsFor(absenceTimeout+2*recoveryWait, answerFromFivePeers(report))
+		s.answerPollsFor(absenceTimeout+2*recoveryWait, answerFromSevenPeers(report))
 		require.False(t, s.isVoteGranted(s.getStatus().Term+1, 19))
 		require.True(t, s.isVoteGranted(s.getStatus().Term+1, 20))
 	})
@@ -315,10 +340,10 @@ func TestI3FloorIncludesALogThatOnlyAnotherVoterReaches(t *testing.T) {
 
 func TestI3VoterThatReturnsAfterTheTimeoutRaisesTheFloor(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
-		s.answerPollsFor(absenceTimeout+2*recoveryWait, answerFromFivePeers(s.makeReport(1)))
+		s.answerPollsFor(absenceTimeout+2*recoveryWait, answerFromSevenPeers(s.makeReport(1)))
 		require.False(t, s.getStatus().IsRecovering)
 		s.answerPollsFor(time.Second, func(peer int) *message {
-			if peer == 7 {
+			if peer == silentPeer {
 				return s.makeReport(20)
 			}
 			return nil
@@ -336,7 +361,7 @@ func TestI3FollowerRelaysTheLogsOfOtherVoters(t *testing.T) {
 			s.send(6, makeMessage(raftpb.MsgHeartbeat, &message{Term: 2}))
 			s.send(7, &message{Kind: journal.Kind_KIND_POLL, IsRelayRequested: true})
 			report := s.take(7, func(m *message) bool { return m.Kind == journal.Kind_KIND_REPORT })
-			s.answerPollsFor(time.Millisecond, answerFromFivePeers(s.makeReport(20)))
+			s.answerPollsFor(time.Millisecond, answerFromSevenPeers(s.makeReport(20)))
 			return report.RelayedIndex == 20
 		})
 	})

@@ -72,7 +72,7 @@ func (c *testCluster) getObjects(name string) *object.Service {
 func (c *testCluster) newConfig(name string) Config {
 	return Config{
 		Name: name, Zone: name[:1], ListenAddress: name, Join: []string{"a1", "b1", "c1"}, Token: "token",
-		Disks: []*disk.Disk{disk.NewMemory(), disk.NewMemory()}, JournalDisk: disk.NewMemory(), CacheBytes: 8 << 20, Coherence: c.coherence,
+		Disks: []*disk.Disk{disk.NewMemory(), disk.NewMemory()}, JournalDisk: disk.NewMemory(), MarkerDisk: disk.NewMemory(), CacheBytes: 8 << 20, Coherence: c.coherence,
 	}
 }
 

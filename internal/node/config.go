@@ -44,6 +44,8 @@ type Config struct {
 	Disks []*disk.Disk
 	// JournalDisk holds the journal store. It defaults to the first of Disks.
 	JournalDisk *disk.Disk
+	// MarkerDisk is journal.Config.MarkerDisk.
+	MarkerDisk *disk.Disk
 
 	Network          rpc.Network
 	ListenAddress    string

@@ -112,7 +112,7 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 	config := s.node.config
 	storeID := s.getStoreID(directory)
 	store, err := journal.Open(tune(s.node, journal.Config{
-		StoreID: storeID, Disk: directory.disk.Disk, Directory: directory.getName(),
+		StoreID: storeID, Disk: directory.disk.Disk, Directory: directory.getName(), MarkerDisk: config.MarkerDisk,
 		Transport: s.node.transport, View: s.view, Clock: config.Clock, Application: s.metadataServer,
 		Timing: config.JournalTiming, RosterReadRate: config.RosterReadRate, CacheBytes: config.CacheBytes / journalCacheDivisor, MaxOpenFiles: config.Descriptors.JournalFiles,
 		Logger: s.node.logger, Registerer: config.Registerer,

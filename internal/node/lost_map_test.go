@@ -25,6 +25,10 @@ func TestMapOfALostHistoryIsReplaced(t *testing.T) {
 				lostConfig := cluster.stopNodes(nineNodes)[8]
 				cluster.network.Partition([]string{"g1"}, nineNodes)
 
+				// The machines reboot, because markers that show the rollback would make the shards wait for c3.
+				for index := range snapshots {
+					snapshots[index].MarkerDisk = nil
+				}
 				cluster.startNodes(snapshots[:8])
 				cluster.addGateway("g2")
 				cluster.waitUntil(cluster.nodes["a1"].CheckReady)

@@ -44,8 +44,8 @@ func TestRolledBackZoneAndLaggingZoneKeepAcknowledgedWrites(t *testing.T) {
 	})
 }
 
-// divergeZoneB returns once the status reports that only zone b holds "version 2" of the manifest.
-func (c *testCluster) divergeZoneB() {
+// commitOnlyOnZoneB stops all nodes. It returns zone b, which alone has "version 2" of the manifest, and the other nodes.
+func (c *testCluster) commitOnlyOnZoneB() (holders, others []Config) {
 	require.NoError(c.t, c.getObjects("b1").CreateBucket(c.t.Context(), "bucket"))
 	require.NoError(c.t, c.putObject("b1", "bucket", "manifest", "version 1"))
 	snapshotsOfA := c.stopNodes(zoneA)
@@ -56,9 +56,38 @@ func (c *testCluster) divergeZoneB() {
 	require.NoError(c.t, c.putObject("b1", "bucket", "manifest", "version 2"))
 	time.Sleep(time.Second)
 	c.stopNodes(zoneA)
-	disksOfB := c.stopNodes(zoneB)
-	c.startNodes(slices.Concat(snapshotsOfA, disksOfC))
+	return c.stopNodes(zoneB), slices.Concat(snapshotsOfA, disksOfC)
+}
+
+// divergeZoneBByRebuild checks that the shards wait for zone b, and then gives up its writes as an operator can.
+func (c *testCluster) divergeZoneBByRebuild() {
+	holders, others := c.commitOnlyOnZoneB()
+	c.startNodes(others)
 	time.Sleep(30 * time.Second)
+	require.Contains(c.t, c.getContentOrError("a1", "bucket", "manifest"), "error: ")
+	_, err := admin.GetStatus(c.t.Context(), c.nodes["a1"])
+	require.ErrorContains(c.t, err, "wait for their voters on b1, b2, b3,")
+	c.rebuildWithDataLoss("a1")
+	time.Sleep(10 * time.Second)
+	c.requireDivergedZoneB(holders)
+}
+
+// divergeZoneBByTimeout reboots zones a and c with the recovery of protocol version 2, which outwaits a zone.
+func (c *testCluster) divergeZoneBByTimeout() {
+	holders, others := c.commitOnlyOnZoneB()
+	for index := range others {
+		others[index].MarkerDisk, others[index].Tune = nil, func(componentConfig any) {
+			if config, isJournal := componentConfig.(*journal.Config); isJournal {
+				config.MaxSilentVoters = len(zoneB)
+			}
+		}
+	}
+	c.startNodes(others)
+	time.Sleep(30 * time.Second)
+	c.requireDivergedZoneB(holders)
+}
+
+func (c *testCluster) requireDivergedZoneB(disksOfB []Config) {
 	require.Equal(c.t, "version 1", c.getContentOrError("a1", "bucket", "manifest"))
 
 	c.startNodes(disksOfB)
@@ -69,6 +98,13 @@ func (c *testCluster) divergeZoneB() {
 	require.Contains(c.t, strings.Join(status.Problems, "\n"), "node b1 has diverged")
 	for _, node := range status.Nodes {
 		require.Equal(c.t, node.Zone == "b", len(node.DivergedShards) > 0, node.Name)
+	}
+}
+
+func (c *testCluster) rebuildWithDataLoss(name string) {
+	acceptDataLoss := func(journal.LostShard) bool { return true }
+	for _, outcome := range journal.RebuildLostShards(c.t.Context(), c.nodes[name].transport, c.getView(name), acceptDataLoss) {
+		require.NoError(c.t, outcome.Err)
 	}
 }
 
@@ -89,7 +125,7 @@ func setJournalStoresAside(t *testing.T, configs []Config) []Config {
 
 func TestOperatorResolvesADivergenceForTheServingHistory(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.divergeZoneB()
+		cluster.divergeZoneBByRebuild()
 		require.NoError(t, cluster.putObject("a1", "bucket", "manifest", "version 3"))
 		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB)))
 		cluster.waitUntilHealthy()
@@ -99,14 +135,11 @@ func TestOperatorResolvesADivergenceForTheServingHistory(t *testing.T) {
 
 func TestOperatorResolvesADivergenceForTheReturningZone(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.divergeZoneB()
+		cluster.divergeZoneBByTimeout()
 		others := setJournalStoresAside(t, cluster.stopNodes(slices.Concat(zoneA, zoneC)))
 		cluster.startNodes(slices.Concat(cluster.stopNodes(zoneB), others))
 		time.Sleep(2 * journal.LostShardDelay)
-		acceptDataLoss := func(journal.LostShard) bool { return true }
-		for _, outcome := range journal.RebuildLostShards(t.Context(), cluster.nodes["b1"].transport, cluster.getView("b1"), acceptDataLoss) {
-			require.NoError(t, outcome.Err)
-		}
+		cluster.rebuildWithDataLoss("b1")
 		cluster.waitUntilHealthy()
 		require.Equal(t, "version 2", cluster.getContentOrError("a1", "bucket", "manifest"))
 	})

@@ -62,7 +62,6 @@ func TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk(t *testing.T) {
 	load.WaitForProgress(cluster.GetOtherNodes(zone))
 	load.Verify()
 
-	// A restarted voter needs five others, so the survivors can restart once the lost voter is replaced.
 	cluster.WaitForStatus(func(status *admin.Status) error {
 		for _, shard := range status.Shards {
 			if shard.LiveVoters != 6 {
@@ -76,7 +75,8 @@ func TestAcknowledgedWritesSurviveLossOfZoneAndJournalDisk(t *testing.T) {
 	load.Verify()
 }
 
-func TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk(t *testing.T) {
+// crashWithLossOfZoneAndJournalDisk leaves all nodes down, and returns those outside the lost zone.
+func crashWithLossOfZoneAndJournalDisk(t *testing.T) (*clustertest.Cluster, *clustertest.Load, []devcluster.Node) {
 	cluster := clustertest.Start(t, devcluster.Config{Nodes: 9}) // Only then is the lost disk a voter of every shard.
 	load := cluster.StartLoad(clustertest.WriteHeavy)
 	leader := cluster.GetNodes(cluster.GetObjectLeaders()...)[0]
@@ -85,14 +85,29 @@ func TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk(t *testing.T
 	cluster.Apply(cluster.Kill, devcluster.AllNodes)
 	load.Stop()
 	require.NoError(t, os.RemoveAll(leader.JournalDisk))
+	return cluster, load, survivors
+}
+
+func TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk(t *testing.T) {
+	cluster, load, survivors := crashWithLossOfZoneAndJournalDisk(t)
+	restartNodes(cluster, survivors)
+	load.Verify()
+	load.Resume()
+	load.WaitForProgress(survivors)
+	load.Verify()
+}
+
+func TestAcknowledgedWritesSurviveRebootWithLossOfZoneAndJournalDisk(t *testing.T) {
+	cluster, load, survivors := crashWithLossOfZoneAndJournalDisk(t)
+	cluster.DropMarkers(devcluster.AllNodes)
 	restartNodes(cluster, survivors)
 
-	t.Log("five restarted voters cannot elect a leader (I3): every request gets 503")
+	t.Log("five rebooted voters cannot elect a leader (I3): every request gets 503")
 	restartTime := time.Now()
 	load.Resume()
 	clustertest.WaitUntil(t, func() error {
 		// Without --confirm, the command fails exactly when it lists a lost shard.
-		if output, _ := runCommand(t, cluster, "recover"); !strings.Contains(output, "The survivors hold every acknowledged write") {
+		if output, _ := runCommand(t, cluster, "recover"); !strings.Contains(output, "Writes may be missing, but only if the journal disk") {
 			return fmt.Errorf("tyto recover lists no lost shard: %s", output)
 		}
 		return nil
@@ -100,6 +115,7 @@ func TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk(t *testing.T
 	output, err := runCommand(t, cluster, "status")
 	require.Error(t, err)
 	require.Contains(t, output, "tyto recover")
+	require.Contains(t, output, "wait for their voters on")
 	load.Stop()
 	refusedKinds := map[history.Kind]bool{}
 	for _, result := range load.GetResults(restartTime) {
@@ -110,8 +126,11 @@ func TestAcknowledgedWritesSurviveCrashWithLossOfZoneAndJournalDisk(t *testing.T
 	}
 	require.True(t, refusedKinds[history.Get] && refusedKinds[history.Put], "expected 503 for GET and PUT, actual %v", refusedKinds)
 
-	t.Log("the operator rebuilds the shards, without accepting data loss")
+	t.Log("the rebuild needs the operator's consent, and loses nothing because no disk was rolled back")
 	output, err = runCommand(t, cluster, "recover", "--confirm")
+	require.Error(t, err, output)
+	require.NotContains(t, output, "Rebuilt from")
+	output, err = runCommand(t, cluster, "recover", "--confirm", "--assume-intact-disks")
 	require.NoError(t, err, output)
 	load.Verify()
 	load.Resume()

@@ -108,6 +108,7 @@ func Start(t testing.TB, config devcluster.Config) *Cluster {
 func (c *Cluster) stop() {
 	require.NoError(c.t, c.Kill(context.Background(), devcluster.AllNodes))
 	require.NoError(c.t, c.Stop())
+	c.DropMarkers(devcluster.AllNodes)
 	for _, node := range c.GetNodes(devcluster.AllNodes) {
 		log, _ := os.ReadFile(c.GetLogPath(node.Name))
 		if crash := crashPattern.Find(log); crash != nil {

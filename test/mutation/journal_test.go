@@ -29,5 +29,5 @@ func TestLeaderLeaseRules(t *testing.T) {
 }
 
 func TestAbsenceRules(t *testing.T) {
-	checkMutants(t, []mutant{{failpoint: "outwait-absent-store-again", directory: "internal/journal", run: "AbsentZoneIsOutwaitedOnce"}})
+	checkMutants(t, []mutant{{failpoint: "outwait-absent-store-again", directory: "internal/journal", run: "AbsentVoterIsOutwaitedOnce"}})
 }

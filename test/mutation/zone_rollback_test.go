@@ -19,6 +19,19 @@ func TestZoneRollbackRules(t *testing.T) {
 	})
 }
 
+// I3
+func TestMarkerRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "outwait-several-voters", directory: "internal/journal", run: "OnlyHoldersOfAWrite/three_rollbacks_and_reboot"},
+		{failpoint: "outwait-voter-after-rollback", directory: "internal/journal", run: "OnlyHoldersOfAWrite/four_rollbacks"},
+		{failpoint: "marker-ignores-rollback", directory: "internal/journal", run: "OnlyHoldersOfAWrite/one_rollback"},
+		{failpoint: "marker-trusts-unrestored-replica", directory: "internal/journal", run: "OnlyHoldersOfAWrite/one_rollback"},
+		{failpoint: "rebuild-trusts-unrestored-survivors", directory: "internal/journal", run: "OnlyHoldersOfAWrite/one_rollback"},
+		{failpoint: "trust-outdated-marker", directory: "internal/journal", run: "TestOutdatedMarkerIsNoProof"},
+		{failpoint: "merge-tombstone-expires", directory: "internal/journal", run: "TestI3MergeTombstoneOutlasts"},
+	})
+}
+
 // I3, I14
 func TestBootIDRules(t *testing.T) {
 	checkMutants(t, []mutant{

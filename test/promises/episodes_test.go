@@ -232,12 +232,16 @@ func (s *scenario) runClusterCrash() {
 	for _, load := range s.loads {
 		load.Stop()
 	}
-	journals := s.listJournals(s.lossDisk)
 	s.replaceDisk(s.lossDisk)
+	// A crash of the processes must recover unattended. A reboot of the machines needs an operator.
+	isReboot := s.random.IntN(3) == 0
+	if isReboot {
+		s.reboot(devcluster.AllNodes)
+	}
 	for _, node := range s.cluster.GetOtherNodes(s.lossZone) {
 		s.heal(node.Name)
 	}
-	if len(journals) > 0 {
+	if isReboot {
 		s.recoverShards()
 	}
 	for _, load := range s.loads {
@@ -250,14 +254,20 @@ func (s *scenario) runClusterCrash() {
 	}
 }
 
-// recoverShards does what an operator must do when only five voters are left and all have restarted.
+// reboot makes the next start of target, which is down, that of a machine that has lost its memory.
+func (s *scenario) reboot(target string) {
+	s.countFault("reboot", target)
+	s.cluster.DropMarkers(target)
+}
+
+// recoverShards does what an operator must do when the machines have rebooted and several voters are absent.
 // It never accepts data loss.
 func (s *scenario) recoverShards() {
 	s.countFault("tyto recover", "without zone "+s.lossZone)
 	s.mayLackVoters = true
 	client := s.cluster.GetAdminClient(s.cluster.GetOtherNodes(s.lossZone)[0])
 	s.waitFor(promiseSurvival, func() error {
-		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true})
+		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true, AssumeIntactDisks: true})
 		if err != nil {
 			return err
 		}

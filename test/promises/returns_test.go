@@ -76,11 +76,12 @@ func (s *scenario) corruptLastFrame(journalDisk diskReference) {
 	}
 }
 
-// runRebuildDuringReturn restarts the cluster without lossZone and the node of lossDisk, which return
-// intact while `tyto recover --confirm` runs.
+// runRebuildDuringReturn reboots the cluster without lossZone and the node of lossDisk, which return
+// intact while `tyto recover` runs.
 func (s *scenario) runRebuildDuringReturn() {
 	s.waitForVoters()
 	s.kill(devcluster.AllNodes)
+	s.reboot(devcluster.AllNodes)
 	survivors := s.cluster.GetOtherNodes(s.lossZone, s.lossDisk.node)
 	for _, node := range survivors {
 		s.heal(node.Name)
@@ -105,8 +106,8 @@ func (s *scenario) runRebuildDuringReturn() {
 	var command sync.WaitGroup
 	defer command.Wait()
 	command.Go(func() {
-		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true})
-		s.t.Logf("tyto recover --confirm during the return: %+v, error: %v", lost, err)
+		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true, AssumeIntactDisks: true})
+		s.t.Logf("tyto recover during the return: %+v, error: %v", lost, err)
 	})
 	s.keepFaults(0, 3*time.Second)
 	if s.random.IntN(3) != 0 {

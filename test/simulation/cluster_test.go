@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -94,6 +95,8 @@ type machine struct {
 	clock      *clock.Simulated
 	// disks is empty for a gateway. The first holds the journal, and with HasJournalDisk nothing else.
 	disks []*disk.Disk
+	// markerDisk is the machine's memory, which a reboot empties.
+	markerDisk *disk.Disk
 	// process is nil while the machine is down.
 	process atomic.Pointer[process]
 	// pauseCount and clockStopCount are the numbers of active faults that pause the machine and that stop its clock.
@@ -171,9 +174,10 @@ func (c *cluster) start(target *machine) {
 		installed.Resume() // node.Start would wait for a stalled or slow disk, and the schedule with it.
 		installed.SetDelay(0)
 	}
+	target.markerDisk = cmp.Or(target.markerDisk, disk.NewMemory())
 	started := &process{host: c.network.Host(target.name), registry: prometheus.NewRegistry()}
 	config := node.Config{
-		Name: target.name, Zone: target.zone, Disks: slices.Clone(target.disks),
+		Name: target.name, Zone: target.zone, Disks: slices.Clone(target.disks), MarkerDisk: target.markerDisk,
 		Network: started.host, ListenAddress: target.name, Join: c.seeds, Token: joinToken,
 		CacheBytes: 2 << 20, Coherence: c.settings.Coherence, VoterGracePeriod: 4 * time.Second, EpochInterval: c.settings.EpochInterval,
 		Tune: c.settings.tune, Clock: target.clock, Logger: c.logger.With("machine", target.name), Registerer: started.registry,
@@ -197,6 +201,7 @@ func (c *cluster) crash(target *machine, getSurvivingDisk func(*disk.Disk) *disk
 	crashed := target.process.Swap(nil)
 	if crashed != nil {
 		crashed.host.Crash()
+		target.markerDisk = target.markerDisk.Clone() // The old process still runs, and the marker must not be newer than the disks.
 		if err := crashed.node.Err(); err != nil {
 			c.t.Errorf("%s had stopped by itself: %v", target.name, err)
 		}

@@ -58,7 +58,17 @@ func (s *simulation) kill(targets []*machine) func() { return s.crash(targets, (
 func (s *simulation) cutPower(targets []*machine) func() {
 	// The number of draws depends on the files, so they must not come from the schedule's source.
 	random := forkRandom(s.random)
-	return s.crash(targets, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(random) })
+	restart := s.crash(targets, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(random) })
+	s.dropMarkers(targets)
+	return restart
+}
+
+// dropMarkers makes the next start of each of targets, which are down, that of a rebooted machine.
+func (s *simulation) dropMarkers(targets []*machine) {
+	s.hasRebooted = true
+	for _, target := range targets {
+		target.markerDisk = nil
+	}
 }
 
 // pause holds the targets' traffic, and delivers it late. Their goroutines cannot be stopped; suspend

@@ -17,8 +17,8 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// scheduleRebuild leaves some shards five restarted voters, which cannot elect a leader. An operator repeats
-// `tyto recover --confirm`, and the missing machines return before, during or after the rebuild.
+// scheduleRebuild leaves some shards five rebooted voters, which cannot elect a leader. An operator repeats
+// `tyto recover`, and the missing machines return before, during or after the rebuild.
 func (s *simulation) scheduleRebuild(start time.Duration) {
 	s.schedule(start, func() {
 		absent := s.cluster.listZone(pick(s.random, zones...))
@@ -30,7 +30,7 @@ func (s *simulation) scheduleRebuild(start time.Duration) {
 			s.lostMachines = absent
 		}
 		endAbsence := s.startFault(absence, absent)
-		s.startFault(s.pickFault("kill", "power loss"), survivors)()
+		s.startFault(s.pickFault("power loss"), survivors)()
 
 		// Most faults of a survivor postpone the rebuild, so some seeds spare the survivors until after the return.
 		drawFault := s.drawFault
@@ -77,7 +77,7 @@ func (s *simulation) watchForRebuild(ctx context.Context, firstShard topology.Sh
 // finishRebuild repeats the command, which a fault may have interrupted, while a shard has no leader.
 func (s *simulation) finishRebuild() {
 	s.waitUntil("every shard has a leader", healthTimeout, func() error {
-		gateway := pick(s.random, s.cluster.listStorageMachines()...)
+		gateway := pick(s.random, s.cluster.listOthers(s.lostMachines)...)
 		status, err := gateway.getStatus(s.t.Context())
 		if err == nil && slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.Leader == "" }) {
 			err = errors.New(strings.Join(status.Problems, "; "))
@@ -89,14 +89,22 @@ func (s *simulation) finishRebuild() {
 	})
 }
 
-// runRecover calls the handler of `tyto recover --confirm`. It never accepts data loss.
+// recoverAfterReboots does an operator's work if machines have rebooted while a zone is lost. Every other case must recover unattended.
+func (s *simulation) recoverAfterReboots() {
+	if s.hasRebooted && s.lostMachines != nil {
+		s.finishRebuild()
+	}
+}
+
+// runRecover calls the handler of `tyto recover --confirm --assume-intact-disks`. It never accepts data loss.
 func (s *simulation) runRecover(ctx context.Context, gateway *machine) {
 	running := gateway.process.Load()
 	if running == nil {
 		return
 	}
-	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", strings.NewReader(`{"confirm": true}`)), httptest.NewRecorder()
+	options := strings.NewReader(`{"confirm": true, "assume_intact_disks": true}`)
+	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", options), httptest.NewRecorder()
 	request.SetBasicAuth(admin.UserName, admin.DerivePassword(joinToken))
 	admin.NewHandler(admin.Config{Backend: running.node, Token: joinToken}).ServeHTTP(response, request)
-	s.cluster.logger.Warn("OPERATOR tyto recover --confirm", "machine", gateway.name, "status", response.Code, "response", response.Body.String())
+	s.cluster.logger.Warn("OPERATOR tyto recover", "machine", gateway.name, "status", response.Code, "response", response.Body.String())
 }

@@ -42,7 +42,9 @@ type simulation struct {
 	faultPhase
 	// lostMachines stay down until replaceHardware.
 	lostMachines []*machine
-	duration     time.Duration
+	// hasRebooted is true if a machine has lost its marker since the cluster was last healthy.
+	hasRebooted bool
+	duration    time.Duration
 	// failoverLatency is the longest request of checkFailover.
 	failoverLatency time.Duration
 }
@@ -65,13 +67,14 @@ func (s *simulation) execute() {
 	if s.finishDamage != nil {
 		s.finishDamage()
 	}
+	s.recoverAfterReboots()
 	s.checkProgress()
 	s.readEverything()
 	if s.lostMachines != nil {
 		s.waitForStatus("every shard has six live voters", func(status *admin.Status) bool {
 			return !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.LiveVoters < 6 })
 		})
-		s.restartAndRead()
+		s.restartAndRead(false)
 	}
 	s.cluster.logger.Warn("PHASE replace hardware")
 	s.waitUntilHealthy()
@@ -85,13 +88,18 @@ func (s *simulation) execute() {
 
 	// A cluster that reports full redundancy must survive the largest promised loss again.
 	s.destroyZoneAndDisk(false)
-	s.restartAndRead()
+	s.restartAndRead(s.seed%4 == 1)
 }
 
-// restartAndRead cuts all power, so that no read is served from a cache or from an unsynced write.
-func (s *simulation) restartAndRead() {
-	s.cluster.logger.Warn("PHASE restart")
-	s.crash(s.cluster.machines, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(nil) })()
+// restartAndRead restarts every process, so that no read is served from a cache or from an unsynced write.
+func (s *simulation) restartAndRead(isReboot bool) {
+	s.cluster.logger.Warn("PHASE restart", "is_reboot", isReboot)
+	restart := s.crash(s.cluster.machines, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(nil) })
+	if isReboot {
+		s.dropMarkers(s.cluster.machines)
+	}
+	restart()
+	s.recoverAfterReboots()
 	s.checkProgress()
 	s.readEverything()
 }
@@ -147,6 +155,7 @@ func (s *simulation) waitUntilHealthy() {
 	s.waitForStatus("the cluster is healthy", func(status *admin.Status) bool {
 		return status.Healthy && len(status.Nodes) == len(s.cluster.machines)
 	})
+	s.hasRebooted = false
 }
 
 // checkProgress requires every gateway that is up to write to, read from and list every bucket.

@@ -41,13 +41,15 @@ type Config struct {
 
 // Node is one process. Name is also its host and its address, and its zone is the first letter.
 type Node struct {
-	ID        topology.NodeID
-	StoreID   topology.StoreID
-	Name      string
-	Disk      *disk.Disk
-	Clock     *clock.Simulated
-	View      *topology.View
-	Transport *rpc.Transport
+	ID      topology.NodeID
+	StoreID topology.StoreID
+	Name    string
+	Disk    *disk.Disk
+	// MarkerDisk is the machine's memory, which Kill keeps and Crash empties.
+	MarkerDisk *disk.Disk
+	Clock      *clock.Simulated
+	View       *topology.View
+	Transport  *rpc.Transport
 	// Store is nil while the node is down.
 	Store *journal.Store
 	host  *rpc.MemoryHost
@@ -74,7 +76,7 @@ func Start(test testing.TB, config Config) *Cluster {
 		zone := string(rune('a' + index%topology.ZoneCount))
 		node := &Node{
 			ID: topology.NodeID(index + 1), Name: fmt.Sprint(zone, index/topology.ZoneCount+1),
-			Disk: disk.NewMemory(), Clock: clock.NewSimulated(),
+			Disk: disk.NewMemory(), MarkerDisk: disk.NewMemory(), Clock: clock.NewSimulated(),
 		}
 		node.StoreID = topology.MakeStoreID(node.ID, topology.NewStoreNonce())
 		c.Nodes, voters = append(c.Nodes, node), append(voters, node.StoreID)
@@ -126,11 +128,13 @@ func (c *Cluster) Restart(node *Node) { require.NoError(c.test, c.TryRestart(nod
 
 // TryRestart is Restart for a disk that may be damaged. After an error the node is down.
 func (c *Cluster) TryRestart(node *Node) error {
-	c.Crash(node)
+	if node.host != nil {
+		c.Crash(node)
+	}
 	node.host = c.Network.Host(node.Name)
 	node.Transport = c.startTransport(node.Name, node.host)
 	config := journal.Config{
-		StoreID: node.StoreID, Disk: node.Disk, Transport: node.Transport, View: node.View, Clock: node.Clock,
+		StoreID: node.StoreID, Disk: node.Disk, MarkerDisk: node.MarkerDisk, Transport: node.Transport, View: node.View, Clock: node.Clock,
 		Application: c.config.NewApplication(node), CacheBytes: 4 << 20, MemtableBytes: 2 << 20, SegmentBytes: 1 << 20,
 	}
 	if c.config.Configure != nil {
@@ -154,12 +158,22 @@ func (c *Cluster) Crash(node *Node) { c.CrashWithTornWrites(node, nil) }
 
 // CrashWithTornWrites is Crash, except that a random part of the unsynced writes survives.
 func (c *Cluster) CrashWithTornWrites(node *Node, random *rand.Rand) {
+	c.crashProcess(node, func(previous *disk.Disk) *disk.Disk { return previous.CloneAfterPowerLoss(random) })
+	node.MarkerDisk = disk.NewMemory()
+}
+
+// Kill stops the node as SIGKILL does: it sends nothing more, and keeps its marker and its unsynced writes.
+func (c *Cluster) Kill(node *Node) { c.crashProcess(node, (*disk.Disk).Clone) }
+
+func (c *Cluster) crashProcess(node *Node, cloneDisk func(*disk.Disk) *disk.Disk) {
 	if node.host == nil {
 		return
 	}
 	node.host.Crash()
+	// The process still runs, and the marker must not be newer than the disk.
 	previous := node.Disk
-	node.Disk = previous.CloneAfterPowerLoss(random)
+	node.MarkerDisk = node.MarkerDisk.Clone()
+	node.Disk = cloneDisk(previous)
 	c.stopProcess(node, previous)
 }
 

@@ -1,0 +1,182 @@
+package journal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// markerGrowthBytes is how far the marker's file may exceed twice its live contents before it is rewritten.
+const markerGrowthBytes = 64 << 10
+
+// marker records in the machine's memory what each replica has promised, before the promise is sent (I3). It
+// outlives the process but not the machine, and no restore of a disk changes it, so the next process can check
+// its disk against it. The file is a sequence of Marker messages, which decodes as their merge.
+// It is guarded by the store's mutex. See journal/rollback-timeout-serves-old-value.md.
+type marker struct {
+	// disk is nil if the store keeps no marker.
+	disk *disk.Disk
+	path string
+	file disk.File
+	// marks has the latest synced mark of each present or removed replica, and changed those that the file lacks.
+	marks, changed map[topology.ShardID]*ReplicaMark
+	// remainingBytes may be appended before the next rewrite.
+	remainingBytes int
+}
+
+// GetMarkerSuffix returns the end of the file name of the marker of the store at the absolute path directory.
+// A copy of the store in another directory has its own marker.
+func GetMarkerSuffix(directory string) string {
+	return fmt.Sprintf("-%016x", xxhash.Sum64String(directory))
+}
+
+// openMarker compares groups with the marker of the previous process, and replaces that marker.
+func (s *Store) openMarker(groups []*group) {
+	m := &s.marker
+	m.marks, m.changed = make(map[topology.ShardID]*ReplicaMark), make(map[topology.ShardID]*ReplicaMark)
+	if m.disk = s.config.MarkerDisk; m.disk == nil {
+		return
+	}
+	m.path = m.disk.Join(fmt.Sprintf("journal-%016x%s", s.ID(), GetMarkerSuffix(s.config.Directory)))
+	previous := &Marker{}
+	content, err := m.disk.ReadFile(m.path)
+	if err == nil {
+		err = previous.UnmarshalVT(content)
+	}
+	if err != nil {
+		s.config.Logger.Info("the journal store has no marker of an earlier process", "error", err)
+		previous.Reset()
+	}
+	hasLostPromises := false
+	for shard, mark := range previous.Replicas {
+		hasLostPromises = hasLostPromises || !s.keepsPromises(shard, mark)
+	}
+	if hasLostPromises {
+		s.config.Logger.Warn("the journal store is older than what it has acknowledged: its disk was rolled back or damaged")
+	}
+	for shard := range s.tombstones {
+		m.setMark(shard, &ReplicaMark{})
+	}
+	for _, g := range groups {
+		mark := previous.Replicas[g.id]
+		g.recovery.isRolledBack = hasLostPromises || mark.GetIsRolledBack()
+		if !hasLostPromises && (mark.GetIsRestored() || mark != nil && failpoint.IsEnabled("marker-trusts-unrestored-replica")) {
+			g.recovery.isIntact, g.recovery.floor = true, position{mark.FloorTerm, mark.FloorIndex}
+			g.boots = bootVector{own: mark.BootId, others: mark.BootIds, digest: computeBootDigest(mark.BootIds)}
+		}
+		// A replica that the marker lacks has promised nothing, if the marker is confirmed for the parent.
+		g.recovery.isFirstReplica = mark == nil && s.tombstones[g.id] == 0
+		m.setMark(g.id, g.makeMark())
+	}
+	s.writeMarker()
+}
+
+// keepsPromises reports whether the store's replica of shard has at least the vote, the log and the fence of mark.
+func (s *Store) keepsPromises(shard topology.ShardID, mark *ReplicaMark) bool {
+	g := s.groups[shard]
+	switch {
+	case failpoint.IsEnabled("marker-ignores-rollback"):
+		return true
+	case g == nil || mark.Term == 0:
+		return s.tombstones[shard] != 0
+	}
+	keepsVote := g.log.term > mark.Term || g.log.term == mark.Term && (mark.Vote == 0 || g.log.vote == mark.Vote)
+	return keepsVote && comparePositions(g.log.getLast(), position{mark.LastTerm, mark.LastIndex}) >= 0 &&
+		s.getLastFence(shard).GetNumber() >= mark.FenceNumber
+}
+
+func (g *group) makeMark() *ReplicaMark {
+	last, isRestored := g.log.getLast(), g.recovery.isIntact || g.isRestored()
+	return &ReplicaMark{
+		Term: g.log.term, Vote: g.log.vote, LastTerm: last.term, LastIndex: last.index, FenceNumber: g.store.getLastFence(g.id).GetNumber(),
+		IsRestored: isRestored, IsRolledBack: g.recovery.isRolledBack && !isRestored,
+		FloorTerm: g.recovery.floor.term, FloorIndex: g.recovery.floor.index,
+	}
+}
+
+// enqueueMark records the replica's current promises once they are synced, before the responses that wait for that sync.
+func (g *group) enqueueMark() {
+	if m := &g.store.marker; m.disk != nil {
+		mark := g.makeMark()
+		g.isMarkedRestored = mark.IsRestored
+		g.store.logQueue.runAfterSync(func() { m.setMark(g.id, mark) })
+	}
+}
+
+func (m *marker) setMark(shard topology.ShardID, mark *ReplicaMark) {
+	m.marks[shard], m.changed[shard] = mark, mark
+}
+
+// markBootIDs makes the current update record the replica's boot IDs, which do not wait for the log.
+func (g *group) markBootIDs() {
+	if m := &g.store.marker; m.marks[g.id] != nil {
+		m.changed[g.id] = m.marks[g.id]
+	}
+}
+
+// writeMarker must precede the sending of any message. It deletes a marker that it cannot keep current.
+func (s *Store) writeMarker() {
+	m := &s.marker
+	if m.disk == nil || len(m.changed) == 0 && m.file != nil {
+		return
+	}
+	for shard, mark := range m.changed {
+		if g := s.groups[shard]; g != nil {
+			mark.BootId, mark.BootIds = g.boots.own, g.boots.others
+		}
+	}
+	err := m.appendChanges()
+	if clear(m.changed); err == nil {
+		return
+	}
+	s.config.Logger.Warn("writing the marker failed, so the next start cannot prove that the disk is intact", "path", m.path, "error", err)
+	m.closeFile()
+	// The error may have marked the disk as failed, so the removal bypasses that check.
+	if err := m.disk.FS().Unwrap().Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.outbox.clear()
+		s.fail(errors.New("remove the outdated marker: " + err.Error())) // Not wrapped, because the store's own disk is intact.
+	}
+	m.disk = nil
+}
+
+func (m *marker) appendChanges() error {
+	if m.remainingBytes <= 0 {
+		return m.rewriteFile()
+	}
+	content, err := (&Marker{Replicas: m.changed}).MarshalVT()
+	if err == nil {
+		_, err = m.file.Write(content)
+	}
+	m.remainingBytes -= len(content)
+	return err
+}
+
+func (m *marker) rewriteFile() error {
+	m.closeFile()
+	content, err := (&Marker{Replicas: m.marks}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	file, err := m.disk.OpenFile(m.path+".tmp", disk.Create)
+	if err != nil {
+		return err
+	}
+	m.file, m.remainingBytes = file, len(content)+markerGrowthBytes
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return m.disk.FS().Rename(m.path+".tmp", m.path)
+}
+
+func (m *marker) closeFile() {
+	if m.file != nil {
+		_ = m.file.Close() // The file is in memory, so every completed write is kept.
+		m.file = nil
+	}
+}

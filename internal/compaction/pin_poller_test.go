@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -116,5 +118,22 @@ func TestNodeOfProtocolVersion1HoldsNoExtent(t *testing.T) {
 	runWithPoller(t, func(f *pollerFixture) {
 		rpc.NewMethod[extent.PinsRequest, extent.PinsResponse](0x0240, rpc.ClassMetadata).RemoveHandler(f.gateway.Transport)
 		f.requireWaitsAfter(time.Second)
+	})
+}
+
+// A gateway that no node can reach cannot be told from a dead one.
+func TestKnownIssueGatewayThatIsCutOffForAMinuteLosesItsPins(t *testing.T) {
+	runWithPoller(t, func(f *pollerFixture) {
+		f.gateway.Transport.SetIsolated(true)
+		f.reportGatewayDown()
+		for range 2 {
+			f.poller.pollNodes(f.t.Context())
+			time.Sleep(silentNodeTimeout)
+		}
+		var violation error
+		if f.poller.waits[pinnedID] == nil {
+			violation = errors.New("the extent may be deleted although a download has pinned it")
+		}
+		knownissue.ExpectFailure(f.t, violation)
 	})
 }

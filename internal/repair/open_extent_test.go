@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 func (f *fixture) isHealthy() bool {
@@ -77,5 +78,20 @@ func TestExtentsOpenedAfterARestartDoNotKeepItsDisksUnchecked(t *testing.T) {
 		openLaggingExtent()
 		f.replaceRow(first, nil)
 		f.WaitUntil(5*time.Second, func() bool { return f.getSummary().UncheckedDiskCount == 0 })
+	})
+}
+
+func TestKnownIssueReplicaLostUnderARunningNodeIsNotReportedWhileItsExtentIsOpen(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, content := f.writeTwoBatches()
+		f.advance(3 * time.Second)
+		f.TruncateReplica(disks[0], id, 0)
+		f.advance(lengthCheckInterval + 3*time.Second)
+		var violation error
+		if copyCount := f.countCopies(id, content); copyCount < 5 && f.isHealthy() {
+			violation = fmt.Errorf("the cluster is healthy with %d copies", copyCount)
+		}
+		knownissue.ExpectFailure(t, violation)
+		f.waitUntilRepaired(time.Minute, id, content)
 	})
 }

@@ -110,7 +110,20 @@ func (s *scenario) runMajorityLoss() {
 		}
 		return nil
 	})
+	// A node whose key lease has ended refuses new requests at once, so that GET can overtake requests that are late.
+	time.Sleep(time.Until(since.Add(2 * errorDeadline)))
 	require.NoError(s.t, s.checkRefusals(reachable, since), promiseErrors)
+	require.NoError(s.t, s.checkRequestsInFlight(reachable, since), promiseErrors)
+}
+
+// checkRequestsInFlight checks that the requests that targets had received by since have ended within errorDeadline of it.
+func (s *scenario) checkRequestsInFlight(targets []string, since time.Time) error {
+	for _, result := range s.loads[0].GetResults(since.Add(-errorDeadline)) {
+		if clustertest.IsSelected(*result.Node, targets...) && !result.Sent.After(since) && result.Finished.Sub(since) > errorDeadline {
+			return fmt.Errorf("expected an answer within %v of the loss of the majority, actual: %v", errorDeadline, result)
+		}
+	}
+	return nil
 }
 
 // checkRefusals checks the requests through targets, which have had no majority from since until now.

@@ -6,9 +6,12 @@
 
 **Cause.** Every access gave ENOENT, which does not fail a disk, and repair kept choosing that disk.
 
-**Fix.** Every second the node looks for each data disk's `extents` directory, through the [identity check](aliased-disk-deletes-replicas.md).
-If the disk is unmounted, covered or erased, it fails. Nothing is created again, since that would put replicas on the root file system.
+**Fix.** Each heartbeat reports a disk as failed while its path fails the [identity check](aliased-disk-deletes-replicas.md). A disk whose `extents`
+directory has vanished fails for good. Nothing is created again, since that would put replicas on the root file system.
 
-**Cost.** A data disk that is unmounted for a moment stays failed until its node restarts, and its copies are rebuilt.
+**Failed attempt.** The first fix failed an unmounted disk until the next restart. A second tester (a model) showed that this was worse than the bug: by default a data disk
+holds the journal, so two zones that were unmounted for 5 s never recovered.
 
-**Test.** `TestDiskThatLosesItsExtentDirectoryFails`.
+**Cost.** The copies of a disk that is unmounted for a moment start to be rebuilt.
+
+**Tests.** `TestDiskIsFailedOnlyWhileItIsUnmounted`, `TestDiskThatLosesItsExtentDirectoryFails`.

@@ -130,7 +130,7 @@ func (d *Disk) Usage() (Usage, error) {
 	d.mutex.Lock()
 	isFull := d.isFull
 	d.mutex.Unlock()
-	usage, err := runDetachedWithResult(d, func() (Usage, error) { return runWithResult(d, neverWaits, d.readUsage) })
+	usage, err := runDetachedWithResult(d, func() (Usage, error) { return runWithResult(d, takesPath|neverWaits, d.readUsage) })
 	if isFull {
 		usage.AvailableBytes = 0
 	}

@@ -122,10 +122,11 @@ func (d *nodeDisk) countLabelErrors(causes ...error) (count int) {
 	return count
 }
 
-// watchExtentDirectory fails a data disk that is unmounted, covered by another, or erased, so that its copies are rebuilt.
+// watchExtentDirectory fails a data disk that was erased, so that its copies are rebuilt. One that is unmounted
+// is only reported as failed, through the error of Usage, because it may hold a journal store that a shard needs.
 func watchExtentDirectory(ctx context.Context, watched *nodeDisk) {
 	for clock.Sleep(ctx, diskCheckInterval) && watched.Err() == nil {
-		if _, err := watched.FS().Stat(watched.Join(store.DirectoryName)); errors.Is(err, disk.ErrUnmounted) || errors.Is(err, fs.ErrNotExist) {
+		if _, err := watched.FS().Stat(watched.Join(store.DirectoryName)); errors.Is(err, fs.ErrNotExist) {
 			_ = watched.MarkFailed(err)
 		}
 	}

@@ -78,3 +78,24 @@ func TestMoveScansABoundedNumberOfParts(t *testing.T) {
 	shard.requireStatus(metadata.Status_STATUS_OK, makeMove(3, "key", 2, 3))
 	require.Equal(t, []bool{true}, shard.checkLiveness("key", 3, false).IsLive, "protocol version 2 scans every row")
 }
+
+// Pebble steps over every earlier write of a key when it reads a deleted one.
+func TestHotKeyIsNotReadOrDeletedWhileItIsAbsent(t *testing.T) {
+	shard := newMemoryShard(t)
+	shard.putAt(testStartTime, "lock")
+	shard.deleteAt(testStartTime, "lock")
+	shard.readCount, shard.writeCount = 0, 0
+	shard.deleteAt(testStartTime, "lock")
+	require.Zero(t, shard.readCount)
+	require.Equal(t, 1, shard.writeCount, "only the session's row")
+
+	create := makeDatedPut("lock", testStartTime)
+	create.Conditions = &metadata.Conditions{IfNoneMatch: []*metadata.ETag{{Any: true}}}
+	shard.applyAt(testStartTime, create)
+	require.Zero(t, shard.readCount)
+	create.Sequence++
+	shard.requireStatus(metadata.Status_STATUS_PRECONDITION_FAILED, create)
+	shard.lastSequence++
+	shard.deleteAt(testStartTime, "lock")
+	require.Nil(t, shard.getObject("lock"))
+}

@@ -28,6 +28,7 @@ type Machine struct {
 	uploads            uploadCache
 	timeBounds         timeBounds
 	tombstones         tombstoneSet
+	absentKeys         map[string]bool
 	// storedTime is the time that storeVersion chose for the current command, or 0.
 	storedTime int64
 
@@ -41,7 +42,7 @@ func (s *Machine) Span() keys.Span { return s.span }
 
 // Load returns the state machine for the rows of reader.
 func Load(reader journal.Reader) (*Machine, error) {
-	state := &Machine{span: routing.GetSpan(reader.Shard()), uploads: make(uploadCache)}
+	state := &Machine{span: routing.GetSpan(reader.Shard()), uploads: make(uploadCache), absentKeys: make(map[string]bool)}
 	var err error
 	if state.sessions, err = loadSessions(reader); err != nil {
 		return nil, err
@@ -86,6 +87,7 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 	}
 	response := &metadata.CommitResponse{Statuses: make([]metadata.Status, len(commands.Commands))}
 	entry := s.sessions.Open(commands.SessionId, commands.SessionFloor, commands.Watermark)
+	batch = &absenceCachingBatch{batch, s.absentKeys}
 	command := &metadata.Command{}
 	for index, encodedCommand := range commands.Commands {
 		if err := command.Decode(encodedCommand); err != nil {

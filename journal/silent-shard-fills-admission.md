@@ -7,9 +7,12 @@ would get `503 SlowDown` until those timed out. This was shown on the router in 
 
 **Cause.** A route limited its waiting calls to 64 only after 2 s without an answer.
 
-**Fix.** The limit also applies while 8,192 calls wait on routes that served nothing in their last 40 ms. The count spans all routes, because a lost majority
+**Fix.** The limit also applies while 13,312 calls wait on routes that served nothing in their last 40 ms. The count spans all routes, because a lost majority
 usually stops several shards.
 
-**Cost.** A gateway with over 8,192 requests waiting for a failover now refuses further ones to those shards with 503.
+**Failed attempt.** The first threshold was 8,192, checked every 40 ms. A reviewer (a model) showed that an ordinary failover then gave 503 to 3,400 of 12,000 readers,
+with half of the slots free. The threshold is now just below what one access key can hold, and each call checks it.
+
+**Cost.** A gateway with over 13,312 requests waiting for a failover now refuses further ones to those shards with 503.
 
 **Test.** `TestSilentShardsTogetherHoldABoundedNumberOfCalls`.

@@ -30,9 +30,10 @@ const (
 	// to other shards need.
 	outageDelay      = 2 * time.Second
 	maxCallsInOutage = 64
-	// At a high request rate, outageDelay is too late. The same limit applies at once while maxStalledCalls,
-	// half of the gateway's admission slots, wait on routes that served nothing in their last probeInterval.
-	maxStalledCalls = 8192
+	// At a high request rate, outageDelay is too late. The same limit applies at once while maxStalledCalls wait
+	// on routes that served nothing in their last probeInterval. That is 13/16 of a gateway's admission slots for
+	// reads or for writes: a lower value would refuse requests that a failover can hold.
+	maxStalledCalls = 13312
 )
 
 // Route is a span of keys that the router believes one shard owns. A split or merge replaces it.
@@ -53,8 +54,8 @@ type Route struct {
 	probeCursor  atomic.Uint32
 	// stalledIntervals counts the consecutive probe intervals in which calls waited and none succeeded.
 	stalledIntervals atomic.Int64
-	// isInOutage limits the route to maxCallsInOutage.
-	isInOutage atomic.Bool
+	// otherStalledCalls is the number of calls on other stalled routes at the last check of this one.
+	otherStalledCalls atomic.Int64
 }
 
 // Leader is the node that a route presumes to lead its shard.
@@ -132,7 +133,9 @@ func (r *Route) setLeaderLocked(node topology.NodeID) {
 
 // IsRefusingCalls reports whether a new request should fail at once, instead of waiting for the leader.
 func (r *Route) IsRefusingCalls() bool {
-	return r.isInOutage.Load() && r.waitingCalls.Load() >= maxCallsInOutage
+	stalledIntervals, waitingCalls := r.stalledIntervals.Load(), r.waitingCalls.Load()
+	return stalledIntervals > 0 && waitingCalls >= maxCallsInOutage &&
+		(stalledIntervals >= int64(outageDelay/probeInterval) || waitingCalls+r.otherStalledCalls.Load() >= maxStalledCalls)
 }
 
 // BeginCall registers a call that waits for the leader. EndCall must follow.
@@ -162,10 +165,9 @@ func (r *Route) checkProgress() {
 	hasSucceeded := r.hasSucceeded.Load()
 	if hasSucceeded || r.waitingCalls.Load() == 0 {
 		r.stalledIntervals.Store(0)
-		r.isInOutage.Store(false)
 	} else {
-		r.isInOutage.Store(r.stalledIntervals.Add(1) >= int64(outageDelay/probeInterval) ||
-			r.waitingCalls.Load() >= maxCallsInOutage && r.router.countStalledCalls() >= maxStalledCalls)
+		r.otherStalledCalls.Store(r.countOtherStalledCalls())
+		r.stalledIntervals.Add(1)
 	}
 	r.isTimerArmed.Store(false)
 	if r.waitingCalls.Load() == 0 || r.router.ctx.Err() != nil {
@@ -177,9 +179,13 @@ func (r *Route) checkProgress() {
 	}
 }
 
-func (r *Router) countStalledCalls() (count int64) {
-	for _, route := range r.table.Load().routes {
-		if route.stalledIntervals.Load() > 0 {
+// countOtherStalledCalls skips the scan, and returns 0, for a route with too few calls to refuse any.
+func (r *Route) countOtherStalledCalls() (count int64) {
+	if r.waitingCalls.Load() < maxCallsInOutage {
+		return 0
+	}
+	for _, route := range r.router.table.Load().routes {
+		if route != r && route.stalledIntervals.Load() > 0 {
 			count += route.waitingCalls.Load()
 		}
 	}

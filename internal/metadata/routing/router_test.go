@@ -154,6 +154,7 @@ func TestSilentShardsTogetherHoldABoundedNumberOfCalls(t *testing.T) {
 			healthyRoute.BeginCall()
 		}
 		var waiting []*Route
+		acceptedInFailover := 0
 		for step := range 3000 {
 			for range callsPerMillisecond {
 				if route := silentRoutes[step%len(silentRoutes)]; !route.IsRefusingCalls() {
@@ -161,12 +162,16 @@ func TestSilentShardsTogetherHoldABoundedNumberOfCalls(t *testing.T) {
 					waiting = append(waiting, route)
 				}
 			}
+			if step == 1000 {
+				acceptedInFailover = len(waiting)
+			}
 			require.False(t, healthyRoute.IsRefusingCalls())
 			healthyRoute.BeginCall()
 			healthyRoute.EndCall(true)
 			time.Sleep(time.Millisecond)
 		}
-		require.Less(t, len(waiting), admissionLimit*2/3)
+		require.Less(t, len(waiting), admissionLimit*7/8)
+		require.GreaterOrEqual(t, acceptedInFailover, admissionLimit*13/16)
 
 		for _, route := range waiting {
 			route.EndCall(true)

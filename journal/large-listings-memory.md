@@ -17,7 +17,7 @@ at 379 MiB, and all 137 PUTs succeeded, in one run on a busy machine.
 **Not changed.** A page still steps over the tombstones of deleted keys until Pebble compacts them. The client gets 503 at its deadline, but
 the scan is not interrupted. This was not reproduced.
 
-**Cost.** One gateway completes at most 16 listings with `max-keys=1000` of one shard in each round trip, however few keys they return. The
-effect on throughput was not measured.
+**Cost.** One gateway completes at most 16 listings with `max-keys=1000` of one shard in each round trip. At first that held however few keys
+they returned: see [small-listings-refused.md](small-listings-refused.md).
 
 **Tests.** `TestListingsInFlightAreBoundedForEachShard` and `TestUnreadListingsCountAgainstTheDocumentBudget`.

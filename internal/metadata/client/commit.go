@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,6 +25,8 @@ type routeState struct {
 	queue *commitQueue
 
 	listEntries *semaphore.Weighted
+	// lastPageEntries is the size of the last page that could exceed minListCharge.
+	lastPageEntries atomic.Uint32
 }
 
 func getRouteState(route *routing.Route) *routeState {

@@ -16,14 +16,33 @@ import (
 const (
 	maxListEntriesPerShard = 16 << 10
 	maxListEntries         = 128 << 10
+	// minListCharge is the number of entries that a listing requests first where pages are short.
+	minListCharge = 32
 	// listQueueTimeout exceeds a failover, and leaves time for the read.
 	listQueueTimeout = 2500 * time.Millisecond
 )
 
 // readWithinListLimits is read for a page of a listing. It returns ErrOverloaded if the limits leave no room in time.
+//
+// Most pages are far shorter than their limit, so it first requests twice the size of the route's last page. If that does not
+// suffice, it reads the whole page again, which keeps the page a snapshot of the shard.
 func (c *Client) readWithinListLimits(ctx context.Context, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	state, limit := getRouteState(c.router.Find(request.Key).Route), request.Limit
+	request.Limit = min(limit, max(minListCharge, 2*state.lastPageEntries.Load()))
+	response, err := c.chargeAndRead(ctx, state, request)
+	isIncomplete := err == nil && request.Limit < limit && response.EntryCount >= request.Limit
+	if request.Limit = limit; isIncomplete {
+		response, err = c.chargeAndRead(ctx, state, request)
+	}
+	if err == nil && limit > minListCharge {
+		state.lastPageEntries.Store(response.EntryCount)
+	}
+	return response, err
+}
+
+func (c *Client) chargeAndRead(ctx context.Context, state *routeState, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
 	entryCount := min(int64(request.Limit), maxListEntriesPerShard)
-	for _, limit := range [...]*semaphore.Weighted{getRouteState(c.router.Find(request.Key).Route).listEntries, c.listEntries} {
+	for _, limit := range [...]*semaphore.Weighted{state.listEntries, c.listEntries} {
 		if err := acquireListEntries(ctx, limit, entryCount); err != nil {
 			return nil, err
 		}

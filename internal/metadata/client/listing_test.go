@@ -142,6 +142,13 @@ func TestListingOfUploadsContinuesInsideAKey(t *testing.T) {
 
 func TestListingsInFlightAreBoundedForEachShard(t *testing.T) {
 	runInCluster(t, []string{"m"}, func(f *fixture) {
+		var writers sync.WaitGroup
+		errs := make([]error, 1000)
+		for index := range errs {
+			writers.Go(func() { errs[index] = f.client.PutObject(f.ctx, f.bucket, fmt.Sprint("a", index), makeObject(""), nil) })
+		}
+		writers.Wait()
+		require.NoError(f.t, errors.Join(errs...))
 		gateway := f.AddGateway()
 		list := func(prefix string) error {
 			_, err := gateway.ListObjects(f.ctx, bucketName, metadata.ListQuery{Prefix: prefix, Limit: 1000})
@@ -169,5 +176,23 @@ func TestListingsInFlightAreBoundedForEachShard(t *testing.T) {
 		require.GreaterOrEqual(f.t, servedCount.Load(), int64(16))
 		require.LessOrEqual(f.t, servedCount.Load(), int64(3*16), "three round trips start before the queue's timeout")
 		require.EqualValues(f.t, 200, servedCount.Load()+refusedCount.Load())
+	})
+}
+
+func TestBurstOfShortListingsIsServed(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		f.putObject("key", makeObject("content"))
+		f.Network.SetDefaultConditions(rpc.Conditions{Delay: 20 * time.Millisecond})
+		var listings sync.WaitGroup
+		var servedCount atomic.Int64
+		for range 2000 {
+			listings.Go(func() {
+				if page, err := f.client.ListObjects(f.ctx, bucketName, metadata.ListQuery{Limit: 1000}); err == nil && len(page.Entries) == 1 {
+					servedCount.Add(1)
+				}
+			})
+		}
+		listings.Wait()
+		require.EqualValues(t, 2000, servedCount.Load())
 	})
 }

@@ -17,6 +17,8 @@ type Client struct {
 	Endpoint string
 	// Token is the cluster's join token.
 	Token string
+	// ClusterID, if not empty, makes a node of any other cluster refuse the requests.
+	ClusterID string
 }
 
 // callJSON sends input as JSON and decodes the response.
@@ -40,6 +42,9 @@ func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]
 		return nil, err
 	}
 	request.SetBasicAuth(UserName, DerivePassword(c.Token))
+	if c.ClusterID != "" {
+		request.Header.Set(clusterIDHeader, c.ClusterID)
+	}
 	// A shared transport keeps the connection of a cancelled request, and the server may have timed it
 	// out by the time a POST, which is never retried, picks it up.
 	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}}

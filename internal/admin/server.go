@@ -4,9 +4,6 @@ package admin
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,11 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/repair"
 )
 
-const (
-	// UserName is the user of HTTP basic authentication.
-	UserName        = "admin"
-	maxRequestBytes = 1 << 20
-)
+const maxRequestBytes = 1 << 20
 
 // Backend is the part of a running node that the API calls.
 type Backend interface {
@@ -48,25 +41,20 @@ type Config struct {
 	FaultInjection bool
 }
 
-// DerivePassword returns the admin password of the cluster with the given join token. It is a
-// one-way function of the token, so that an intercepted password cannot be used to join.
-func DerivePassword(token string) string {
-	mac := hmac.New(sha256.New, []byte(token))
-	mac.Write([]byte("tyto admin password"))
-	return hex.EncodeToString(mac.Sum(nil)[:16])
-}
-
 type server struct{ Config }
 
 // NewHandler returns the handler of the admin port. Only the probes and the metrics are public.
 func NewHandler(config Config) http.Handler {
 	s := &server{config}
-	private := http.NewServeMux()
-	private.Handle("GET /v1/status", handleJSON(s.getStatus))
-	private.Handle("GET /v1/traffic", handleJSON(s.getTraffic))
+	private, console := http.NewServeMux(), http.NewServeMux()
+	console.HandleFunc("/", refuseConsoleUser)
+	for _, routes := range []*http.ServeMux{private, console} {
+		routes.Handle("GET /v1/status", handleJSON(s.getStatus))
+		routes.Handle("GET /v1/traffic", handleJSON(s.getTraffic))
+		routes.HandleFunc("GET /{$}", serveConsole)
+		routes.HandleFunc("GET /{file}", serveConsole)
+	}
 	private.Handle("GET /v1/object", handleJSON(s.inspectObject))
-	private.HandleFunc("GET /{$}", serveConsole)
-	private.HandleFunc("GET /{file}", serveConsole)
 	private.Handle("POST /v1/decommission/{name}", handleJSON(s.decommissionNode))
 	private.Handle("DELETE /v1/decommission/{name}", handleJSON(s.cancelDecommission))
 	private.Handle("POST /v1/scrub", handleJSON(s.scrub))
@@ -85,22 +73,8 @@ func NewHandler(config Config) http.Handler {
 	public.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	public.HandleFunc("GET /readyz", s.serveReadiness)
 	public.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
-	public.Handle("/", requirePassword(DerivePassword(config.Token), private))
+	public.Handle("/", requirePassword(config.Token, map[string]http.Handler{UserName: s.requireCluster(private), ConsoleUserName: console}))
 	return http.NewCrossOriginProtection().Handler(public)
-}
-
-func requirePassword(expected string, next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		user, password, _ := request.BasicAuth()
-		if user != UserName || !hmac.Equal([]byte(password), []byte(expected)) {
-			writer.Header().Set("WWW-Authenticate", `Basic realm="tyto"`)
-			http.Error(writer, "the admin password is missing or belongs to another join token", http.StatusUnauthorized)
-			return
-		}
-		if markAuthenticated(request) {
-			next.ServeHTTP(writer, request)
-		}
-	})
 }
 
 // handleJSON adapts a function with a JSON request body, which may be absent, and a JSON response.

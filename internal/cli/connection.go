@@ -19,6 +19,7 @@ type adminConnection struct {
 	directory string
 	endpoint  string
 	tokenFile string
+	clusterID string
 	// isControllerOptional lets connect select any running node of a dev cluster if none reaches the controller.
 	isControllerOptional bool
 }
@@ -28,11 +29,13 @@ func (c *adminConnection) addFlags(command *cobra.Command) {
 	flags.StringVar(&c.directory, "dir", "", "directory of a 'tyto dev' cluster (default \""+defaultDevDirectory+"\" if no token is given)")
 	flags.StringVar(&c.endpoint, "admin", "", "admin address of any node (default \""+defaultAdminAddress+"\")")
 	flags.StringVar(&c.tokenFile, "token-file", "", "file with the join token; or set "+tokenVariable)
+	flags.StringVar(&c.clusterID, "cluster-id", "", "act only on the cluster with this ID, which 'tyto status' prints; for clusters that share a token")
 	command.MarkFlagsMutuallyExclusive("dir", "admin")
+	command.MarkFlagsMutuallyExclusive("dir", "cluster-id")
 }
 
 func (c *adminConnection) connect(ctx context.Context) (admin.Client, error) {
-	if c.directory == "" && c.endpoint == "" && c.tokenFile == "" && os.Getenv(tokenVariable) == "" {
+	if c.directory == "" && c.endpoint == "" && c.tokenFile == "" && c.clusterID == "" && os.Getenv(tokenVariable) == "" {
 		c.directory = defaultDevDirectory
 	}
 	if c.directory != "" {
@@ -54,7 +57,7 @@ func (c *adminConnection) connect(ctx context.Context) (admin.Client, error) {
 	if !strings.Contains(endpoint, "://") {
 		endpoint = "http://" + endpoint
 	}
-	return admin.Client{Endpoint: endpoint, Token: token}, err
+	return admin.Client{Endpoint: endpoint, Token: token, ClusterID: c.clusterID}, err
 }
 
 // run returns a RunE function that calls action with a client of the selected cluster.

@@ -16,7 +16,7 @@ func newConsoleCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
 			_, err := fmt.Fprintf(command.OutOrStdout(), "URL:      %s/\nUser:     %s\nPassword: %s\n",
-				client.Endpoint, admin.UserName, admin.DerivePassword(client.Token))
+				client.Endpoint, admin.ConsoleUserName, admin.DeriveConsolePassword(client.Token))
 			return err
 		}),
 	}

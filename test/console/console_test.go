@@ -43,7 +43,7 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	load := cluster.StartLoad(workload.Config{})
 	address, err := url.Parse(cluster.GetNodes("a1")[0].AdminEndpoint)
 	require.NoError(t, err)
-	address.User = url.UserPassword(admin.UserName, admin.DerivePassword(cluster.Token))
+	address.User = url.UserPassword(admin.ConsoleUserName, admin.DeriveConsolePassword(cluster.Token))
 
 	allocator, stopBrowser := chromedp.NewExecAllocator(t.Context(), append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("disable-component-update", true))...)
 	defer stopBrowser()

@@ -9,6 +9,6 @@
 **Fix.** A node is ready only while it has its [key lease](restarted-node-accepts-revoked-key.md), without which it refuses every request. The loss of the
 controller or of a zone does not end the lease.
 
-**Cost.** All nodes are unready while the root shard has no reachable majority. They answer 503 then in any case.
+**Cost.** All nodes are unready while neither the root shard nor the storage nodes have a reachable majority. They answer 503 then in any case.
 
 **Test.** `TestNodeThatReachesAMinorityAnswers503AndIsNotReady`.

@@ -20,17 +20,17 @@ const (
 	unknownKeyLeaseDuration = time.Second
 	// keyLeaseTimeout is how long a request waits for a renewal. With its own deadline, it stays below 5 s.
 	keyLeaseTimeout = 400 * time.Millisecond
-	// keyRenewalAge is the age of the lease from which the node queries the root shard's voters.
+	// keyRenewalAge is the age of the lease from which the node queries other nodes.
 	keyRenewalAge = heartbeatInterval + heartbeatInterval/2
 )
 
 // ErrKeysUnconfirmed says that the node's access keys may be outdated.
 var ErrKeysUnconfirmed = errors.New("the node cannot confirm its access keys: " +
-	"it reaches neither the leader of the root shard nor a majority of that shard's voters")
+	"it reaches neither the leader of the root shard nor a majority of its voters or of the storage nodes")
 
 // KeyLease bounds the age of the access keys in a node's view. A change of the keys succeeds only once the
-// controller and a majority of the root shard's voters have it. So a response of either renews the lease,
-// from the time of its request, and S3 requests do not depend on the root shard having a leader.
+// controller, a majority of the root shard's voters and a majority of the storage nodes have it. So a response of any
+// of the three renews the lease, from the time of its request, and S3 requests do not depend on the root shard.
 type KeyLease struct {
 	view  *topology.View
 	clock clock.Clock
@@ -111,11 +111,46 @@ func listRootVoters(clusterMap *topology.Map) (nodes []topology.NodeID) {
 	return slices.Compact(slices.Sorted(slices.Values(nodes)))
 }
 
-// RenewKeyLease queries the root shard's voters whenever heartbeats do not renew the lease, until ctx ends.
+// hasVoterMajority reports whether isCounted holds for more than half of the root shard's voters.
+func hasVoterMajority(clusterMap *topology.Map, isCounted func(topology.NodeID) bool) bool {
+	voters := listRootVoters(clusterMap)
+	voterCount := len(voters)
+	return 2*len(slices.DeleteFunc(voters, isCounted)) < voterCount
+}
+
+// hasStorageMajority reports whether isCounted holds for more than half of the storage nodes. All zones have the same
+// weight, so the majority outlives a zone and a node whatever their sizes.
+func hasStorageMajority(clusterMap *topology.Map, isCounted func(topology.NodeID) bool) bool {
+	const roundingMargin = 1e-12
+	totals, counts := map[string]float64{}, map[string]float64{}
+	for _, node := range clusterMap.Nodes {
+		if len(node.Disks) == 0 {
+			continue
+		}
+		if totals[node.Zone]++; isCounted(node.Id) {
+			counts[node.Zone]++
+		}
+	}
+	weight := 0.0
+	for zone, total := range totals {
+		weight += counts[zone] / total
+	}
+	return 2*weight > float64(len(totals))+roundingMargin
+}
+
+// RenewKeyLease queries other nodes whenever heartbeats do not renew the lease, until ctx ends. It asks the root
+// shard's voters. Once they have not sufficed, it asks all storage nodes until a heartbeat succeeds.
 func (d *Discovery) RenewKeyLease(ctx context.Context) {
-	for {
-		if !d.config.KeyLease.last.Load().isWithin(keyRenewalAge, d.config.Clock.Now()) {
-			d.queryRootVoters(ctx)
+	lease, asksAllNodes := d.config.KeyLease, false
+	for requested := clock.Instant(0); ; {
+		last, now := lease.last.Load(), d.config.Clock.Now()
+		asksAllNodes = asksAllNodes && last.requested <= requested
+		if !last.isWithin(keyRenewalAge, now) {
+			if requested = now; d.confirmMap(ctx, asksAllNodes) {
+				lease.renew(requested)
+			} else {
+				asksAllNodes = true
+			}
 		}
 		if !clock.Sleep(ctx, heartbeatInterval/2) {
 			return
@@ -123,35 +158,45 @@ func (d *Discovery) RenewKeyLease(ctx context.Context) {
 	}
 }
 
-func (d *Discovery) queryRootVoters(ctx context.Context) {
-	view, requested := d.config.View, d.config.Clock.Now()
-	voters, request := listRootVoters(view.Snapshot().Map), newDiscoveryRequest(d.config)
+// confirmMap reports whether the view includes the maps of the controller or of a majority, which it installs.
+func (d *Discovery) confirmMap(ctx context.Context, asksAllNodes bool) bool {
+	view, request := d.config.View, newDiscoveryRequest(d.config)
+	nodes := listRootVoters(view.Snapshot().Map)
+	for _, node := range view.Snapshot().Nodes {
+		if asksAllNodes && len(node.Disks) > 0 && !slices.Contains(nodes, node.Id) {
+			nodes = append(nodes, node.Id)
+		}
+	}
 	callContext, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	responses := make(chan *DiscoveryResponse, len(voters))
-	for _, voter := range voters {
+	type answer struct {
+		node     topology.NodeID
+		response *DiscoveryResponse
+	}
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
 		calls.Go(func() {
-			// ClassControl is not shed under overload. A voter that does not answer contributes nil.
-			response, _ := discoveryMethod.WithClass(rpc.ClassControl).CallNode(callContext, d.config.Transport, voter, view.GetAddress(voter), request)
-			responses <- response
+			// ClassControl is not shed under overload. A node that does not answer contributes nil.
+			response, _ := discoveryMethod.WithClass(rpc.ClassControl).CallNode(callContext, d.config.Transport, node, view.GetAddress(node), request)
+			answers <- answer{node, response}
 		})
 	}
-	confirmedCount := 0
-	for range voters {
-		response := <-responses
+	confirmed := map[topology.NodeID]bool{}
+	isConfirmed := func(node topology.NodeID) bool { return confirmed[node] }
+	for range nodes {
+		answer := <-answers
+		response := answer.response
 		if response == nil || !installMap(ctx, d.config, response, !response.IsController && d.config.KeyLease.IsValid()) {
 			continue
 		}
-		if !response.IsMapUnconfirmed {
-			confirmedCount++
-		}
-		if response.IsController || confirmedCount > len(voters)/2 && slices.Equal(voters, listRootVoters(view.Snapshot().Map)) {
-			d.config.KeyLease.renew(requested)
-			return
+		confirmed[answer.node] = !response.IsMapUnconfirmed
+		if clusterMap := view.Snapshot().Map; response.IsController || hasVoterMajority(clusterMap, isConfirmed) || hasStorageMajority(clusterMap, isConfirmed) {
+			return true
 		}
 	}
+	return false
 }
 
 // waitForKeyLeases returns nil once every later renewal yields at least the map of version, and no node without
@@ -160,15 +205,14 @@ func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64) error
 	var majoritySince clock.Instant
 	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
-		isOutdated := func(node topology.NodeID) bool { return observed.nodes[node].heartbeat.GetMapVersion() < version }
+		hasVersion := func(node topology.NodeID) bool { return observed.nodes[node].heartbeat.GetMapVersion() >= version }
 		if majoritySince == 0 {
-			voters := listRootVoters(snapshot.Map)
-			if voterCount := len(voters); len(slices.DeleteFunc(voters, isOutdated)) <= voterCount/2 {
+			if !hasVoterMajority(snapshot.Map, hasVersion) || !hasStorageMajority(snapshot.Map, hasVersion) {
 				return false, nil
 			}
 			majoritySince = now
 		}
 		return now.Sub(majoritySince) > clock.AddDriftMargin(clock.AddDriftMargin(unknownKeyLeaseDuration)) ||
-			!slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool { return isOutdated(node.Id) }), nil
+			!slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool { return !hasVersion(node.Id) }), nil
 	})
 }

@@ -40,6 +40,7 @@ func (j *Joiner) InviteSeeds(ctx context.Context, lease *KeyLease) {
 // checkSeeds returns, for each seed, nil or the reason why the node must not announce itself there. A node of another
 // cluster may have taken a seed's address. So a node whose disks name no cluster joins only the cluster of the seeds'
 // majority. Unless another cluster answers too, a silent seed counts for a cluster that knows its address.
+// A seed that answers that it is in no cluster is left out.
 func (j *Joiner) checkSeeds(ctx context.Context, registration *Registration) []error {
 	ctx, cancel := context.WithTimeout(ctx, seedCheckTimeout)
 	defer cancel()
@@ -64,14 +65,18 @@ func (j *Joiner) checkSeeds(ctx context.Context, registration *Registration) []e
 	}
 	for index, clusterID := range clusterIDs {
 		isContested := slices.ContainsFunc(clusterIDs, func(other string) bool { return other != "" && other != clusterID })
-		seedCount := 0
+		seedCount, candidateCount := 0, 0
 		for otherIndex, seed := range j.seeds {
-			if clusterIDs[otherIndex] == clusterID || !isContested && slices.Contains(knownSeeds[index], seed) {
+			if clusterIDs[otherIndex] == "" && errs[otherIndex] == nil {
+				continue
+			}
+			if candidateCount++; clusterIDs[otherIndex] == clusterID || !isContested && slices.Contains(knownSeeds[index], seed) {
 				seedCount++
 			}
 		}
-		if clusterID != "" && seedCount <= len(j.seeds)/2 {
-			errs[index] = fmt.Errorf("its cluster %s has %d of the seeds %q, expected a majority; their clusters are %q", clusterID, seedCount, j.seeds, clusterIDs)
+		if clusterID != "" && seedCount <= candidateCount/2 {
+			errs[index] = fmt.Errorf("its cluster %s has or knows %d of %d seeds, expected a majority: start the others, or remove them from --join "+
+				"(the seeds %q have the clusters %q)", clusterID, seedCount, candidateCount, j.seeds, clusterIDs)
 		}
 	}
 	return errs

@@ -164,6 +164,27 @@ func TestNodeThatReachesAMinorityAnswers503AndIsNotReady(t *testing.T) {
 	})
 }
 
+func TestKeysStayUsableWithoutAMajorityOfTheRootShard(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addS3Node(cluster.newGatewayConfig("g1"))
+		for _, name := range []string{"a4", "b4", "c4"} {
+			cluster.waitUntil(cluster.startNode(cluster.newConfig(name)).CheckReady)
+		}
+		snapshot := cluster.getView("g1").Snapshot()
+		for _, voter := range snapshot.Shards[0].Voters[:5] {
+			cluster.network.SetPaused(snapshot.FindNode(topology.GetStoreNode(voter)).Name, true)
+		}
+		for range 100 {
+			time.Sleep(200 * time.Millisecond)
+			key, err := cluster.nodes["g1"].findAccessKey("old")
+			require.NoError(t, err)
+			require.NotNil(t, key)
+		}
+		require.Equal(t, http.StatusForbidden, cluster.getS3Status("g1", "unknown"))
+		cluster.network.Heal()
+	})
+}
+
 func TestNodeThatHasNotJoinedAnswers503(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		cluster.startS3Node(cluster.newGatewayConfig("g1"))

@@ -54,6 +54,18 @@ func TestSeedsThatAllLostTheirDisksRejoin(t *testing.T) {
 	})
 }
 
+func TestNewSeedsJoinThroughOneMember(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		for _, name := range []string{"b4", "c4"} {
+			config := cluster.newConfig(name)
+			config.Join = []string{"a1", "b4", "c4"}
+			cluster.startNode(config)
+		}
+		cluster.waitUntil(cluster.nodes["b4"].CheckReady)
+		cluster.waitUntil(cluster.nodes["c4"].CheckReady)
+	})
+}
+
 func TestGatewayForgetsItsBucketsAfterARestoreOfAllStorageNodes(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.addGateway("g1")

@@ -9,11 +9,11 @@ HEAD.
 own proposal if the record had changed.
 
 **Fix.** `CommitResponse` has the stored times. It is no part of the replicated state, so it needs no protocol version. A repeated command
-and an older leader report none. The gateway then reads the record as before, but answers 503 unless that proves the second.
+and an older leader report none. The gateway then reads the record as before, but omits `LastModified` unless that proves the second.
 
 **Rejected.** Reading the target before the commit gives only a lower bound, and misses the time of a deleted version.
 
 **Cost.** About seven bytes for each write in a commit's reply; a copy saves one read. During a failover or an upgrade, a copy whose key is
-changed at once can get 503 although it was applied.
+changed at once can lack `LastModified`.
 
-**Tests.** `TestCopyReturnsStoredTimeAlthoughTheKeyIsOverwritten` and `TestUnreportedStoredTimeIsProvenOrUnavailable`.
+**Tests.** `TestCopyReturnsStoredTimeAlthoughTheKeyIsOverwritten` and `TestUnreportedStoredTimeIsProvenOrOmitted`.

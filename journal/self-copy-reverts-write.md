@@ -13,4 +13,4 @@ version that it read, and starts again from the read if they differ. An ETag wou
 **Cost.** A replica of protocol version 2 would ignore the new fields, so during an upgrade this one kind of copy gets 503.
 A copy that races with a write, or with compaction, transfers the bytes again.
 
-**Tests.** `TestSelfCopyWithChecksumKeepsConcurrentWrite` and `TestSelfCopyWithChecksumRequiresProtocolVersion3`.
+**Tests.** `TestSelfCopyWithChecksumKeepsConcurrentWrite` and `TestKnownIssueSelfCopyWithChecksumIsRefusedDuringUpgrade`.

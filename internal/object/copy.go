@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -97,27 +98,26 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (outp
 			return err
 		}
 		update.Revision++
-		storedTime, err = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, storedTime)
 		output = toWriteOutput(record)
-		output.ModificationTime = toTime(storedTime)
-		return err
+		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, storedTime)
+		return nil
 	})
 	return output, translateWriteRace(err)
 }
 
 // resolveStoredTime returns the time that the shard gave to a committed record. If the commit reported none, it
-// reads the record. Its error is never a client error, because the record is committed.
-func (s *Service) resolveStoredTime(ctx context.Context, bucket, key string, committed *metadata.Object, reportedTime int64) (int64, error) {
+// reads the record, and returns the zero time if that proves nothing.
+func (s *Service) resolveStoredTime(ctx context.Context, bucket, key string, committed *metadata.Object, reportedTime int64) time.Time {
 	if reportedTime != 0 {
-		return reportedTime, nil
+		return toTime(reportedTime)
 	}
 	current, err := s.metadata.ReadObject(ctx, bucket, key)
 	isCurrent := bytes.Equal(current.GetWriteId(), committed.WriteId) && current.GetRevision() == committed.Revision
 	// The stored time lies between the proposed time and that of any later version, and a response shows whole seconds.
 	if err == nil && (isCurrent || toTime(current.ModifiedTime).Unix() == toTime(committed.ModifiedTime).Unix()) {
-		return current.ModifiedTime, nil
+		return toTime(current.ModifiedTime)
 	}
-	return 0, ErrUnavailable.withMessage("The copy was applied, but its modification time is unknown.").withCause(err)
+	return time.Time{}
 }
 
 // UploadPartCopy uploads a part whose bytes are a range of an object.

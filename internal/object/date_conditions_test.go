@@ -122,20 +122,18 @@ func TestCopyReturnsStoredTimeAlthoughTheKeyIsOverwritten(t *testing.T) {
 	})
 }
 
-func TestUnreportedStoredTimeIsProvenOrUnavailable(t *testing.T) {
+func TestUnreportedStoredTimeIsProvenOrOmitted(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
-		f.put("key", nil)
+		expected := f.put("key", nil).ModificationTime
 		current, err := f.writer.host.ReadObject(background, testBucket, "key")
 		require.NoError(f, err)
-		resolve := func(writeID []byte, proposedTime int64) (int64, error) {
+		resolve := func(writeID []byte, proposedTime int64) time.Time {
 			return f.writer.resolveStoredTime(background, testBucket, "key", &metadata.Object{WriteId: writeID, ModifiedTime: proposedTime}, 0)
 		}
-		actual, err := resolve(current.WriteId, current.ModifiedTime-5000)
-		require.NoError(f, err)
-		require.Equal(f, current.ModifiedTime, actual)
-		require.NoError(f, getError(resolve([]byte("replaced"), current.ModifiedTime)))
-		require.ErrorIs(f, getError(resolve([]byte("replaced"), current.ModifiedTime-5000)), ErrUnavailable)
+		require.Equal(f, expected, resolve(current.WriteId, current.ModifiedTime-5000))
+		require.Equal(f, expected, resolve([]byte("replaced"), current.ModifiedTime))
+		require.Zero(f, resolve([]byte("replaced"), current.ModifiedTime-5000))
 		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
-		require.ErrorIs(f, translateError(getError(resolve(current.WriteId, current.ModifiedTime))), ErrUnavailable)
+		require.Zero(f, resolve(current.WriteId, current.ModifiedTime))
 	})
 }

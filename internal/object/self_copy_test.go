@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -45,7 +46,8 @@ func TestSelfCopyWithChecksumKeepsConcurrentWrite(t *testing.T) {
 	})
 }
 
-func TestSelfCopyWithChecksumRequiresProtocolVersion3(t *testing.T) {
+// No command of protocol version 2 replaces a checksum only if the record is unchanged, so the copy is refused.
+func TestKnownIssueSelfCopyWithChecksumIsRefusedDuringUpgrade(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		data := generateBytes(300_000)
 		f.put("key", data)
@@ -55,6 +57,7 @@ func TestSelfCopyWithChecksumRequiresProtocolVersion3(t *testing.T) {
 		f.writer.host.View.Update(clusterMap)
 
 		err := f.copyOntoItself(Conditions{}, func() { f.Error("the transfer started") })
+		knownissue.ExpectFailure(f, err)
 		require.ErrorIs(f, err, ErrUnavailable)
 		require.ErrorContains(f, err, "upgrade")
 		require.Equal(f, Checksum{}, f.requireBytes(GetInput{Key: "key"}, data).Checksum)

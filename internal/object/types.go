@@ -131,7 +131,8 @@ type PutInput struct {
 }
 
 // WriteOutput describes the object or the part that a request wrote. After PutObject and CompleteUpload,
-// ModificationTime is the proposed time; the stored one can be later.
+// ModificationTime is the proposed time; the stored one can be later. After CopyObject it is the stored time,
+// or zero if that is unknown.
 type WriteOutput struct {
 	Size             int64
 	ETag             ETag

@@ -188,13 +188,14 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		record.Parts = []*metadata.Part{part}
 	}
 	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, target.conditions)
-	if err == nil && target.readsStoredTime {
-		record.ModifiedTime, err = s.resolveStoredTime(ctx, target.bucket, target.key, record, storedTime)
-	}
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	return toWriteOutput(record), nil
+	output := toWriteOutput(record)
+	if target.readsStoredTime {
+		output.ModificationTime = s.resolveStoredTime(ctx, target.bucket, target.key, record, storedTime)
+	}
+	return output, nil
 }
 
 // SetObjectTags replaces the tags of the current version; an empty list deletes them.

@@ -67,8 +67,11 @@ func (c *call) copyObject() (err error) {
 		return err
 	}
 	const root = "CopyObjectResult"
-	result := c.startResult(root).timestamp("LastModified", output.ModificationTime).etag(output.ETag)
-	return c.respondResult(root, result.checksumWithType(output.Checksum))
+	result := c.startResult(root)
+	if !output.ModificationTime.IsZero() {
+		result = result.timestamp("LastModified", output.ModificationTime)
+	}
+	return c.respondResult(root, result.etag(output.ETag).checksumWithType(output.Checksum))
 }
 
 func (c *call) parseDirective(header string) (isReplace bool, err error) {

@@ -139,3 +139,9 @@ func BenchmarkListPage(b *testing.B) {
 		result = new(listing).appendPage(result[:0], &page, "<Contents>", "</Contents>")
 	}
 }
+
+func TestCopyResultOmitsUnknownTime(t *testing.T) {
+	actual := startServer(t, Config{Objects: &recordingStore{}}).send(validRequests["CopyObject"])
+	require.Contains(t, actual.body, "<ETag>")
+	require.NotContains(t, actual.body, "LastModified")
+}

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -34,33 +36,62 @@ var errRowChanged = errors.New("the extent's length, state or disks changed duri
 
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
 func (s *Service) runPass() {
+	var deferred []candidate
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
-		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error { return s.examineExtent(shard.Id, row) })
+		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
+			next, err := s.examineExtent(shard.Id, row)
+			if next == nil {
+				return err
+			}
+			if s.fitsShare(*next, s.getCapacity(disk.GetReserve)) {
+				return s.startReclamation(*next)
+			}
+			if deferred = append(deferred, *next); len(deferred) == maxDeferredCandidates {
+				err, deferred = s.startDeferred(deferred), nil
+			}
+			return err
+		})
 		s.logFailure("cannot scan the extent table", err, "shard", shard.Id)
 	}
+	s.logFailure("cannot start an evacuation", s.startDeferred(deferred))
 }
 
-// examineExtent returns an error only to end the pass.
-func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) error {
+// examineExtent returns nil if row does not qualify, and an error only to end the pass.
+func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candidate, error) {
 	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.mayGrow(row) || s.awaitsEpochEnd(row) {
-		return nil
+		return nil, nil
 	}
 	if err := s.estimateLimiter.Wait(s.ctx); err != nil {
-		return err
+		return nil, err
 	}
 	deadShare, err := s.estimateDeadShare(row)
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
 	if err != nil || deadShare < s.getThreshold() && !s.lacksIntactReplica(row) {
 		s.logFailure("cannot estimate the garbage of an extent", err, "extent", extent.ID(row.Id))
-		return nil
+		return nil, nil
 	}
+	if row.State == extent.State_STATE_SEALED {
+		deadShare = 0 // It has no sample, and may be wholly live.
+	}
+	return &candidate{shard: shard, row: row, liveBytes: int64((1 - deadShare) * float64(row.Length))}, nil
+}
+
+// startReclamation waits for a request slot, and returns an error only to end the pass.
+func (s *Service) startReclamation(next candidate) error {
 	if err := s.requestSlots.Acquire(s.ctx, 1); err != nil {
 		return err
 	}
-	s.reclaiming.Store(row.Id, shard)
+	row := next.row
+	s.reclaiming.Store(row.Id, next.shard)
+	s.admittedBytes.Add(next.liveBytes)
+	releaseBytes := sync.OnceFunc(func() { s.admittedBytes.Add(-next.liveBytes) })
 	s.workers.Go(func() {
 		defer s.reclaiming.Delete(row.Id)
-		if err := s.reclaimExtent(row, func() { s.requestSlots.Release(1) }); err != nil && !errors.Is(err, errPinWaitCancelled) {
+		defer releaseBytes()
+		if err := s.reclaimExtent(row, func() {
+			s.requestSlots.Release(1)
+			time.AfterFunc(spaceReportIntervals*s.config.Interval, releaseBytes) // A pin can delay the deletion without bound.
+		}); err != nil && !errors.Is(err, errPinWaitCancelled) {
 			s.metrics.failures.Inc()
 			s.logFailure("cannot reclaim an extent", err, "extent", extent.ID(row.Id))
 			clock.Sleep(s.ctx, retryIntervals*s.config.Interval)

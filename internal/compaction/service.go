@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,9 @@ const (
 	layoutSweepIntervals = 60
 	fenceSweepIntervals  = 60
 	retryIntervals       = 3
+	deferralIntervals    = 6
+	// spaceReportIntervals outlasts the controller's delay in publishing a change of the free space.
+	spaceReportIntervals = 4
 
 	pinPollsPerInterval = 10
 
@@ -97,6 +101,8 @@ type Service struct {
 	requestSlots, workerSlots *semaphore.Weighted
 	// reclaiming maps the ID of each extent that a goroutine of this node is reclaiming to the ID of its row's shard.
 	reclaiming sync.Map
+	// admittedBytes is the sum of their live bytes, as far as the map's free space may not reflect the copies.
+	admittedBytes atomic.Int64
 	// fenceSlot admits one walk over all shards, and guards fencedWatermark, which all are known to have reached.
 	fenceSlot       *semaphore.Weighted
 	fencedWatermark uint32

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"io"
 	"io/fs"
 	"maps"
@@ -24,6 +25,14 @@ func NewMemory() *Disk { return newMemoryDisk(newDirectoryNode()) }
 
 func newMemoryDisk(root *inode) *Disk {
 	return newDisk("/", &memoryFS{root: root, locks: map[string]bool{}})
+}
+
+// SetUsage changes the size that a memory disk reports, and its present free space. Writes beyond that still succeed.
+func (d *Disk) SetUsage(totalBytes, availableBytes uint64) {
+	memory := d.backend.(*memoryFS)
+	memory.mutex.Lock()
+	defer memory.mutex.Unlock()
+	memory.capacity, memory.foreignBytes = totalBytes, totalBytes-availableBytes-memory.root.countBytes()
 }
 
 // Clone returns what a new process would find on a memory disk if the current one were killed:
@@ -72,6 +81,8 @@ type memoryFS struct {
 	locks map[string]bool
 
 	failsReads, lacksDescriptors atomic.Bool
+	// capacity replaces memoryCapacity unless it is 0, and foreignBytes count as used. Both are under mutex.
+	capacity, foreignBytes uint64
 }
 
 // entry is a name in a directory. Its node is nil if the name does not exist.
@@ -271,8 +282,8 @@ func (m *memoryFS) flipBits(name string, offsets []int64) error {
 func (m *memoryFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	used := m.root.countBytes()
-	return vfs.DiskUsage{TotalBytes: memoryCapacity, UsedBytes: used, AvailBytes: memoryCapacity - used}, nil
+	used, capacity := m.root.countBytes()+m.foreignBytes, cmp.Or(m.capacity, memoryCapacity)
+	return vfs.DiskUsage{TotalBytes: capacity, UsedBytes: used, AvailBytes: capacity - min(used, capacity)}, nil
 }
 
 func (*memoryFS) PathBase(name string) string        { return path.Base(name) }

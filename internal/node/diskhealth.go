@@ -22,10 +22,8 @@ const (
 	// maxStalledChecks is how many consecutive checks may find one operation pending before the disk
 	// counts as failed. Counting checks instead of time keeps a paused process from failing its disks.
 	maxStalledChecks = 30
-	// A disk is full when it has less free space than this, or than 2% of its size if that is less.
-	// The rest is left for the journal and for compaction.
-	maxReservedBytes = 1 << 30
-	// maxReservedInodes is the same for inodes. The rest is left for the journal and for fences.
+	// A disk is full when it has fewer free inodes than this, or than 2% of all if that is less.
+	// The rest is left for the journal and for fences.
 	maxReservedInodes = 1 << 16
 )
 
@@ -57,7 +55,7 @@ func (n *Node) buildRegistration() *control.Registration {
 // repair could not finish with it.
 func getDiskState(usage disk.Usage) topology.DiskState {
 	switch {
-	case usage.AvailableBytes < min(maxReservedBytes, usage.TotalBytes/50):
+	case usage.AvailableBytes < disk.GetReserve(usage.TotalBytes):
 		return topology.DiskState_DISK_STATE_FULL
 	case usage.TotalInodes > 0 && usage.AvailableInodes == 0:
 		return topology.DiskState_DISK_STATE_FAILED

@@ -18,6 +18,8 @@ const (
 	Healthy Condition = iota
 	Slow
 	Full
+	// Exhausted has refused a write that may use the reserve.
+	Exhausted
 	Down
 	conditionCount
 )

@@ -26,6 +26,10 @@ const (
 type restorer struct {
 	target *volume
 	id     extent.ID
+	// localLength is the length of the file before the step. Writes below it need no space.
+	localLength uint64
+	// isFenced lets the file grow into the reserve: a seal must equalize the write replicas before compaction can free them.
+	isFenced bool
 
 	buffer []byte // Verified bytes from offset on.
 	offset uint64
@@ -48,6 +52,10 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	if err != nil {
 		return err
 	}
+	isFenced, err := target.hasFence(id)
+	if err != nil {
+		return err
+	}
 	local := &extent.ScanSource{GetWindowSize: func() int { return localWindowSize }}
 	local.Read = func(ctx context.Context, offset uint64, length int) (data []byte, err error) {
 		if offset < localLength {
@@ -59,7 +67,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	}
 	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
 	sources := append([]*extent.ScanSource{local}, s.client.OpenSources(id, remoteDisks)...)
-	r := &restorer{target: target, id: id, offset: request.Offset}
+	r := &restorer{target: target, id: id, localLength: localLength, isFenced: isFenced, offset: request.Offset}
 	frames := &extent.Scanner{ID: id, Sources: sources, Offset: request.Offset, Limit: request.Length, SkipBelow: request.SkipBelow, OnUnit: func(unit []byte, sourceIndex int) error {
 		return r.addUnit(ctx, unit, sourceIndex > 0)
 	}}
@@ -138,7 +146,10 @@ func (r *restorer) flush(ctx context.Context, level syncLevel) error {
 		data = r.buffer[:size]
 	}
 	if len(data) > 0 || level.data {
-		if err := r.target.backgroundQueue.run(ctx, func() error { return r.target.write(r.id, int64(r.offset), data, level) }); err != nil {
+		addedBytes := max(r.offset+uint64(len(data)), r.localLength) - max(r.offset, r.localLength)
+		if err := r.target.backgroundQueue.run(ctx, func() error {
+			return r.target.space.runWrite(addedBytes, r.isFenced, func() error { return r.target.write(r.id, int64(r.offset), data, level) })
+		}); err != nil {
 			return err
 		}
 	}

@@ -198,7 +198,7 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 	}
 	startedAt := time.Now()
 	if err := queue.run(ctx, func() error {
-		return target.appendBatch(extent.ID(request.ExtentId), int64(request.Offset), request.Data)
+		return target.appendBatch(extent.ID(request.ExtentId), int64(request.Offset), request.Data, request.Background)
 	}); err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ const (
 type volume struct {
 	device    *disk.Disk
 	directory string
+	space     spaceGuard
 	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
 	writeQueue, readQueue, backgroundQueue *diskQueue
 	// unreferencedLengths maps the ID of a replica that was too long to delete to the length that is proven
@@ -81,7 +82,7 @@ func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
 		writeCount = max(1, maxOpenFiles-readCount-backgroundCount)
 	}
 	v := &volume{
-		device: device, directory: device.Join(DirectoryName), busy: make(map[extent.ID]chan struct{}),
+		device: device, directory: device.Join(DirectoryName), space: spaceGuard{device: device}, busy: make(map[extent.ID]chan struct{}),
 		writeQueue: newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
 	}
 	return v, device.MakeDirectory(v.directory)
@@ -146,17 +147,24 @@ func ignoreNotExist(err error) error {
 }
 
 // appendBatch durably writes a writer's batch. A repeated request rewrites the same bytes (I10).
-func (v *volume) appendBatch(id extent.ID, offset int64, data []byte) error {
-	if _, err := v.device.FS().Stat(v.getPath(id) + fenceSuffix); err == nil {
-		return errFenced
-	} else if !errors.Is(err, fs.ErrNotExist) {
+func (v *volume) appendBatch(id extent.ID, offset int64, data []byte, mayUseReserve bool) error {
+	if isFenced, err := v.hasFence(id); err != nil {
 		return err
+	} else if isFenced {
+		return errFenced
 	}
 	if err := v.checkPrefix(id, uint64(offset)); err != nil {
 		return err
 	}
 	// A writer sends a later offset only after the first append has made the name durable.
-	return v.write(id, offset, data, syncLevel{data: true, name: offset == 0})
+	return v.space.runWrite(uint64(len(data)), mayUseReserve, func() error {
+		return v.write(id, offset, data, syncLevel{data: true, name: offset == 0})
+	})
+}
+
+func (v *volume) hasFence(id extent.ID) (bool, error) {
+	_, err := v.device.FS().Stat(v.getPath(id) + fenceSuffix)
+	return err == nil, ignoreNotExist(err)
 }
 
 // checkPrefix refuses to leave a hole in a replica, as after a rollback of its disk.

@@ -124,7 +124,7 @@ func (a *allocator) getPenalty(row *extent.Row, mayUseReserve bool) int {
 	for _, id := range row.WriteDisks {
 		disk, node := snapshot.FindDisk(id)
 		switch value := a.getCondition(disk, now); {
-		case value == health.Down, value == health.Full && !mayUseReserve:
+		case value > health.Full, value == health.Full && !mayUseReserve:
 			return penaltyUnusable
 		case value == health.Full:
 			penalty += penaltyFullDisk
@@ -205,7 +205,7 @@ func (a *allocator) refill() {
 	for _, rules := range []planRules{{}, {allowSharedNode: true}, {mayUseReserve: true}, {mayUseReserve: true, allowSharedNode: true}} {
 		// A disk can become reachable between two attempts, so success with the reserve does not show that it is needed.
 		best := a.refillPairs(snapshot, rules)
-		if a.isFull = rules.mayUseReserve && best == health.Full; best < health.Down {
+		if a.isFull = rules.mayUseReserve && best >= health.Full && best < health.Down; best < health.Exhausted {
 			break
 		}
 	}
@@ -233,8 +233,9 @@ func (a *allocator) refillPairs(snapshot *topology.Snapshot, rules planRules) he
 					break
 				}
 				best = min(best, a.getWorstCondition(snapshot, row.WriteDisks))
-				peers = a.selectByPenalty(peers, a.getPenalty(row, rules.mayUseReserve), rules)
-				if len(peers) >= standbysPerPair || len(a.creating) >= maxStandbys || rules.mayUseReserve && !a.needsReserve {
+				penalty := a.getPenalty(row, rules.mayUseReserve)
+				peers = a.selectByPenalty(peers, penalty, rules)
+				if penalty == penaltyUnusable || len(peers) >= standbysPerPair || len(a.creating) >= maxStandbys || rules.mayUseReserve && !a.needsReserve {
 					break
 				}
 				target := newOpenExtent(a.writer, row, zones)
@@ -278,7 +279,7 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 	for _, zone := range zones {
 		disks := extent.Replicated.ChooseWriteDisks(snapshot, zone, func(node *topology.Node, disk *topology.Disk) int {
 			value := a.getCondition(disk, now)
-			if value == health.Down || value == health.Full && !rules.mayUseReserve {
+			if value == health.Down || value >= health.Full && !rules.mayUseReserve {
 				return -1
 			}
 			return int(value)<<20 + nodeUses[node]<<10 + diskUses[disk.Id]
@@ -292,6 +293,9 @@ func (a *allocator) planRow(snapshot *topology.Snapshot, zones [2]string, peers 
 	// The fifth copy goes to the writer's own node if that has space, which costs no network transfer.
 	// It is assigned even while its zone is down, so that the zone catches up when it returns.
 	asyncReplica := extent.Replicated.ChooseRepairDisk(snapshot, row.WriteDisks, func(node *topology.Node, disk *topology.Disk) int {
+		if disk.State == topology.DiskState_DISK_STATE_FULL && !rules.mayUseReserve {
+			return -1
+		}
 		cost := 2 * int(a.getCondition(disk, now))
 		if node.Id != self.GetId() || snapshot.IsLowOnSpace(disk) {
 			cost++

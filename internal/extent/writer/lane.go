@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/health"
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -54,6 +55,8 @@ const (
 	// maxAttempts bounds the extents that one batch is sent to.
 	maxAttempts   = 12
 	retryInterval = 10 * time.Millisecond
+	// extentsPerReserve bounds the size of compaction's extents on full and nearly full disks.
+	extentsPerReserve = 8
 
 	timeoutPenalty = 5 * time.Second
 	lagPenalty     = 20 * time.Second
@@ -260,7 +263,7 @@ func (l *lane) replicateBatch() error {
 // chooseExtent returns the lane's extent unless a standby is on healthier disks. It avoids the disks
 // that pending attempts still wait for.
 func (l *lane) chooseExtent(pending []*attempt) (*openExtent, error) {
-	if l.extent != nil && l.extent.isExhausted() {
+	if l.extent != nil && (l.extent.isExhausted() || l.isBackground() && l.hasUsedReserveShare()) {
 		l.retireExtent()
 	}
 	current := l.extent
@@ -270,6 +273,17 @@ func (l *lane) chooseExtent(pending []*attempt) (*openExtent, error) {
 		excluded = append(excluded, attempt.getMissingDisks()...)
 	}
 	return l.writer.allocator.exchange(current, excluded, l.isBackground())
+}
+
+// hasUsedReserveShare spreads compaction over the disks that are full or nearly so.
+// Two exhausted disks of three would leave their zone without a placement.
+func (l *lane) hasUsedReserveShare() bool {
+	snapshot := l.writer.config.View.Snapshot()
+	return slices.ContainsFunc(l.extent.row.WriteDisks, func(id topology.DiskID) bool {
+		entry, _ := snapshot.FindDisk(id)
+		reserve := disk.GetReserve(entry.GetTotalBytes())
+		return reserve > 0 && entry.AvailableBytes < 2*reserve && l.extent.length >= reserve/extentsPerReserve
+	})
 }
 
 func (l *lane) startAttempt(target *openExtent) *attempt {
@@ -305,6 +319,9 @@ func (l *lane) startAttempt(target *openExtent) *attempt {
 
 func (l *lane) recordError(result appendResult) {
 	l.writer.health.RecordError(result.disk, result.err)
+	if l.isBackground() && extent.HasStatus(result.err, extent.Status_STATUS_DISK_FULL) {
+		l.writer.health.MarkDisk(result.disk, health.Exhausted, timeoutPenalty)
+	}
 	if extent.HasStatus(result.err, extent.Status_STATUS_FENCED) {
 		l.writer.allocator.dropStandbys()
 	}

@@ -1,0 +1,77 @@
+package compaction
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// maxDeferredCandidates bounds the candidates that a pass collects before it calls startDeferred.
+const maxDeferredCandidates = 256
+
+// candidate is an extent that qualifies for evacuation. Its liveBytes, an estimate, exist twice until it is deleted.
+// Evacuations that together exhaust the disks would all fail, and free nothing.
+type candidate struct {
+	shard     topology.ShardID
+	row       *extent.Row
+	liveBytes int64
+}
+
+// getCapacity returns how many bytes the disks can take by the map, if each keeps getReserve(its size) free.
+// The write replicas need two disks in each of two zones.
+func (s *Service) getCapacity(getReserve func(totalBytes uint64) uint64) int64 {
+	snapshot := s.config.View.Snapshot()
+	sums, maxima := make(map[string]uint64), make(map[string]uint64)
+	for _, node := range snapshot.Nodes {
+		for _, entry := range node.Disks {
+			if !s.extents.IsReachable(entry.Id) {
+				continue
+			}
+			if entry.TotalBytes == 0 {
+				return math.MaxInt64 // The map has no sizes.
+			}
+			usableBytes := entry.AvailableBytes - min(entry.AvailableBytes, getReserve(entry.TotalBytes))
+			sums[node.Zone], maxima[node.Zone] = sums[node.Zone]+usableBytes, max(maxima[node.Zone], usableBytes)
+		}
+	}
+	capacities := []uint64{0, 0}
+	for zone, sum := range sums {
+		capacities = append(capacities, min(sum/2, sum-maxima[zone]))
+	}
+	slices.Sort(capacities)
+	return int64(capacities[len(capacities)-2])
+}
+
+// fitsShare reports whether next and the running evacuations fit in this node's share of capacity. Every node may be a leader.
+func (s *Service) fitsShare(next candidate, capacity int64) bool {
+	return next.liveBytes == 0 || s.admittedBytes.Load()+next.liveBytes <= capacity/int64(len(s.config.View.Snapshot().Nodes))
+}
+
+// startDeferred starts the candidates that need the disks' reserves, fewest live bytes first. It leaves to the next pass
+// those that do not fit within deferralIntervals. One evacuation alone may exceed the node's share.
+func (s *Service) startDeferred(candidates []candidate) error {
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
+	for deadline := time.Now().Add(deferralIntervals * s.config.Interval); len(candidates) > 0 && time.Now().Before(deadline); {
+		next, capacity, isIdle := candidates[0], s.getCapacity(disk.GetJournalReserve), s.admittedBytes.Load() == 0
+		// Nothing but an evacuation shows how much of a sealed extent is dead.
+		mayFinish := next.liveBytes <= capacity || next.row.State == extent.State_STATE_SEALED
+		switch {
+		case isIdle && !mayFinish:
+			candidates = candidates[1:]
+		case isIdle || s.fitsShare(next, capacity):
+			if err := s.startReclamation(next); err != nil {
+				return err
+			}
+			candidates = candidates[1:]
+		case !clock.Sleep(s.ctx, s.config.Interval/pinPollsPerInterval):
+			return s.ctx.Err()
+		}
+	}
+	return nil
+}

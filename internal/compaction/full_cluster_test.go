@@ -1,0 +1,117 @@
+package compaction
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	testDiskSize       = 150 << 20
+	testReserve        = testDiskSize / 50
+	testJournalReserve = testReserve / 4
+	testObjectSize     = 256 << 10
+)
+
+// writeExtent returns a closed extent of objectCount objects, of which all but liveCount are deleted.
+func (f *fixture) writeExtent(prefix string, objectCount, liveCount int) (id extent.ID) {
+	for index := range objectCount {
+		id = f.putObject(fmt.Sprint(prefix, index), testObjectSize)
+	}
+	f.waitUntilClosed(id)
+	for index := liveCount; index < objectCount; index++ {
+		f.deleteObject(fmt.Sprint(prefix, index))
+	}
+	return id
+}
+
+// fillDisks leaves every disk with slightly less than its reserve.
+func (f *fixture) fillDisks() {
+	for _, node := range f.extents.Nodes {
+		for _, device := range node.Disks {
+			device.SetUsage(testDiskSize, testReserve-1)
+		}
+	}
+	f.publishSpace()
+}
+
+// publishSpace updates the map as the controller does, and checks the journal's reserve.
+func (f *fixture) publishSpace() {
+	f.extents.UpdateMap(func(snapshot *topology.Snapshot) {
+		for _, node := range snapshot.Nodes {
+			for _, entry := range node.Disks {
+				if entry.State == topology.DiskState_DISK_STATE_FAILED {
+					continue
+				}
+				usage, err := f.extents.GetDisk(entry.Id).Usage()
+				require.NoError(f.t, err)
+				require.GreaterOrEqual(f.t, usage.AvailableBytes, uint64(testJournalReserve), "disk %d", entry.Id)
+				entry.TotalBytes, entry.AvailableBytes, entry.State = usage.TotalBytes, usage.AvailableBytes, topology.DiskState_DISK_STATE_ACTIVE
+				if usage.AvailableBytes < testReserve {
+					entry.State = topology.DiskState_DISK_STATE_FULL
+				}
+			}
+		}
+	})
+}
+
+// The reserves of all disks take the live bytes of two extents, and not of three.
+func TestFullClusterReclaimsEveryExtentWithinItsReserve(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		var ids []extent.ID
+		for index := range 5 {
+			ids = append(ids, f.writeExtent(fmt.Sprint(index, "/"), 20, 14))
+		}
+		f.fillDisks()
+		f.startCompaction()
+		f.extents.WaitUntil(2*time.Minute, func() bool {
+			time.Sleep(testInterval)
+			f.publishSpace()
+			replicaCount := 0
+			for _, id := range ids {
+				replicaCount += f.countReplicas(id)
+			}
+			return replicaCount == 0
+		})
+		f.requireContent()
+	})
+}
+
+func TestEvacuationThatCannotFinishDoesNotStart(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		large := f.writeExtent("large/", 64, 44)
+		f.fillDisks()
+		f.startCompaction()
+		time.Sleep(10 * testInterval)
+		f.publishSpace()
+		for _, node := range f.extents.Nodes[0].View.Snapshot().Nodes {
+			for _, entry := range node.Disks {
+				require.EqualValues(t, testReserve-1, entry.AvailableBytes, "disk %d", entry.Id)
+			}
+		}
+
+		for index := 8; index < 44; index++ {
+			f.deleteObject(fmt.Sprint("large/", index))
+		}
+		f.waitUntilReclaimed(large)
+		f.requireContent()
+	})
+}
+
+// With three disks in a zone, no second placement exists once one extent has exhausted two of them.
+func TestEvacuationSpreadsOverTheReserves(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, 2, 4, 6, 8, 10, 12, 14, 16, 18)
+		time.Sleep(testInterval)
+		id := f.writeExtent("key", 20, 10)
+		f.fillDisks()
+		f.startCompaction()
+		f.waitUntilReclaimed(id)
+		f.requireContent()
+	})
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+// maxUsageAge bounds the time for which the growth of other files, such as the journal's, goes unnoticed.
+const maxUsageAge = 100 * time.Millisecond
+
+// spaceGuard keeps the replicas of one disk out of its reserve. The map reports a full disk too late for that.
+type spaceGuard struct {
+	device *disk.Disk
+
+	mutex sync.Mutex // Guards the fields below.
+	// usage is the measurement at measuredAt, less the writes that were pending then or have started since.
+	usage        disk.Usage
+	measuredAt   time.Time
+	pendingBytes uint64
+}
+
+// runWrite calls write, which adds up to byteCount bytes to the disk, or returns disk.ErrFull.
+func (g *spaceGuard) runWrite(byteCount uint64, mayUseReserve bool, write func() error) error {
+	if byteCount == 0 {
+		return write()
+	}
+	if err := g.acquireBytes(byteCount, mayUseReserve); err != nil {
+		return err
+	}
+	defer func() {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.pendingBytes -= byteCount
+	}()
+	return write()
+}
+
+func (g *spaceGuard) acquireBytes(byteCount uint64, mayUseReserve bool) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if time.Since(g.measuredAt) > maxUsageAge || !g.hasSpace(byteCount, mayUseReserve) {
+		usage, err := g.device.Usage()
+		if err != nil {
+			return err
+		}
+		usage.AvailableBytes -= min(usage.AvailableBytes, g.pendingBytes)
+		g.usage, g.measuredAt = usage, time.Now()
+	}
+	if !g.hasSpace(byteCount, mayUseReserve) {
+		return fmt.Errorf("%w: write of %d bytes with %d available", disk.ErrFull, byteCount, g.usage.AvailableBytes)
+	}
+	g.usage.AvailableBytes -= byteCount
+	g.pendingBytes += byteCount
+	return nil
+}
+
+// hasSpace admits the write that crosses into the reserve, so that the disk becomes full and is reported as such.
+func (g *spaceGuard) hasSpace(byteCount uint64, mayUseReserve bool) bool {
+	return g.usage.AvailableBytes >= disk.GetJournalReserve(g.usage.TotalBytes)+byteCount &&
+		(mayUseReserve || g.usage.AvailableBytes >= disk.GetReserve(g.usage.TotalBytes))
+}

@@ -1,0 +1,66 @@
+package store_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+)
+
+const (
+	testDiskSize       = 50 << 20
+	testReserve        = 1 << 20
+	testJournalReserve = testReserve / 4
+)
+
+func getAvailableBytes(t *testing.T, device *disk.Disk) uint64 {
+	usage, err := device.Usage()
+	require.NoError(t, err)
+	return usage.AvailableBytes
+}
+
+func TestOnlyCompactionAppendsToAFullDiskAndLeavesTheJournalReserve(t *testing.T) {
+	const appendSize = 64 << 10
+	for isBackground, expected := range map[bool]uint64{false: testReserve - appendSize, true: testJournalReserve} {
+		extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+			cluster.GetDisk(1).SetUsage(testDiskSize, 2*testReserve)
+			request := &extent.AppendRequest{Disk: 1, ExtentId: 7, Data: make([]byte, appendSize), Background: isBackground}
+			var err error
+			for ; err == nil && request.Offset < 2*testReserve; request.Offset += appendSize {
+				_, err = extent.CallDisk(t.Context(), gateway.Client, extent.AppendMethod, 1, request, time.Second)
+			}
+			require.True(t, extent.HasStatus(err, extent.Status_STATUS_DISK_FULL), "error: %v", err)
+			require.Equal(t, expected, getAvailableBytes(t, cluster.GetDisk(1)))
+		})
+	}
+}
+
+func TestFullDiskIsRestoredOnlyInPlaceOrForASeal(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object := extenttest.WriteFiveCopies(gateway, 100<<10)
+		id, disks := object.GetExtent(), object.Segments[0].Disks
+		expected := cluster.ReadReplica(disks[0], id)
+		restoreReplica := func() error {
+			request := &extent.RestoreRequest{Disk: disks[0], ExtentId: uint64(id), Length: uint64(len(expected)), Sources: disks}
+			_, err := gateway.Client.Restore(t.Context(), request, func(extent.RestoreStep) {})
+			return err
+		}
+		cluster.GetDisk(disks[0]).SetUsage(testDiskSize, testReserve/2)
+		extenttest.FlipPayloadBit(t, cluster, object, disks[0], 0)
+		require.NoError(t, restoreReplica())
+		require.Equal(t, expected, cluster.ReadReplica(disks[0], id))
+
+		cluster.TruncateReplica(disks[0], id, extent.Alignment)
+		err := restoreReplica()
+		require.True(t, extent.HasStatus(err, extent.Status_STATUS_DISK_FULL), "error: %v", err)
+
+		_, err = gateway.Client.Fence(t.Context(), disks[0], id)
+		require.NoError(t, err)
+		require.NoError(t, restoreReplica())
+		require.Equal(t, expected, cluster.ReadReplica(disks[0], id))
+	})
+}

@@ -85,6 +85,12 @@ func (a *allocator) getOldestEpoch() uint32 {
 	return slices.Min(append(slices.Collect(maps.Keys(a.epochs)), a.writer.config.View.Snapshot().Epoch))
 }
 
+func (a *allocator) needsFullDisks() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.isFull
+}
+
 func (a *allocator) forget(id extent.ID) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -171,8 +171,9 @@ func (l *lane) acknowledgeBatch() {
 		segment := &extent.Segment{ExtentId: target.row.Id, Offset: offset, Length: uint32(request.length), Disks: target.row.Disks, Start: request.start}
 		target.sampler.add(&request.owner, offset, uint64(request.getFrameSize()))
 		offset += uint64(request.getFrameSize())
+		target.heldBytes.Add(int64(request.getFrameSize()))
 		if !request.completeRequest(segment, target, nil) {
-			target.release()
+			target.releaseFrame(request.getFrameSize())
 		}
 	}
 	if l.profile.class == rpc.ClassBulk {

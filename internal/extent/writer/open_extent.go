@@ -50,6 +50,9 @@ type openExtent struct {
 	// references counts the frames that are not released, plus one until the extent is retired.
 	references atomic.Int64
 	released   chan struct{}
+	// heldBytes is the size of those frames. length and firstAppendAt are immutable once isRetired is set.
+	heldBytes atomic.Int64
+	isRetired atomic.Bool
 }
 
 func newOpenExtent(writer *Writer, row *extent.Row, zones [2]string) *openExtent {
@@ -96,8 +99,14 @@ func (e *openExtent) release() {
 	}
 }
 
+func (e *openExtent) releaseFrame(size int) {
+	e.heldBytes.Add(-int64(size))
+	e.release()
+}
+
 // retire ends the appends, and closes the extent in the background. It does not block.
 func (e *openExtent) retire() {
+	e.isRetired.Store(true)
 	e.release()
 	e.writer.finishers.Go(func() {
 		defer e.writer.allocator.forget(extent.ID(e.row.Id))

@@ -43,6 +43,15 @@ func (r *appendRequest) completeRequest(segment *extent.Segment, target *openExt
 // abandon gives up on the request, and reports whether it had no result yet.
 func (r *appendRequest) abandon() bool { return r.completeRequest(nil, nil, context.Canceled) }
 
+func (r *appendRequest) isDurable() bool {
+	select {
+	case <-r.done:
+		return r.err == nil
+	default:
+		return false
+	}
+}
+
 func (r *appendRequest) wait(ctx context.Context) error {
 	select {
 	case <-r.done:

@@ -42,9 +42,11 @@ func (w *Writer) WriteObserved(ctx context.Context, owner extent.Owner, size int
 	close(u.observed)
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
 	defer u.cancel(nil)
+	stopRelocation := u.startRelocation()
 	if err := u.readBody(body); err != nil {
 		u.cancel(err)
 	}
+	stopRelocation()
 	u.flush()
 	u.segments.Wait()
 	written, err := collect(u.ctx, u.requests)

@@ -72,6 +72,9 @@ type Writer struct {
 	smallQueue, bulkQueue, backgroundQueue *appendQueue
 	smallBudget, bulkBudget, slowBudget    *semaphore.Weighted
 
+	// relocationSlot admits one call of relocateRequests.
+	relocationSlot *semaphore.Weighted
+
 	// rotationCount is the number of calls of RotateExtents.
 	rotationCount atomic.Uint64
 	// lastBulkAppend is when a batch of large bodies last became durable.
@@ -101,6 +104,7 @@ func New(config Config) *Writer {
 		smallBudget:     semaphore.NewWeighted(smallBudgetBytes),
 		slowBudget:      semaphore.NewWeighted(slowBudgetBytes),
 		bulkBudget:      semaphore.NewWeighted(bulkBudgetBytes),
+		relocationSlot:  semaphore.NewWeighted(1),
 		metrics: writerMetrics{
 			batches:                extent.NewCounter(config.Registerer, "written_batches", "Appends that four disks acknowledged."),
 			frames:                 extent.NewCounter(config.Registerer, "written_frames", "Frames in those appends."),
@@ -151,16 +155,21 @@ func (w *Writer) GetLastBulkAppendTime() time.Time {
 // Written is a durable byte sequence (I9) that no record references yet.
 type Written struct {
 	Segments []*extent.Segment
-	extents  []*openExtent
+	frames   []heldFrame
+}
+
+type heldFrame struct {
+	extent *openExtent
+	size   int
 }
 
 // Release must be called when the commit has ended, in any way. Until then the extents stay open,
 // which keeps compaction away from them. Further calls do nothing.
 func (w *Written) Release() {
-	for _, target := range w.extents {
-		target.release()
+	for _, frame := range w.frames {
+		frame.extent.releaseFrame(frame.size)
 	}
-	w.extents = nil
+	w.frames = nil
 }
 
 // collect waits for requests. After an error it releases what they wrote.
@@ -176,7 +185,7 @@ func collect(ctx context.Context, requests []*appendRequest) (*Written, error) {
 			continue
 		}
 		written.Segments = append(written.Segments, request.segment)
-		written.extents = append(written.extents, request.extent)
+		written.frames = append(written.frames, heldFrame{request.extent, request.getFrameSize()})
 	}
 	if firstError != nil {
 		written.Release()

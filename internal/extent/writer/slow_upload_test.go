@@ -1,0 +1,120 @@
+package writer_test
+
+import (
+	"errors"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/extent/writer"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// pausedUpload is a write whose body arrives only through sendBlock.
+type pausedUpload struct {
+	object    *extenttest.Object
+	body      *io.PipeWriter
+	sentBytes int
+	result    chan error
+}
+
+func startPausedUpload(t *testing.T, gateway *extenttest.Node, blockCount int) *pausedUpload {
+	reader, body := io.Pipe()
+	u := &pausedUpload{object: extenttest.NewObject(blockCount * extent.BlockSize), body: body, result: make(chan error, 1)}
+	t.Cleanup(func() { _ = body.Close() })
+	go func() {
+		written, err := gateway.Writer.Write(t.Context(), u.object.Owner, -1, reader)
+		if err == nil {
+			u.object.Segments = written.Segments
+			written.Release()
+		}
+		u.result <- err
+	}()
+	return u
+}
+
+func (u *pausedUpload) sendBlock(t *testing.T) {
+	_, err := u.body.Write(u.object.Data[u.sentBytes:][:extent.BlockSize])
+	require.NoError(t, err)
+	u.sentBytes += extent.BlockSize
+	time.Sleep(2 * time.Second)
+}
+
+func (u *pausedUpload) finishUpload(t *testing.T, gateway *extenttest.Node) {
+	require.NoError(t, u.body.Close())
+	require.NoError(t, <-u.result)
+	gateway.RequireReadable(u.object)
+}
+
+func countOpenBytes(cluster *extenttest.Cluster) (byteCount int) {
+	for _, row := range cluster.Table.ListRows() {
+		if row.State == extent.State_STATE_OPEN {
+			byteCount += len(cluster.ReadReplica(row.Disks[0], extent.ID(row.Id)))
+		}
+	}
+	return byteCount
+}
+
+func TestSlowUploadDoesNotKeepOtherWritesInOpenExtents(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		const blockCount = 20
+		gateway.StartWriter(writer.Config{})
+		upload := startPausedUpload(t, gateway, blockCount)
+		for range blockCount {
+			upload.sendBlock(t)
+			gateway.Write(2 << 20)
+		}
+		cluster.WaitUntil(35*time.Second, func() bool { return countOpenBytes(cluster) < 2*upload.sentBytes })
+		upload.finishUpload(t, gateway)
+		for _, segment := range upload.object.Segments {
+			require.Less(t, len(cluster.ReadReplica(segment.Disks[0], extent.ID(segment.ExtentId))), 10*upload.sentBytes)
+		}
+		cluster.WaitUntil(35*time.Second, func() bool { return countOpenBytes(cluster) == 0 })
+	})
+}
+
+func TestSlowUploadReleasesItsEpochWithinAnHour(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		gateway.StartWriter(writer.Config{})
+		upload := startPausedUpload(t, gateway, 1)
+		upload.sendBlock(t)
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Epoch = 9 })
+		time.Sleep(30 * time.Minute)
+		require.EqualValues(t, 1, gateway.Writer.OldestEpoch(), "an extent that the upload fills alone is not copied early")
+		time.Sleep(30 * time.Minute)
+		require.EqualValues(t, 9, gateway.Writer.OldestEpoch())
+		upload.finishUpload(t, gateway)
+	})
+}
+
+func TestSlowUploadSurvivesAnInterruptedRelocation(t *testing.T) {
+	for _, bodyError := range []error{nil, errors.New("connection reset")} {
+		extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+			gateway.StartWriter(writer.Config{})
+			upload := startPausedUpload(t, gateway, 1)
+			upload.sendBlock(t)
+			for range 4 {
+				gateway.Write(1 << 20)
+			}
+			time.Sleep(time.Second)
+			for id := range topology.DiskID(18) {
+				cluster.GetDisk(id + 1).SetDelay(2 * time.Second)
+			}
+			time.Sleep(33 * time.Second)
+			if bodyError == nil {
+				upload.finishUpload(t, gateway)
+			} else {
+				require.NoError(t, upload.body.CloseWithError(bodyError))
+				require.ErrorIs(t, <-upload.result, bodyError)
+			}
+			for id := range topology.DiskID(18) {
+				cluster.GetDisk(id + 1).ClearFaults()
+			}
+			cluster.WaitUntil(time.Minute, func() bool { return countOpenBytes(cluster) == 0 })
+		})
+	}
+}

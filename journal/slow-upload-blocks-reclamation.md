@@ -1,0 +1,21 @@
+# One slow upload kept other clients' dead bytes on disk for as long as it lasted
+
+**Found by** an independent stress tester (a model).
+
+**Symptom.** A PUT at 64 KiB/s that had sent 10 MiB kept 1,458 MiB of another client's deleted objects on disk.
+
+**Cause.** A slow body gets a frame into nearly every extent of its gateway's lanes. Each frame keeps its extent open until the commit, and compaction
+skips open extents. They also kept their epochs active, which stops the fence watermark.
+
+**Fix.** An upload that is older than 30 s copies its frames out of the retired extents in which uncommitted frames are a small share, and
+then releases them (`writer/upload_relocation.go`). The share starts at 10% and reaches 100% within an hour, which bounds the delay of the watermark too.
+The old frame is released only after its copy is durable, and a failed copy changes nothing.
+
+**Rejected.** A lane for slow bodies would leave the extents of an upload's first 30 s open, and the slowest client would retain the bytes of all other slow ones.
+A share of 40% from the start would copy much of an ordinary long upload just before its commit, and leave that as garbage below compaction's threshold.
+
+**Limit.** Slow uploads can retain up to ten times their own bytes at first, and at most 2.5 times in extents that are older than 18 minutes.
+
+**Cost.** One timer for each streamed write. A slow upload's bytes are written again once or a few times, and then about hourly.
+
+**Tests.** `TestSlowUploadDoesNotKeepOtherWritesInOpenExtents`, `TestSlowUploadReleasesItsEpochWithinAnHour`, `TestSlowUploadSurvivesAnInterruptedRelocation`.

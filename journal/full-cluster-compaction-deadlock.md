@@ -13,14 +13,18 @@ the reserve go fewest live bytes first, and one that cannot finish does not star
 
 Admission alone did not pass the script: one new extent exhausted two of the three disks in each of two zones, which left no placement.
 So on disks with less than twice their reserve free, compaction's extents close at an eighth of the reserve (128 MiB from 50 GiB on).
+Its batches are at most 1/32 of the reserve, because one that a disk refuses still takes space on the other three.
+
+The two leaders of the extent table still competed for the reserve. They now send every evacuation that exceeds their share to one node, which
+runs them in turn (`EvacuateRequest.is_exclusive`; an older node ignores it).
 
 **Rejected.** One evacuation at a time while any disk is full would limit a large cluster with one full disk to one extent in 11 s.
 Committing the frames of a failed batch would keep reserve that their extent's reclamation now returns.
 
-**Limit.** Leaders do not coordinate, and the map's free space can be 30 s old. If the reserves hold only about one extent's live bytes,
-as on disks of a few GB, concurrent evacuations can still exhaust them. Compaction then resumes when an extent is wholly dead or a disk is added.
+**Limit.** Live bytes are an estimate, and the map's free space can be 30 s old. If the reserves hold only about one extent's live bytes,
+as on disks of a few GB, an evacuation can still exhaust them before it ends. Compaction then resumes when an extent is wholly dead or a disk is added.
 
-**Cost.** A nearly full cluster compacts more slowly, and its pass can take 60 s longer for every 256 extents that need the reserve.
+**Cost.** A nearly full cluster compacts more slowly (one extent in about 12 s, of those that exceed a share), and its pass can take 60 s longer for every 256 extents that need the reserve.
 
 **Tests.** `TestFullClusterReclaimsEveryExtentWithinItsReserve` and `TestEvacuationThatCannotFinishDoesNotStart`, which also fail with the store's check alone, and
-`TestEvacuationSpreadsOverTheReserves`.
+`TestEvacuationSpreadsOverTheReserves`, `TestLeadersUseTheReservesInTurn`.

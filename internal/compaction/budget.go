@@ -2,6 +2,8 @@ package compaction
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +23,8 @@ type candidate struct {
 	shard     topology.ShardID
 	row       *extent.Row
 	liveBytes int64
+	// isExclusive means that liveBytes exceed the leader's share of the space.
+	isExclusive bool
 }
 
 // getCapacity returns how many bytes the disks can take by the map, if each keeps getReserve(its size) free.
@@ -54,17 +58,18 @@ func (s *Service) fitsShare(next candidate, capacity int64) bool {
 }
 
 // startDeferred starts the candidates that need the disks' reserves, fewest live bytes first. It leaves to the next pass
-// those that do not fit within deferralIntervals. One evacuation alone may exceed the node's share.
+// those that do not fit within deferralIntervals. One that exceeds the node's share is exclusive.
 func (s *Service) startDeferred(candidates []candidate) error {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	for deadline := time.Now().Add(deferralIntervals * s.config.Interval); len(candidates) > 0 && time.Now().Before(deadline); {
 		next, capacity, isIdle := candidates[0], s.getCapacity(disk.GetJournalReserve), s.admittedBytes.Load() == 0
 		// Nothing but an evacuation shows how much of a sealed extent is dead.
 		mayFinish := next.liveBytes <= capacity || next.row.State == extent.State_STATE_SEALED
-		switch {
+		switch fitsShare := s.fitsShare(next, capacity); {
 		case isIdle && !mayFinish:
 			candidates = candidates[1:]
-		case isIdle || s.fitsShare(next, capacity):
+		case isIdle || fitsShare:
+			next.isExclusive = !fitsShare
 			if err := s.startReclamation(next); err != nil {
 				return err
 			}
@@ -74,4 +79,29 @@ func (s *Service) startDeferred(candidates []candidate) error {
 		}
 	}
 	return nil
+}
+
+// findExclusiveWorker returns the address to which all leaders send their exclusive evacuations.
+func (s *Service) findExclusiveWorker() string {
+	for _, node := range s.config.View.Snapshot().Nodes {
+		if slices.ContainsFunc(node.Disks, func(entry *topology.Disk) bool { return s.extents.IsReachable(entry.Id) }) {
+			return node.Address
+		}
+	}
+	return s.config.Transport.Address()
+}
+
+// runExclusive starts evacuate when the space that the previous call used should be free again: after the leader
+// has deleted its extent, or after the partial copies of a call that lacked space have been reclaimed.
+func (s *Service) runExclusive(ctx context.Context, evacuate func() error) error {
+	if err := s.exclusiveSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	err := evacuate()
+	delay := s.config.Interval + 2*s.config.Interval/pinPollsPerInterval
+	if errors.Is(err, extent.ErrClusterFull) {
+		delay = deferralIntervals * s.config.Interval
+	}
+	time.AfterFunc(delay, func() { s.exclusiveSlot.Release(1) })
+	return err
 }

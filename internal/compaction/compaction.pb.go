@@ -24,8 +24,10 @@ const (
 
 // EvacuateRequest succeeds once no record references the extent and none can come to.
 type EvacuateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Row           *extent.Row            `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   *extent.Row            `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	// The copies may need all of the disks' reserves, so the worker runs one such request at a time.
+	IsExclusive   bool `protobuf:"varint,2,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,13 +69,21 @@ func (x *EvacuateRequest) GetRow() *extent.Row {
 	return nil
 }
 
+func (x *EvacuateRequest) GetIsExclusive() bool {
+	if x != nil {
+		return x.IsExclusive
+	}
+	return false
+}
+
 var File_internal_compaction_compaction_proto protoreflect.FileDescriptor
 
 const file_internal_compaction_compaction_proto_rawDesc = "" +
 	"\n" +
-	"$internal/compaction/compaction.proto\x12\x0ftyto.compaction\x1a\x1cinternal/extent/extent.proto\"5\n" +
+	"$internal/compaction/compaction.proto\x12\x0ftyto.compaction\x1a\x1cinternal/extent/extent.proto\"X\n" +
 	"\x0fEvacuateRequest\x12\"\n" +
-	"\x03row\x18\x01 \x01(\v2\x10.tyto.extent.RowR\x03rowB0Z.github.com/tyto-store/tyto/internal/compactionb\x06proto3"
+	"\x03row\x18\x01 \x01(\v2\x10.tyto.extent.RowR\x03row\x12!\n" +
+	"\fis_exclusive\x18\x02 \x01(\bR\visExclusiveB0Z.github.com/tyto-store/tyto/internal/compactionb\x06proto3"
 
 var (
 	file_internal_compaction_compaction_proto_rawDescOnce sync.Once

@@ -111,12 +111,12 @@ func TestExtentDeletedDuringItsEvacuationIsNoFailure(t *testing.T) {
 		f.waitUntilReclaimed(extent.ID(row.Id))
 		f.stopCompaction()
 		services := f.newServices()
-		require.NoError(t, services[0].reclaimExtent(row, func() {}))
+		require.NoError(t, services[0].reclaimExtent(candidate{row: row}, func() {}))
 		f.requireContent()
 
 		// Without the row, nothing tells a deleted extent from a damaged one.
 		f.extents.Table.IsUnavailable.Store(true)
-		err := services[0].reclaimExtent(row, func() {})
+		err := services[0].reclaimExtent(candidate{row: row}, func() {})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotContains(t, err.Error(), extent.ErrCorrupt.Error())
 	})
@@ -130,7 +130,7 @@ func TestLostReplicasOfAnExistingExtentAreAFailure(t *testing.T) {
 			f.extents.TruncateReplica(disk, id, 0)
 		}
 		reclaimer := f.newServices()[0]
-		require.ErrorContains(t, reclaimer.reclaimExtent(row, func() {}), "no verified copy")
+		require.ErrorContains(t, reclaimer.reclaimExtent(candidate{row: row}, func() {}), "no verified copy")
 		require.True(t, f.hasRow(id))
 
 		// The same scan proves nothing once the replicas have moved.
@@ -138,7 +138,7 @@ func TestLostReplicasOfAnExistingExtentAreAFailure(t *testing.T) {
 			moved.Disks = []topology.DiskID{0}
 			return moved, nil
 		}))
-		require.ErrorIs(t, reclaimer.reclaimExtent(row, func() {}), errRowChanged)
+		require.ErrorIs(t, reclaimer.reclaimExtent(candidate{row: row}, func() {}), errRowChanged)
 	})
 }
 

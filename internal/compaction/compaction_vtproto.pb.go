@@ -25,6 +25,7 @@ func (m *EvacuateRequest) CloneVT() *EvacuateRequest {
 		return (*EvacuateRequest)(nil)
 	}
 	r := new(EvacuateRequest)
+	r.IsExclusive = m.IsExclusive
 	if rhs := m.Row; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *extent.Row }); ok {
 			r.Row = vtpb.CloneVT()
@@ -54,6 +55,9 @@ func (this *EvacuateRequest) EqualVT(that *EvacuateRequest) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Row, that.Row) {
+		return false
+	}
+	if this.IsExclusive != that.IsExclusive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -96,6 +100,16 @@ func (m *EvacuateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsExclusive {
+		i--
+		if m.IsExclusive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Row != nil {
 		if vtmsg, ok := interface{}(m.Row).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -136,6 +150,9 @@ func (m *EvacuateRequest) SizeVT() (n int) {
 			l = proto.Size(m.Row)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsExclusive {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -214,6 +231,26 @@ func (m *EvacuateRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExclusive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExclusive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -309,6 +346,26 @@ func (m *EvacuateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExclusive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExclusive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,16 +22,23 @@ func (s *Service) serveEvacuate(ctx context.Context, _ rpc.Peer, request *Evacua
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
+	if request.IsExclusive {
+		return &rpc.Empty{}, s.runExclusive(ctx, func() error { return s.runEvacuation(ctx, request.Row) })
+	}
+	return &rpc.Empty{}, s.runEvacuation(ctx, request.Row)
+}
+
+func (s *Service) runEvacuation(ctx context.Context, row *extent.Row) error {
 	if err := s.workerSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
+		return err
 	}
 	defer s.workerSlots.Release(1)
 	// A sealed extent is evacuated without an estimate of its garbage, and usually during a repair.
-	if request.Row.GetState() == extent.State_STATE_CLOSED {
+	if row.GetState() == extent.State_STATE_CLOSED {
 		s.config.Throttle.BeginReclamation()
 		defer s.config.Throttle.EndReclamation()
 	}
-	return &rpc.Empty{}, s.evacuateExtent(ctx, request.Row)
+	return s.evacuateExtent(ctx, row)
 }
 
 // evacuateExtent returns nil once no record references the extent and none can come to.

@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,7 +61,14 @@ func (f *fixture) publishSpace() {
 	})
 }
 
-// The reserves of all disks take the live bytes of two extents, and not of three.
+func (f *fixture) waitUntilAllReclaimed(ids []extent.ID) {
+	f.extents.WaitUntil(2*time.Minute, func() bool {
+		f.publishSpace()
+		return !slices.ContainsFunc(ids, func(id extent.ID) bool { return f.countReplicas(id) > 0 })
+	})
+}
+
+// The reserves do not take the live bytes of two extents at once.
 func TestFullClusterReclaimsEveryExtentWithinItsReserve(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		var ids []extent.ID
@@ -69,15 +77,7 @@ func TestFullClusterReclaimsEveryExtentWithinItsReserve(t *testing.T) {
 		}
 		f.fillDisks()
 		f.startCompaction()
-		f.extents.WaitUntil(2*time.Minute, func() bool {
-			time.Sleep(testInterval)
-			f.publishSpace()
-			replicaCount := 0
-			for _, id := range ids {
-				replicaCount += f.countReplicas(id)
-			}
-			return replicaCount == 0
-		})
+		f.waitUntilAllReclaimed(ids)
 		f.requireContent()
 	})
 }
@@ -112,6 +112,27 @@ func TestEvacuationSpreadsOverTheReserves(t *testing.T) {
 		f.fillDisks()
 		f.startCompaction()
 		f.waitUntilReclaimed(id)
+		f.requireContent()
+	})
+}
+
+// The reserves do not take the live bytes of all four extents at once.
+func TestLeadersUseTheReservesInTurn(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const liveCount = 9
+		var ids []extent.ID
+		for index := range 4 {
+			ids = append(ids, f.writeExtent(fmt.Sprint(index, "/"), 24, liveCount))
+		}
+		f.fillDisks()
+		leaders := f.newServices()[:len(ids)]
+		for index, leader := range leaders {
+			leader.workers.Go(func() { leader.repeat(testInterval/pinPollsPerInterval, func() { leader.pins.pollNodes(leader.ctx) }) })
+			defer leader.workers.Wait()
+			defer leader.cancel()
+			require.NoError(t, leader.startDeferred([]candidate{{row: f.extents.GetRow(ids[index]), liveBytes: liveCount * testObjectSize}}))
+		}
+		f.waitUntilAllReclaimed(ids)
 		f.requireContent()
 	})
 }

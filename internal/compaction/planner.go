@@ -88,7 +88,7 @@ func (s *Service) startReclamation(next candidate) error {
 	s.workers.Go(func() {
 		defer s.reclaiming.Delete(row.Id)
 		defer releaseBytes()
-		if err := s.reclaimExtent(row, func() {
+		if err := s.reclaimExtent(next, func() {
 			s.requestSlots.Release(1)
 			time.AfterFunc(spaceReportIntervals*s.config.Interval, releaseBytes) // A pin can delay the deletion without bound.
 		}); err != nil && !errors.Is(err, errPinWaitCancelled) {
@@ -167,8 +167,9 @@ func (s *Service) estimateDeadShare(row *extent.Row) (float64, error) {
 }
 
 // reclaimExtent calls onEvacuationEnd once, when the worker has succeeded or failed.
-func (s *Service) reclaimExtent(row *extent.Row, onEvacuationEnd func()) error {
-	err := s.requestEvacuation(row)
+func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
+	row := next.row
+	err := s.requestEvacuation(row, next.isExclusive)
 	onEvacuationEnd()
 	if err != nil {
 		return s.checkFailedEvacuation(row, err)
@@ -203,18 +204,20 @@ func (s *Service) checkFailedEvacuation(evacuated *extent.Row, cause error) erro
 }
 
 // requestEvacuation prefers a node with a replica, which then reads the extent without the network.
-func (s *Service) requestEvacuation(row *extent.Row) error {
+func (s *Service) requestEvacuation(row *extent.Row, isExclusive bool) error {
 	if row.ReferenceEnd != nil && *row.ReferenceEnd == 0 {
 		return nil // A reference scan has fenced every shard and found nothing to move (I12).
 	}
 	address := s.config.Transport.Address()
-	if disks := s.listIntactDisks(row); len(disks) > 0 {
+	if isExclusive {
+		address = s.findExclusiveWorker()
+	} else if disks := s.listIntactDisks(row); len(disks) > 0 {
 		_, node := s.config.View.Snapshot().FindDisk(disks[rand.IntN(len(disks))])
 		address = node.GetAddress()
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, evacuationTimeout)
 	defer cancel()
-	if _, err := evacuateMethod.Call(ctx, s.config.Transport, address, &EvacuateRequest{Row: row}); err != nil {
+	if _, err := evacuateMethod.Call(ctx, s.config.Transport, address, &EvacuateRequest{Row: row, IsExclusive: isExclusive}); err != nil {
 		return fmt.Errorf("evacuation on %s: %w", address, err)
 	}
 	return nil

@@ -99,6 +99,8 @@ type Service struct {
 	estimateLimiter *rate.Limiter
 	// requestSlots bounds the evacuations that this node requests, and workerSlots those that it runs.
 	requestSlots, workerSlots *semaphore.Weighted
+	// exclusiveSlot admits one call of runExclusive.
+	exclusiveSlot *semaphore.Weighted
 	// reclaiming maps the ID of each extent that a goroutine of this node is reclaiming to the ID of its row's shard.
 	reclaiming sync.Map
 	// admittedBytes is the sum of their live bytes, as far as the map's free space may not reflect the copies.
@@ -129,6 +131,7 @@ func NewService(config Config) *Service {
 		estimateLimiter: rate.NewLimiter(maxEstimatesPerSecond, maxEstimatesPerSecond),
 		requestSlots:    semaphore.NewWeighted(maxRequestedEvacuations),
 		workerSlots:     semaphore.NewWeighted(maxRunningEvacuations),
+		exclusiveSlot:   semaphore.NewWeighted(1),
 		fenceSlot:       semaphore.NewWeighted(1),
 		metrics: metrics{
 			estimates:      newCounter("estimates", "Garbage estimates from the sample of an extent."),

@@ -31,7 +31,7 @@ func TestI14WriterWithAStoppedClockCannotCommitIntoADeletedStandby(t *testing.T)
 				}
 				results := make(chan error)
 				for _, id := range sealed {
-					go func() { results <- reclaimer.reclaimExtent(f.extents.GetRow(id), func() {}) }()
+					go func() { results <- reclaimer.reclaimExtent(candidate{row: f.extents.GetRow(id)}, func() {}) }()
 				}
 				for range sealed {
 					require.NoError(t, <-results)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/health"
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -55,8 +54,6 @@ const (
 	// maxAttempts bounds the extents that one batch is sent to.
 	maxAttempts   = 12
 	retryInterval = 10 * time.Millisecond
-	// extentsPerReserve bounds the size of compaction's extents on full and nearly full disks.
-	extentsPerReserve = 8
 
 	timeoutPenalty = 5 * time.Second
 	lagPenalty     = 20 * time.Second
@@ -137,7 +134,7 @@ func (l *lane) retireExtent() {
 }
 
 func (l *lane) sendBatch() {
-	l.requests = l.queue.take(l.requests[:0], l.profile.maxBatchBytes)
+	l.requests = l.queue.take(l.requests[:0], l.getMaxBatchBytes())
 	if len(l.requests) == 0 {
 		return
 	}
@@ -274,17 +271,6 @@ func (l *lane) chooseExtent(pending []*attempt) (*openExtent, error) {
 		excluded = append(excluded, attempt.getMissingDisks()...)
 	}
 	return l.writer.allocator.exchange(current, excluded, l.isBackground())
-}
-
-// hasUsedReserveShare spreads compaction over the disks that are full or nearly so.
-// Two exhausted disks of three would leave their zone without a placement.
-func (l *lane) hasUsedReserveShare() bool {
-	snapshot := l.writer.config.View.Snapshot()
-	return slices.ContainsFunc(l.extent.row.WriteDisks, func(id topology.DiskID) bool {
-		entry, _ := snapshot.FindDisk(id)
-		reserve := disk.GetReserve(entry.GetTotalBytes())
-		return reserve > 0 && entry.AvailableBytes < 2*reserve && l.extent.length >= reserve/extentsPerReserve
-	})
 }
 
 func (l *lane) startAttempt(target *openExtent) *attempt {

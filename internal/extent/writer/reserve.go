@@ -1,0 +1,49 @@
+package writer
+
+import (
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// These bound the sizes of compaction's extents and batches while it needs the reserve of a disk.
+const (
+	extentsPerReserve = 8
+	batchesPerReserve = 32
+)
+
+// getNeededReserve returns the reserve of a disk that is full or nearly so, and otherwise 0. entry may be nil.
+func getNeededReserve(entry *topology.Disk) uint64 {
+	reserve := disk.GetReserve(entry.GetTotalBytes())
+	if entry.GetAvailableBytes() >= 2*reserve || entry.GetState() == topology.DiskState_DISK_STATE_FAILED {
+		return 0
+	}
+	return reserve
+}
+
+// hasUsedReserveShare spreads compaction over the disks. Two exhausted disks of three would leave their zone without a placement.
+func (l *lane) hasUsedReserveShare() bool {
+	snapshot := l.writer.config.View.Snapshot()
+	return slices.ContainsFunc(l.extent.row.WriteDisks, func(id topology.DiskID) bool {
+		entry, _ := snapshot.FindDisk(id)
+		reserve := getNeededReserve(entry)
+		return reserve > 0 && l.extent.length >= reserve/extentsPerReserve
+	})
+}
+
+// getMaxBatchBytes bounds the reserve that is wasted on the other disks when one refuses a batch.
+func (l *lane) getMaxBatchBytes() int {
+	maxBytes := l.profile.maxBatchBytes
+	if !l.isBackground() {
+		return maxBytes
+	}
+	for _, node := range l.writer.config.View.Snapshot().Nodes {
+		for _, entry := range node.Disks {
+			if reserve := getNeededReserve(entry); reserve > 0 {
+				maxBytes = min(maxBytes, int(reserve/batchesPerReserve))
+			}
+		}
+	}
+	return maxBytes
+}

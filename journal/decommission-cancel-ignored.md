@@ -12,3 +12,6 @@ drain a new node that has taken the name. A status check in the client was rejec
 **Cost.** None. The ID is a query parameter, which `b42705b` ignores, so its nodes and commands keep the old behaviour.
 
 **Test.** `TestCancelEndsARunningDecommission`.
+
+**Regression.** This change overwrote the refusal to remove [a node with the only copy](decommission-drops-last-copy.md), so the command waited for good instead. No test
+covered the command. A second tester (a model) found it; `TestDecommissionRefusesADownNodeWithTheOnlyCopy` now does.

@@ -79,6 +79,11 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	}
 	summary, err := getSummary(request.Context(), s.Backend, reports)
 	progress = DrainProgress{NodeID: id, Voters: control.CountVoters(reports.Map, id), Extents: summary.GetDrainingReplicaCounts()[id]}
+	if count := summary.GetDrainingLastCopyCounts()[id]; count > 0 {
+		return progress, &control.RefusalError{Reason: fmt.Sprintf(
+			"node %s is down or has a failed disk, and may have the only copy of objects in %d extents: "+
+				"bring it back with its disks, or delete the objects that cannot be read, and repeat the command", node.Name, count)}
+	}
 	if isCurrent := err == nil && summary.MapVersion >= reports.Map.Version; !isCurrent || progress.Voters > 0 || progress.Extents > 0 {
 		return progress, nil
 	}

@@ -28,10 +28,12 @@ coherence _version STEADY WITHOUT_I8_GAP_CHECK
 coherence _version STEADY WITHOUT_I8_OVERTAKE_CHECK
 coherence _version STEADY WITHOUT_I8_UNIQUE_SESSION
 recovery -
-recovery is_holder_up WITHOUT_I3_RESTORED_REPORTS
-recovery is_holder_up WITHOUT_I3_ABSENCE_TIMEOUT
-recovery is_holder_up WITHOUT_I3_RELAY
-recovery is_holder_up WITHOUT_I3_VOTE_FLOOR
+recovery last WITHOUT_I3_ONE_SILENT_VOTER
+recovery last WITHOUT_I3_RESTORED_REPORTS
+recovery last WITHOUT_I3_VOTE_FLOOR
+recovery - OUTWAIT_ZONE
+recovery is_holder_up OUTWAIT_ZONE WITHOUT_I3_ABSENCE_TIMEOUT
+recovery is_holder_up OUTWAIT_ZONE WITHOUT_I3_RELAY
 recovery can_elect WITHOUT_I3_EXPIRY
 boot_ids -
 boot_ids bound WITHOUT_I3_BOOT_VECTOR

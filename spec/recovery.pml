@@ -47,6 +47,19 @@ hidden byte is_holder_up, can_elect, can_progress;
 #define MAY_TIME_OUT (!is_b_starting)
 #endif
 
+/* OUTWAIT_ZONE selects the rule of protocol version 2, which keeps a write only while one of its holders is up. */
+#if defined(OUTWAIT_ZONE) || defined(WITHOUT_I3_ONE_SILENT_VOTER)
+#define MAX_SILENT_VOTERS 3
+#else
+#define MAX_SILENT_VOTERS 1
+#endif
+
+#ifdef OUTWAIT_ZONE
+#define MAY_LOSE_WRITE (!is_holder_up)
+#else
+#define MAY_LOSE_WRITE false
+#endif
+
 #ifdef WITHOUT_I3_EXPIRY
 #define MAY_USE_SIGHTINGS(v) (vote_floor[v] == RECOVERING)
 #else
@@ -73,11 +86,11 @@ inline compute_floor(v) {
 	}
 	bound = (eligible_counts[OLD] < MAJORITY) + (eligible_counts[OLD] + eligible_counts[WRITE] < MAJORITY) +
 		(eligible_counts[OLD] + eligible_counts[WRITE] + eligible_counts[SUFFIX] < MAJORITY);
-	bound = (answer_count >= MAJORITY && MAY_TIME_OUT && MAY_USE_SIGHTINGS(v) && highest < bound -> highest : bound)
+	bound = (answer_count >= VOTER_COUNT - 1 - MAX_SILENT_VOTERS && MAY_TIME_OUT && MAY_USE_SIGHTINGS(v) && highest < bound -> highest : bound)
 }
 
 inline check_elections() {
-	is_holder_up = false; can_elect = false; can_progress = is_b_starting || is_partitioned;
+	is_holder_up = false; can_elect = false; can_progress = is_b_starting || is_partitioned || down_in_b + down_in_c > MAX_SILENT_VOTERS;
 	for (voter : 0 .. VOTER_COUNT - 1) {
 		is_holder_up = is_holder_up || last[voter] >= WRITE && !IS_DOWN(voter)
 	}
@@ -89,11 +102,11 @@ inline check_elections() {
 		if
 		:: supporter_count >= MAJORITY && MEETS_FLOOR(voter, voter) ->
 			can_elect = true;
-			assert(last[voter] >= WRITE || !is_holder_up)
+			assert(last[voter] >= WRITE || MAY_LOSE_WRITE)
 		:: else
 		fi
 	}
-	/* Six connected voters are never left without a possible leader. */
+	/* Connected voters that may outwait the others are never left without a possible leader. */
 	for (voter : 0 .. VOTER_COUNT - 1) {
 		if
 		:: !can_elect && !can_progress -> compute_floor(voter); can_progress = bound < vote_floor[voter]

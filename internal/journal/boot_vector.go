@@ -24,6 +24,8 @@ type bootVector struct {
 	// first guess: a replica that learns of a higher one raises its own and polls again. An intact replica has
 	// lost nothing, so it keeps the boot IDs of its marker.
 	own uint64
+	// isUnannounced is true from a raise of own after the recovery until a majority has answered a poll with it.
+	isUnannounced bool
 	// others has the highest known boot ID of each other store. It is replaced, never modified.
 	others map[topology.StoreID]uint64
 	digest uint64
@@ -81,9 +83,17 @@ func (g *group) mergeBootIDs(from topology.StoreID, message *Message) {
 			g.discardMarker()
 		}
 		if g.recovery.isComplete {
+			g.boots.isUnannounced = !failpoint.IsEnabled("use-unannounced-boot-id")
 			g.sendPolls()
 		}
 	}
+}
+
+// checkBootAnnouncement lets the replica vote and acknowledge again once its next boot is sure to learn of own.
+func (g *group) checkBootAnnouncement() {
+	g.boots.isUnannounced = g.boots.isUnannounced && !g.getNewestState().hasMajority(func(voter topology.StoreID) bool {
+		return voter == g.store.ID() || g.recovery.evidence.answers[voter].hasReplica
+	})
 }
 
 func (g *group) recordBootID(store topology.StoreID, bootID uint64) {

@@ -74,3 +74,21 @@ func TestI3BootIDRisesAlthoughTheWallClockWentBack(t *testing.T) {
 		require.Greater(t, s.waitFor(0, isPoll).BootId, earlierBootID)
 	})
 }
+
+// Otherwise the next boot might not learn of the raised ID, and would not void this one's acknowledgments.
+func TestI3RaisedBootIDIsUsedOnlyOnceAMajorityKnowsIt(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		isAcknowledged := func() bool {
+			s.send(7, makeMessage(raftpb.MsgApp, &message{Term: 1, LogTerm: 1, Index: 1}))
+			return s.take(7, matchType(raftpb.MsgAppResp)) != nil
+		}
+		s.report(1, 1, 1, 1, 1, 1)
+		require.True(t, isAcknowledged())
+		poll := s.waitFor(0, isPoll)
+		s.send(6, &message{Kind: poll.Kind, BootIds: map[uint64]uint64{s.subject.StoreID: poll.BootId + 1}})
+		s.report(1, 1, 1, 1)
+		require.False(t, isAcknowledged())
+		s.report(1, 1, 1, 1, 1)
+		require.True(t, isAcknowledged())
+	})
+}

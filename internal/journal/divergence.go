@@ -30,6 +30,8 @@ type divergence struct {
 	since clock.Instant
 	// isLineageExcluded is true if the history of another shard has excluded the replica since it last had a leader.
 	isLineageExcluded bool
+	// absorber, if not nil, has absorbed the shard in a history that lacks this replica's entries.
+	absorber *topology.Shard
 	// isReported is true while the replica counts as diverged.
 	isReported bool
 }
@@ -130,7 +132,7 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 
 // isExcluded is true on the side of a divergence that has neither a leader nor a majority, or that a rebuild has left out.
 func (g *group) isExcluded() bool {
-	if g.divergence.isLineageExcluded {
+	if g.divergence.isLineageExcluded || g.divergence.absorber != nil {
 		return true
 	}
 	return len(g.divergence.peers) > 0 && g.leader == 0 && (g.store.now < g.supersededUntil ||
@@ -172,6 +174,9 @@ func (g *group) hasUnreplicatedTermGap() bool {
 func (g *group) tickDivergence() {
 	d := &g.divergence
 	d.isLineageExcluded = d.isLineageExcluded && g.leader == 0
+	if d.absorber != nil {
+		g.noteSuperseded(d.absorber)
+	}
 	if len(d.peers) > 0 && g.isCurrent() {
 		maps.DeleteFunc(d.peers, func(store topology.StoreID, _ bool) bool { return !g.state.isMember(store) })
 	} else if len(d.peers) > 0 && g.node != nil {

@@ -78,7 +78,7 @@ func (g *group) advanceElection() {
 		return
 	}
 	g.scheduleCampaign(g.getRetryDelay())
-	g.sendPolls() // The reports tell a replica that it was removed.
+	g.repeatPolls() // The reports tell a replica that it was removed.
 	_ = g.node.ForgetLeader()
 	// A replica with a stalled disk leaves the election to the others for as long as they may need.
 	isYielding := g.store.isDiskStalled && g.store.now.Sub(g.election.lastContact) < 2*g.getTiming().RecoveryWait

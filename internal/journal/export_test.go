@@ -45,3 +45,13 @@ func (s *Store) HasGroup(shard topology.ShardID) (isFound bool) {
 	s.update(func() { isFound = s.groups[shard] != nil })
 	return isFound
 }
+
+// InjectFatalDatabaseError reports a broken invariant of Pebble from a worker of the store.
+func (s *Store) InjectFatalDatabaseError() {
+	s.update(func() {
+		s.startWorker(func() error {
+			s.db.options.Logger.Fatalf("injected")
+			return nil
+		})
+	})
+}

@@ -60,7 +60,7 @@ type floorEvidence struct {
 	committed position
 	// hasSeenRollback is true once a voter has reported that its disk was rolled back.
 	hasSeenRollback bool
-	// quorumSince is when enough voters for an election began to answer without interruption. Silence
+	// quorumSince is when all voters but those that may be outwaited began to answer without interruption. Silence
 	// counts only from then, so that neither a pause nor a partition of this replica shortens the wait.
 	quorumSince clock.Instant
 	// lastOpening is when a store last answered that it is being opened, or 0.
@@ -97,7 +97,7 @@ func (e *floorEvidence) recordAnswer(query floorQuery, from topology.StoreID, an
 	isRecent := func(answer pollAnswer) bool {
 		return answer.hasReplica && query.now.Sub(answer.time) < query.timing.RecoveryWait
 	}
-	if _, hasQuorum := e.findQuorumPosition(query, isRecent); !hasQuorum {
+	if _, hasQuorum := e.findQuorumPosition(query, isRecent); !hasQuorum || !e.mayOutwaitSilentVoters(query) {
 		e.quorumSince = query.now
 	}
 	answer.time = query.now

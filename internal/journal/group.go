@@ -65,7 +65,7 @@ type group struct {
 	needsSnapshot bool
 	// A frozen shard offers itself to its neighbor no earlier than offerAfter.
 	offerAfter clock.Instant
-	// Until supersededUntil the replica is passive, because a rebuild has excluded it.
+	// Until supersededUntil the replica is passive, because a rebuild or a merge has excluded it.
 	supersededUntil clock.Instant
 
 	// The worker's tasks.
@@ -129,6 +129,7 @@ func (g *group) openNode() {
 
 // closeNode stops Raft and closes the replica's handle.
 func (g *group) closeNode() {
+	g.recordOwnedRange()
 	if g.leadership != nil {
 		g.announceResignation(0)
 		g.endLeadership()
@@ -253,6 +254,9 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 		g.election.lastHeard, g.recovery.lastSender = g.store.now, from
 	}
 	if !g.recovery.isComplete && !failpoint.IsEnabled("answer-during-recovery") {
+		return // I3
+	}
+	if g.boots.isUnannounced && (message.isRaft(raftpb.MsgApp) || message.isRaft(raftpb.MsgVote)) {
 		return // I3
 	}
 	if !g.acceptHistory(from, message) || !g.acceptBootIDs(from, message) {

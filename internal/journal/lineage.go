@@ -68,3 +68,14 @@ func (g *group) compareLineage(other *ShardState) bool {
 	}
 	return !g.state.excludesLineage(other)
 }
+
+// acceptMerge reports whether the replica may be deleted for merged, which has absorbed its shard. If the shard has
+// continued in a history that lost the merge, the replica stops serving, keeps its data and counts as diverged.
+func (g *group) acceptMerge(merged *ShardState) bool {
+	if g.state.IsFrozen || g.state.isTentative() || !merged.lacksTermGapOf(g.state) || failpoint.IsEnabled("delete-revived-shard") {
+		return true
+	}
+	g.divergence.absorber = merged.Shard
+	g.noteSuperseded(merged.Shard)
+	return false
+}

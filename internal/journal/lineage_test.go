@@ -154,3 +154,26 @@ func TestMergeInADivergedHistoryDeletesNoServingShard(t *testing.T) {
 		c.requireValue(2, "right", "version 3")
 	})
 }
+
+// The operator rebuilds shard 2 from voters that have lost its merge. Shard 1 recovers later, with the merge.
+func TestRebuiltShardIsKeptWhenItsLostMergeReturns(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.splitFirstShard("m", 2)
+		c.commitOnlyOnZoneB(func() {
+			require.NoError(t, c.getLeaderReplica(2).Merge(t.Context(), journal.MaxMergeBytes))
+			time.Sleep(time.Second)
+		})
+		c.isolate(c.listZoneNodes('b')...)
+		c.restartZones("ac")
+		c.requireNoLeader(2)
+		admin := c.Nodes[0]
+		lost := c.findLostShards(admin)
+		require.Len(t, lost, 2)
+		require.True(t, lost[1].MayLoseWrites)
+		require.NoError(t, lost[1].Rebuild(t.Context(), admin.Transport, admin.View))
+		c.put(2, "right", "version 2")
+		time.Sleep(time.Second)
+		c.requireKeptAndReported(c.listOthers(c.listZoneNodes('b')...)...)
+		require.True(t, c.FindLeader(2) == nil, "two shards serve the same keys")
+	})
+}

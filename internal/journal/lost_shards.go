@@ -176,7 +176,7 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 	}
 	isSurvivor := func(voter topology.StoreID) bool { return slices.Contains(shard.Survivors, voter) }
 	shard.AbsentVoters, shard.HasMajority = slices.DeleteFunc(state.listVoters(), isSurvivor), state.hasMajority(isSurvivor)
-	isProven := len(shard.AbsentVoters) == 0 || state.hasMajority(func(voter topology.StoreID) bool {
+	isRestored := state.hasMajority(func(voter topology.StoreID) bool {
 		return isSurvivor(voter) && (!slices.Contains(shard.UnrestoredSurvivors, voter) || failpoint.IsEnabled("rebuild-trusts-unrestored-survivors"))
 	})
 	shard.storesToFence = slices.Clone(shard.Survivors)
@@ -194,8 +194,8 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 	slices.Sort(shard.storesToFence)
 	shard.storesToFence = slices.Compact(shard.storesToFence)
 	shard.outdatedStores = intersectStores(shard.storesToFence, c.outdatedStores)
-	shard.MayLoseWrites = !shard.HasMajority || !isProven
-	return shard, shard.IsInterrupted || (isLost || !isProven) && !c.hasLeader(state)
+	shard.MayLoseWrites = !shard.HasMajority || !isRestored && len(shard.AbsentVoters) > 0
+	return shard, shard.IsInterrupted || (isLost || !isRestored) && !c.hasLeader(state)
 }
 
 func intersectStores(first, second []topology.StoreID) []topology.StoreID {

@@ -340,7 +340,7 @@ func (w *worker) claimRange(merged *ShardState, absorbed topology.ShardID) (isCl
 				g.closeReplica()
 				g.state = g.state.CloneVT()
 				g.state.Shard, isClaimed = merged.Shard, true
-			case other.compareLineage(merged) && (other.id == absorbed || isMergedInto(other.state.Shard, merged.Shard)):
+			case other.compareLineage(merged) && (other.id == absorbed || isMergedInto(other.state.Shard, merged.Shard)) && other.acceptMerge(merged):
 				other.startRemoval(math.MaxUint64)
 				changed = other.getChangeSignal()
 			default:

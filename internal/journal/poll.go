@@ -3,11 +3,15 @@ package journal
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
+
+// pollsPerTick is the number of replicas of a store that may poll in every heartbeat interval.
+const pollsPerTick = 64
 
 func (g *group) sendPolls() {
 	state := g.getNewestState()
@@ -21,6 +25,16 @@ func (g *group) sendPolls() {
 		g.store.send(target, poll)
 	}
 	g.recovery.lastPoll = g.store.now
+}
+
+// repeatPolls is sendPolls with a rate that falls with the number of replicas. The interval stays below
+// RecoveryWait, after which an answer no longer counts towards the absence timeout.
+func (g *group) repeatPolls() {
+	timing := g.getTiming()
+	interval := min(timing.RecoveryWait/2, time.Duration(len(g.store.groups)/pollsPerTick)*timing.HeartbeatInterval)
+	if g.recovery.lastPoll == 0 || g.store.now.Sub(g.recovery.lastPoll) >= interval {
+		g.sendPolls()
+	}
 }
 
 // refreshPolls polls the voters, unless the replica has done so lately or is passive.
@@ -160,5 +174,6 @@ func (g *group) recordAnswer(from topology.StoreID, answer pollAnswer) {
 	if query := g.getFloorQuery(); query.state.isVoter(from) {
 		g.recovery.evidence.recordAnswer(query, from, answer)
 		g.updateFloor()
+		g.checkBootAnnouncement()
 	}
 }

@@ -192,13 +192,14 @@ func IsRebuiltSince(earlier, later *topology.Shard) bool {
 	return later.GetGeneration() >= earlier.Generation+RebuildGenerationStep/2
 }
 
-// noteSuperseded makes the replica passive for as long as the evidence of the rebuild is repeated.
-func (g *group) noteSuperseded(rebuilt *topology.Shard) {
+// noteSuperseded makes the replica passive for as long as the evidence of successor is repeated.
+func (g *group) noteSuperseded(successor *topology.Shard) {
+	const reason = "the shard was rebuilt or merged without this replica"
 	now := g.store.now
 	if now >= g.supersededUntil {
-		g.logger.Warn("the shard was rebuilt without this replica", "commit_index", g.log.commit, "voters", rebuilt.Voters)
+		g.logger.Warn(reason, "commit_index", g.log.commit, "voters", successor.Voters)
 	}
 	if g.supersededUntil = now.Add(LostShardDelay); g.leadership != nil {
-		g.resign(0, "the shard was rebuilt without this replica")
+		g.resign(0, reason)
 	}
 }

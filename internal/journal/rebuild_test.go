@@ -107,7 +107,7 @@ func TestRebuildAlsoRebuildsTheShardOfASplitInTheLog(t *testing.T) {
 		var split sync.WaitGroup
 		split.Go(func() { _ = replica.Split(t.Context(), []byte("m"), 2) })
 		// The crash comes after the followers have logged the split, and before they learn of its commit.
-		for survivors[0].Store.Replica(1).Status().LastIndex == lastIndex {
+		for survivors[0].Store.Replica(1).Status().LastIndex <= lastIndex {
 			time.Sleep(time.Millisecond)
 		}
 		time.Sleep(5 * time.Millisecond)

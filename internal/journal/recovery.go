@@ -115,7 +115,26 @@ func (g *group) findInDirectory() *topology.Shard {
 // recovery, for the same reason as one that applied the split. A shard is newer than each of its ancestors,
 // so the split that created any of them serves as well.
 func (g *group) isNewerThanStart() bool {
-	return g.recovery.isFirstReplica && slices.ContainsFunc(g.state.listOrigins(), g.store.isSplitAfterStart)
+	return g.recovery.isFirstReplica && (slices.ContainsFunc(g.state.listOrigins(), g.store.isSplitAfterStart) || g.store.isSplitFromOwnedRange(g.state.Shard))
+}
+
+// recordOwnedRange precedes a snapshot or a removal, after which the replica may no longer cover its keys.
+func (g *group) recordOwnedRange() {
+	isRecovered := g.recovery.isComplete && g.recovery.isCurrentEnough(g.state.getApplied())
+	if isRecovered && !g.state.IsFrozen && g.store.ownedRanges[g.id] == nil {
+		g.store.ownedRanges[g.id] = g.state.Shard
+	}
+}
+
+// isSplitFromOwnedRange needs no origins, of which a state keeps only the latest. A shard owns its start key for
+// life, so it is newer than the store's start if another shard has owned that key since, in an earlier generation.
+func (s *Store) isSplitFromOwnedRange(shard *topology.Shard) bool {
+	for _, owned := range s.ownedRanges {
+		if owned.Id != shard.Id && owned.Contains(shard.StartKey) && owned.Generation < shard.Generation {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Store) isSplitAfterStart(origin *SplitOrigin) bool {
@@ -127,7 +146,7 @@ func (s *Store) isSplitAfterStart(origin *SplitOrigin) bool {
 	return parent != nil && parent.recovery.isCommittedAfterStart(split)
 }
 
-// maxAncestorOrigins is the number of generations of splits that a store can miss and still skip recovery, besides the last.
+// maxAncestorOrigins is the number of splits that a state lists besides the last.
 const maxAncestorOrigins = 16
 
 // listOrigins returns the splits that created the shard and its ancestors, the latest first.
@@ -152,13 +171,13 @@ func (g *group) advanceRecovery() {
 	} else if start := g.store.getRecoveryStart(); g.store.now < start {
 		g.advanceAt(start)
 	} else {
-		g.sendPolls()
+		g.repeatPolls()
 	}
 }
 
 func (g *group) tickRecovery() {
-	if g.recovery.isComplete && !g.isRestored() {
-		g.sendPolls() // More reports can lower the floor.
+	if g.recovery.isComplete && (!g.isRestored() || g.boots.isUnannounced) {
+		g.repeatPolls() // More reports can lower the floor.
 	}
 	// A member hears from its leader. The wait also outlasts any count of this replica's answers, in
 	// case the store is added again.

@@ -103,7 +103,7 @@ func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSn
 			err = fmt.Errorf("%w: the snapshot of shard %d precedes a rebuild", ErrBusy, state.Shard.Id)
 		case overlap != nil:
 			// That replica has yet to apply a split, or to learn of its removal.
-			if overlap.compareLineage(state) && isMergedInto(overlap.state.Shard, state.Shard) {
+			if overlap.compareLineage(state) && isMergedInto(overlap.state.Shard, state.Shard) && overlap.acceptMerge(state) {
 				overlap.removeMergedReplica()
 			}
 			err = fmt.Errorf("%w: shard %d overlaps the local replica of shard %d", ErrBusy, state.Shard.Id, overlap.id)

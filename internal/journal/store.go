@@ -62,6 +62,8 @@ type Store struct {
 	fences map[topology.ShardID][]*RebuildFence
 	// removedFloors keeps the recovery floor of each replica removed since the start, for its splits.
 	removedFloors map[topology.ShardID]position
+	// ownedRanges has, for each replica that was closed, a descriptor from after its recovery.
+	ownedRanges map[topology.ShardID]*topology.Shard
 	// absenceTimes says when a recovery outwaited each store that has sent nothing since.
 	absenceTimes map[topology.StoreID]clock.Instant
 	// tombstones has the generation of each tombstone in the database.
@@ -91,6 +93,7 @@ func Open(config Config) (*Store, error) {
 		groups:        make(map[topology.ShardID]*group),
 		absenceTimes:  make(map[topology.StoreID]clock.Instant),
 		removedFloors: make(map[topology.ShardID]position),
+		ownedRanges:   make(map[topology.ShardID]*topology.Shard),
 		logReadSlots:  make(chan struct{}, max(1, config.MaxOpenFiles/8)),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
 		latencyMeter:  newLatencyMeter(),

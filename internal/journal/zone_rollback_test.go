@@ -353,6 +353,21 @@ func TestI3VoterThatReturnsAfterTheTimeoutRaisesTheFloor(t *testing.T) {
 	})
 }
 
+func TestI3LastSilentVoterGetsTheWholeTimeout(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		s.answerPollsFor(2*absenceTimeout, func(peer int) *message {
+			if peer >= silentPeer {
+				return nil
+			}
+			return s.makeReport(1)
+		})
+		s.answerPollsFor(absenceTimeout-time.Second, answerFromSevenPeers(s.makeReport(1)))
+		require.True(t, s.getStatus().IsRecovering)
+		s.answerPollsFor(2*time.Second, answerFromSevenPeers(s.makeReport(1)))
+		require.False(t, s.getStatus().IsRecovering)
+	})
+}
+
 func TestI3FollowerRelaysTheLogsOfOtherVoters(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
 		s.report(1, 1, 1, 1, 1, 1)

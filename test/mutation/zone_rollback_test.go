@@ -37,6 +37,7 @@ func TestBootIDRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "accept-response-of-earlier-boot", directory: "internal/journal", run: "OfAnEarlierBoot"},
 		{failpoint: "keep-responses-of-earlier-boot", directory: "internal/journal", run: "OfAnEarlierBoot"},
+		{failpoint: "use-unannounced-boot-id", directory: "internal/journal", run: "TestI3RaisedBootID"},
 		{failpoint: "boot-id-trusts-wall-clock", directory: "internal/journal", run: "TestI3BootIDRises"},
 	})
 }
@@ -46,6 +47,7 @@ func TestDivergenceRules(t *testing.T) {
 		{failpoint: "ignore-divergence", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/snapshots"},
 		{failpoint: "recovery-reuses-terms", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/snapshots"},
 		{failpoint: "ignore-lineage", directory: "internal/journal", run: "TestDivergedShardIsKept"},
+		{failpoint: "delete-revived-shard", directory: "internal/journal", run: "LostMergeReturns"},
 		{failpoint: "ignore-commit-hints", directory: "internal/journal", run: "TestDivergedZoneKeepsItsData/idle"},
 	})
 }

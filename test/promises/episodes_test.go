@@ -74,6 +74,11 @@ func (s *scenario) runZoneOutage() {
 	time.Sleep(time.Until(since.Add(detectionLimit)))
 	s.waitForService(survivors)
 	require.NoError(s.t, s.checkRefusals(s.listIsolatedNodes(), since), promiseErrors)
+	// As few as five voters are left, and a restart of one must not stop them for good.
+	restarted := draw(s.random, s.cluster.GetOtherNodes(s.lossZone, s.lossDisk.node)).Name
+	s.kill(restarted)
+	s.heal(restarted)
+	s.waitForService(survivors)
 }
 
 // waitForService waits until survivors, the nodes outside lossZone, serve new requests without errors.

@@ -30,7 +30,7 @@ func (s *scenario) runStoppedClocks() {
 }
 
 // runLaggingZone takes one zone out while the others commit writes. lossZone then loses those writes, and
-// returns together with the lagging zone. The third zone has every write, and stays reachable.
+// returns together with the lagging zone. The third zone has every write, and may be paused meanwhile.
 func (s *scenario) runLaggingZone() {
 	s.waitForVoters()
 	laggingZone := draw(s.random, s.cluster.GetOtherNodes(s.lossZone)).Zone
@@ -56,6 +56,13 @@ func (s *scenario) runLaggingZone() {
 	// A third zone that is further away loses the elections that do not require its log.
 	intactZone := s.cluster.GetOtherNodes(s.lossZone, laggingZone)[0].Zone
 	s.inject(admin.Fault{Action: admin.FaultSlowZoneLinks, DelayMilliseconds: 1 + s.random.IntN(50)}, intactZone)
+	if s.random.IntN(2) == 0 {
+		s.reboot(s.lossZone)
+	}
+	isHolderAbsent := s.random.IntN(2) == 0
+	if isHolderAbsent {
+		s.pause(intactZone)
+	}
 	var restarts errgroup.Group
 	for _, zone := range []string{laggingZone, s.lossZone} {
 		restarts.Go(func() error { return s.cluster.Restart(s.t.Context(), zone) })
@@ -63,6 +70,10 @@ func (s *scenario) runLaggingZone() {
 	require.NoError(s.t, restarts.Wait())
 	for _, node := range s.cluster.GetOtherNodes(intactZone) {
 		*s.states[node.Name] = nodeState{}
+	}
+	if isHolderAbsent {
+		s.keepFaults(19*time.Second, 21*time.Second) // Longer than the restart wait and the absence timeout.
+		s.heal(intactZone)
 	}
 	s.waitFor(promiseRecovery, s.expectProgress(s.nodes))
 }

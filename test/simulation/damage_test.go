@@ -16,9 +16,6 @@ type damage struct {
 	name string
 	// schedule adds the damage's events, from the given time of the fault phase on.
 	schedule func(s *simulation, start time.Duration)
-	// excludesRestarts is set if only five voters survive. A restarted voter needs answers from five
-	// others (I3), so a restart before the next voter replacement would need `tyto recover`.
-	excludesRestarts bool
 	// isSilent is set if only a scrub is sure to find the damage.
 	isSilent bool
 	// excludesLongFaults is set if the damage ends all active faults.
@@ -33,7 +30,7 @@ var damages = []damage{
 	{name: "empty disks", schedule: scheduleDiskDamage((*simulation).emptyDisk)},
 	{name: "corrupt disks", schedule: scheduleDiskDamage((*simulation).corruptDisk), isSilent: true},
 	{name: "lost zone and data disk", schedule: scheduleZoneLoss(false)},
-	{name: "lost zone and journal disk", schedule: scheduleZoneLoss(true), excludesRestarts: true},
+	{name: "lost zone and journal disk", schedule: scheduleZoneLoss(true)},
 	{name: "lagging zone and rolled-back zone", schedule: scheduleLaggingZone((*simulation).prepareRollback), isSilent: true, excludesLongFaults: true},
 	{name: "lagging zone and corrupt last frames", schedule: scheduleLaggingZone((*simulation).prepareFrameCorruption), excludesLongFaults: true},
 	{name: "rebuild while a zone returns", schedule: (*simulation).scheduleRebuild},
@@ -46,7 +43,7 @@ func (s *simulation) scheduleRollback(start time.Duration) {
 		target := s.pickLeader()
 		rollBack := s.prepareRollback(target)
 		s.schedule(start+pick(s.random, 50*time.Millisecond, time.Second, 5*time.Second), func() {
-			restart := s.kill([]*machine{target})
+			restart := s.pickFault("kill", "power loss").inject(s, []*machine{target})
 			rollBack()
 			restart()
 		})

@@ -29,7 +29,7 @@ func scheduleLaggingZone(prepareDamage func(*simulation, *machine) func()) func(
 		s.schedule(start+drawDuration(s.random, 1500*time.Millisecond, 6*time.Second), func() {
 			s.writeLastEntry(pick(s.random, intact...))
 			s.lostMachines = damaged
-			s.kill(damaged)
+			s.pickFault("kill", "power loss").inject(s, damaged)
 			for _, applyDamage := range damageFunctions {
 				applyDamage()
 			}
@@ -48,20 +48,30 @@ func (s *simulation) writeLastEntry(gateway *machine) {
 	_ = s.workload.put(ctx, gateway, forkRandom(s.random), history.Request{Key: fmt.Sprint(pick(s.random, buckets...), "/last-entry")})
 }
 
-// returnDamagedZone brings all zones back at once. The promise holds only while a voter that has the writes
-// is reachable, so later faults affect only the damaged zone, and not its links.
+// returnDamagedZone brings the damaged and the lagging zone back at once. In half of the runs, two or more
+// machines of the only zone that has the writes stay away for longer than the absence timeout.
 func (s *simulation) returnDamagedZone(damaged, intact []*machine) {
 	s.cluster.logger.Warn("FAULT the damaged zone returns", "targets", getNames(damaged))
 	s.endActiveFaults()
+	var absence time.Duration
+	if s.random.IntN(2) == 0 {
+		absence = drawDuration(s.random, 18*time.Second, 25*time.Second)
+		absent := shuffle(s.random, intact)[s.random.IntN(2):]
+		s.scheduleAfter(absence, s.startFault(s.pickFault("kill", "power loss", "pause", "partition"), absent))
+	}
 	s.startLostMachines()
 	// An intact zone that is further away loses the elections that do not require its log.
 	conditions := s.cluster.getNormalConditions()
 	conditions.Delay += pick(s.random, 0, 20*time.Millisecond, 60*time.Millisecond)
 	s.scheduleAfter(4*time.Second, s.setConditions(intact, conditions))
+	drawAnyFault := s.drawFault
 	s.drawFault = func() (fault, []*machine) {
+		if s.random.IntN(2) == 0 {
+			return drawAnyFault()
+		}
 		return s.pickFault("kill", "power loss", "fill disk", "stall disk", "slow disk", "change clocks"), pickSubset(s.random, damaged)
 	}
-	s.extendFaultPhase(4 * time.Second)
+	s.extendFaultPhase(absence + 4*time.Second)
 }
 
 func (s *simulation) startLostMachines() {

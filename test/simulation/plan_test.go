@@ -29,7 +29,7 @@ func drawPlan(seed uint64) plan {
 	isLarge := random.IntN(10) == 0
 	switch draw := random.IntN(40); {
 	case drawn.damage.excludesLongFaults:
-	case draw < 2 && !drawn.damage.excludesRestarts:
+	case draw < 2:
 		drawn.longFault, isLarge = longFullJournals, random.IntN(4) != 0
 	case draw == 2:
 		drawn.longFault, isLarge = longClockStop, false

@@ -49,9 +49,7 @@ func (s *simulation) runFaultPhase() {
 	s.workload.startClients(ctx, s.random)
 
 	s.enabledFaults = pickSubset(s.random, otherFaults)
-	if !s.damage.excludesRestarts {
-		s.enabledFaults = append(s.enabledFaults, shuffle(s.random, restartingFaults)[:s.random.IntN(len(restartingFaults)+1)]...)
-	}
+	s.enabledFaults = append(s.enabledFaults, shuffle(s.random, restartingFaults)[:s.random.IntN(len(restartingFaults)+1)]...)
 	s.drawFault = func() (fault, []*machine) { return pick(s.random, s.enabledFaults...), s.pickTargets() }
 	s.scheduleFaults(time.Second, faultPhaseDuration)
 	s.damage.schedule(s, drawDuration(s.random, 2*time.Second, faultPhaseDuration-5*time.Second))

@@ -64,7 +64,7 @@ func (f *fixture) publishSpace() {
 func (f *fixture) waitUntilAllReclaimed(ids []extent.ID) {
 	f.extents.WaitUntil(2*time.Minute, func() bool {
 		f.publishSpace()
-		return !slices.ContainsFunc(ids, func(id extent.ID) bool { return f.countReplicas(id) > 0 })
+		return !slices.ContainsFunc(ids, func(id extent.ID) bool { return f.hasRow(id) || f.countReplicas(id) > 0 })
 	})
 }
 

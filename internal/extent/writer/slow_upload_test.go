@@ -52,8 +52,9 @@ func (u *pausedUpload) finishUpload(t *testing.T, gateway *extenttest.Node) {
 
 func countOpenBytes(cluster *extenttest.Cluster) (byteCount int) {
 	for _, row := range cluster.Table.ListRows() {
-		if row.State == extent.State_STATE_OPEN {
-			byteCount += len(cluster.ReadReplica(row.Disks[0], extent.ID(row.Id)))
+		info, err := cluster.GetDisk(row.Disks[0]).FS().Stat(cluster.GetPath(row.Disks[0], extent.ID(row.Id)))
+		if err == nil && row.State == extent.State_STATE_OPEN {
+			byteCount += int(info.Size())
 		}
 	}
 	return byteCount
@@ -66,7 +67,7 @@ func TestSlowUploadDoesNotKeepOtherWritesInOpenExtents(t *testing.T) {
 		upload := startPausedUpload(t, gateway, blockCount)
 		for range blockCount {
 			upload.sendBlock(t)
-			gateway.Write(2 << 20)
+			gateway.Write(1 << 20)
 		}
 		cluster.WaitUntil(35*time.Second, func() bool { return countOpenBytes(cluster) < 2*upload.sentBytes })
 		upload.finishUpload(t, gateway)

@@ -15,3 +15,4 @@ drain a new node that has taken the name. A status check in the client was rejec
 
 **Regression.** This change overwrote the refusal to remove [a node with the only copy](decommission-drops-last-copy.md), so the command waited for good instead. No test
 covered the command. A second tester (a model) found it; `TestDecommissionRefusesADownNodeWithTheOnlyCopy` now does.
+That test showed that the command also waited without a reason if the extent was closed, so the refusal now covers that too.

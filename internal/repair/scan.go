@@ -113,7 +113,9 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	for _, disk := range s.plan.listNeededDisks(row) {
 		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
 			summary.DrainingReplicaCounts[node.Id]++
-			if row.LacksReferencedBytes() && slices.Contains(row.UnexaminedDisks, disk) && !s.plan.isReachable(disk) {
+			mayBeLastCopy := row.LacksReferencedBytes() && slices.Contains(row.UnexaminedDisks, disk) ||
+				row.Length > 0 && len(intact) == 0 && !slices.Contains(row.IncompleteDisks, disk)
+			if mayBeLastCopy && !s.plan.isReachable(disk) {
 				summary.DrainingLastCopyCounts[node.Id]++
 			}
 		}

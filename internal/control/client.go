@@ -46,13 +46,17 @@ func callController[Request any, Response interface{ GetOutcome() *Outcome }](
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	err = client.metadata.CallLeader(ctx, nil, func(ctx context.Context, address string, _ topology.ShardID) (err error) {
-		if response, err = call(ctx, client.transport, address, request); err == nil && response.GetOutcome().GetNotController() {
+		if response, err = call(ctx, client.transport, address, request); err == nil && response.GetOutcome().GetNotController() &&
+			!response.GetOutcome().GetIsRevocationUnconfirmed() {
 			return metadata.ErrNotLeader
 		}
 		return err
 	})
 	if err != nil {
 		return response, fmt.Errorf("the root shard has no reachable leader: %w", err)
+	}
+	if response.GetOutcome().GetIsRevocationUnconfirmed() {
+		return response, errRevocationUnconfirmed
 	}
 	if reason := response.GetOutcome().GetRefusal(); reason != "" {
 		return response, &RefusalError{Reason: reason}
@@ -62,13 +66,16 @@ func callController[Request any, Response interface{ GetOutcome() *Outcome }](
 
 var errNotController = errors.New("this node does not lead the root shard")
 
+var errRevocationUnconfirmed = errors.New("the revocation is stored, and the nodes that are up refuse the key, but no majority of the " +
+	"storage nodes has confirmed it: nodes that are running but cut off may accept the key until they reach the controller")
+
 // buildOutcome converts the error of a controller's handler. Any failure but a refusal makes the
 // caller look for the controller again.
 func buildOutcome(err error) *Outcome {
 	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 		return &Outcome{Refusal: refusal.Reason}
 	}
-	return &Outcome{NotController: err != nil}
+	return &Outcome{NotController: err != nil, IsRevocationUnconfirmed: errors.Is(err, errRevocationUnconfirmed)}
 }
 
 // GetReports returns the map and the last heartbeat of every node that is up.

@@ -534,9 +534,11 @@ type Outcome struct {
 	// The receiver does not lead the root shard.
 	NotController bool `protobuf:"varint,1,opt,name=not_controller,json=notController,proto3" json:"not_controller,omitempty"`
 	// Why the request is invalid. Repeating it does not help.
-	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// A revocation is stored, but too few nodes have it. not_controller is set too, so that an older build fails.
+	IsRevocationUnconfirmed bool `protobuf:"varint,3,opt,name=is_revocation_unconfirmed,json=isRevocationUnconfirmed,proto3" json:"is_revocation_unconfirmed,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -581,6 +583,13 @@ func (x *Outcome) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Outcome) GetIsRevocationUnconfirmed() bool {
+	if x != nil {
+		return x.IsRevocationUnconfirmed
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -1840,10 +1849,11 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"s3_failure\x18\x10 \x01(\tR\ts3Failure\x12\x1b\n" +
 	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x12+\n" +
 	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12#\n" +
-	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"J\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\xc7\x03\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\x12:\n" +
+	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\xc7\x03\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +

@@ -182,6 +182,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r := new(Outcome)
 	r.NotController = m.NotController
 	r.Refusal = m.Refusal
+	r.IsRevocationUnconfirmed = m.IsRevocationUnconfirmed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -926,6 +927,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		return false
 	}
 	if this.Refusal != that.Refusal {
+		return false
+	}
+	if this.IsRevocationUnconfirmed != that.IsRevocationUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2149,6 +2153,16 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRevocationUnconfirmed {
+		i--
+		if m.IsRevocationUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
@@ -3656,6 +3670,9 @@ func (m *Outcome) SizeVT() (n int) {
 	l = len(m.Refusal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRevocationUnconfirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5622,6 +5639,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRevocationUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRevocationUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10020,6 +10057,26 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Refusal = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRevocationUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRevocationUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -322,8 +322,11 @@ func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) e
 	_, isRefusal := errors.AsType[*RefusalError](err)
 	if request.GetAddAccessKey() != nil && err == nil || request.GetRevokeAccessKey() != "" && (err == nil || isRefusal) {
 		// A later controller may have read the map before the change. The client's retry makes it read again.
-		if c.config.getRootStatus().Term != term || c.waitForKeyLeases(ctx, version) != nil {
+		if c.config.getRootStatus().Term != term {
 			return errNotController
+		}
+		if err := c.waitForKeyLeases(ctx, version, request.GetRevokeAccessKey() != ""); err != nil {
+			return err
 		}
 	}
 	if err != nil {

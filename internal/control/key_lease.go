@@ -28,7 +28,7 @@ const (
 var ErrKeysUnconfirmed = errors.New("the node cannot confirm its access keys: " +
 	"it reaches neither the leader of the root shard nor a majority of its voters or of the storage nodes")
 
-// KeyLease bounds the age of the access keys in a node's view. A change of the keys succeeds only once the
+// KeyLease bounds the age of the access keys in a node's view. A revocation succeeds only once the
 // controller, a majority of the root shard's voters and a majority of the storage nodes have it. So a response of any
 // of the three renews the lease, from the time of its request, and S3 requests do not depend on the root shard.
 type KeyLease struct {
@@ -200,15 +200,23 @@ func (d *Discovery) confirmMap(ctx context.Context, asksAllNodes bool) bool {
 }
 
 // waitForKeyLeases returns nil once every later renewal yields at least the map of version, and no node without
-// that map can still report a key as unknown.
-func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64) error {
+// that map can still report a key as unknown. Unless isRevocation is set, it does not wait for a majority of the storage
+// nodes, which a cluster may lack after a rebuild: a new key is promised only on the nodes that are up.
+func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64, isRevocation bool) error {
 	var majoritySince clock.Instant
 	return c.waitUntil(ctx, func(observed *observations) (bool, error) {
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		hasVersion := func(node topology.NodeID) bool { return observed.nodes[node].heartbeat.GetMapVersion() >= version }
 		if majoritySince == 0 {
-			if !hasVoterMajority(snapshot.Map, hasVersion) || !hasStorageMajority(snapshot.Map, hasVersion) {
+			if !hasVoterMajority(snapshot.Map, hasVersion) {
 				return false, nil
+			}
+			if isRevocation && !hasStorageMajority(snapshot.Map, hasVersion) {
+				isPending := func(node *topology.Node) bool { return !hasVersion(node.Id) && observed.getDowntime(node.Id, now) == 0 }
+				if slices.ContainsFunc(snapshot.Nodes, isPending) {
+					return false, nil
+				}
+				return false, errRevocationUnconfirmed
 			}
 			majoritySince = now
 		}

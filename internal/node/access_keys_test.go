@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/sigv4"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -182,6 +183,30 @@ func TestKeysStayUsableWithoutAMajorityOfTheRootShard(t *testing.T) {
 		}
 		require.Equal(t, http.StatusForbidden, cluster.getS3Status("g1", "unknown"))
 		cluster.network.Heal()
+	})
+}
+
+func TestKeyChangesWithoutAMajorityOfTheStorageNodes(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.stopNodes([]string{"b2", "b3", "c1", "c2", "c3"})
+		time.Sleep(2 * journal.LostShardDelay)
+		transport, view := cluster.nodes["a1"].transport, cluster.getView("a1")
+		for _, shard := range journal.FindLostShards(t.Context(), transport, view) {
+			require.NoError(t, shard.Rebuild(t.Context(), transport, view))
+		}
+		cluster.waitUntil(cluster.nodes["b1"].CheckReady)
+		cluster.createKey("key")
+		key, err := cluster.nodes["b1"].findAccessKey("key")
+		require.NoError(t, err)
+		require.NotNil(t, key)
+
+		client, err := cluster.nodes["a1"].GetControlClient()
+		require.NoError(t, err)
+		err = client.ChangeMap(t.Context(), &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "key"}})
+		require.ErrorContains(t, err, "the revocation is stored")
+		key, err = cluster.nodes["b1"].findAccessKey("key")
+		require.NoError(t, err)
+		require.Nil(t, key)
 	})
 }
 

@@ -31,6 +31,9 @@ func (n *Node) moveStore(ctx context.Context, targets []*nodeDisk) bool {
 		n.logger.Info("moving the journal store", "from", source.disk.Path(), "to", target.Path(), "bytes", storeBytes)
 		// The higher sequence makes the copy win if a crash leaves both.
 		destination := &storeDirectory{disk: target, sequence: source.sequence + 1, nonce: source.nonce}
+		if err := n.copyMarker(source, destination); err != nil {
+			n.logger.Warn("cannot copy the marker of the journal store", "error", err)
+		}
 		if err := copyStore(ctx, source, destination); err != nil {
 			n.logger.Warn("cannot move the journal store", "to", target.Path(), "error", err)
 			continue
@@ -71,7 +74,7 @@ func copyStore(ctx context.Context, source, destination *storeDirectory) error {
 func (n *Node) removeMovedCopies(current *storeDirectory) {
 	for _, directory := range n.listStoreDirectories() {
 		if directory.nonce == current.nonce && directory.sequence < current.sequence && current.disk.SyncDirectory(current.disk.Path()) == nil {
-			n.logger.Info("deleting the source of a moved journal store", "path", directory.getPath(), "error", directory.remove())
+			n.logger.Info("deleting the source of a moved journal store", "path", directory.getPath(), "error", errors.Join(n.removeMarker(directory), directory.remove()))
 		}
 	}
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/object"
 )
 
 // listReplicaRemovals returns a function for each replica with data on the disks of config, which deletes that replica.
@@ -29,39 +31,64 @@ func listReplicaRemovals(t *testing.T, config Config) (removals []func() error) 
 	return removals
 }
 
-func TestDecommissionRefusesADownNodeWithTheOnlyCopy(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.addGateway("a9")
-		require.NoError(t, cluster.getObjects("a9").CreateBucket(t.Context(), "bucket"))
-		require.NoError(t, cluster.putObject("a9", "bucket", "key", strings.Repeat("x", 100_000)))
-		time.Sleep(2 * time.Second)
-		cluster.nodes["a9"].Close()
-		var holder string
-		var returning []Config
-		for _, config := range cluster.stopNodes(nineNodes) {
-			removals := listReplicaRemovals(t, config)
-			if holder == "" && len(removals) > 0 {
-				holder = config.Name
-				continue
-			}
-			for _, removeReplica := range removals {
-				require.NoError(t, removeReplica())
-			}
-			returning = append(returning, config)
+// loseReplicas writes an object through a gateway, stops all nodes, and deletes the object's replicas. If sparesOne, one
+// node keeps its replica and stays down, and its name is returned. The others start again.
+func (c *testCluster) loseReplicas(isExtentClosed, sparesOne bool) (holder string) {
+	c.addGateway("a9")
+	require.NoError(c.t, c.getObjects("a9").CreateBucket(c.t.Context(), "bucket"))
+	require.NoError(c.t, c.putObject("a9", "bucket", "key", strings.Repeat("x", 100_000)))
+	time.Sleep(2 * time.Second)
+	c.nodes["a9"].transport.SetIsolated(!isExtentClosed)
+	c.nodes["a9"].Close()
+	for _, config := range c.stopNodes(nineNodes) {
+		removals := listReplicaRemovals(c.t, config)
+		if sparesOne && holder == "" && len(removals) > 0 {
+			holder = config.Name
+			continue
 		}
-		cluster.startNodes(returning)
-		cluster.startNode(cluster.newConfig(holder[:1] + "4"))
+		for _, removeReplica := range removals {
+			require.NoError(c.t, removeReplica())
+		}
+		c.startNode(config)
+	}
+	c.startNode(c.configs["a9"])
+	return holder
+}
 
-		handler := admin.NewHandler(admin.Config{Backend: cluster.nodes["c3"], Token: "token"})
-		cluster.waitUntil(func() error {
-			request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/decommission/"+holder, nil), httptest.NewRecorder()
-			request.SetBasicAuth(admin.UserName, admin.DerivePassword("token"))
-			handler.ServeHTTP(response, request)
-			require.NotContains(t, response.Body.String(), `"removed":true`)
-			if !strings.Contains(response.Body.String(), "may have the only copy") {
-				return fmt.Errorf("HTTP %d: %s", response.Code, response.Body)
-			}
-			return nil
+func TestDecommissionRefusesADownNodeWithTheOnlyCopy(t *testing.T) {
+	for _, isExtentClosed := range []bool{false, true} {
+		t.Run(fmt.Sprint("closed=", isExtentClosed), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				holder := cluster.loseReplicas(isExtentClosed, true)
+				cluster.startNode(cluster.newConfig(holder[:1] + "4"))
+				handler := admin.NewHandler(admin.Config{Backend: cluster.nodes["c3"], Token: "token"})
+				cluster.waitUntil(func() error {
+					request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/decommission/"+holder, nil), httptest.NewRecorder()
+					request.SetBasicAuth(admin.UserName, admin.DerivePassword("token"))
+					handler.ServeHTTP(response, request)
+					require.NotContains(t, response.Body.String(), `"removed":true`)
+					if !strings.Contains(response.Body.String(), "may have the only copy") {
+						return fmt.Errorf("HTTP %d: %s", response.Code, response.Body)
+					}
+					return nil
+				})
+			})
 		})
+	}
+}
+
+func TestKnownIssueLossOfEveryReplicaOfAnOpenExtentIsNotReported(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.loseReplicas(false, false)
+		time.Sleep(time.Minute)
+		_, err := cluster.getObjects("a1").GetObject(t.Context(), object.GetInput{Bucket: "bucket", Key: "key"})
+		require.Error(t, err)
+		status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"])
+		require.NoError(t, err)
+		var violation error
+		if status.Redundancy.UnrecoverableExtents == 0 {
+			violation = fmt.Errorf("an object is lost, but the status has only the problems %q", status.Problems)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

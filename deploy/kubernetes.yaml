@@ -76,6 +76,7 @@ spec:
             - --token-file=/etc/tyto/token
             - --disk=/data
             - --journal-disk=/journal
+            # The probes need this port on the pod network. It has no TLS: restrict it with a NetworkPolicy.
             - --admin-listen=:9600
             - --cache-size=4GiB
           env:

@@ -18,7 +18,7 @@ func newRecoverCommand() *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use:   "recover",
-		Short: "Rebuild the shards whose majority is lost for good",
+		Short: "Rebuild the shards whose majority will not return soon",
 		Long: "Lists the shards that have too few reachable voters to elect a leader, or too few that can prove\n" +
 			"that their disks are intact. With --confirm, rebuilds each from its most current survivor. A shard\n" +
 			"heals by itself when its voters return, so confirm only if they will not return soon. Before\n" +

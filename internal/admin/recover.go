@@ -26,7 +26,8 @@ type RecoverOptions struct {
 	// Without Confirm, the call changes nothing.
 	Confirm bool `json:"confirm"`
 	// AssumeIntactDisks also rebuilds the shards that lose a write only if a survivor's disk was rolled back or damaged.
-	AssumeIntactDisks bool `json:"assume_intact_disks"`
+	// It is omitted when false, because a node of protocol version 2 refuses unknown fields.
+	AssumeIntactDisks bool `json:"assume_intact_disks,omitempty"`
 	// AcceptDataLoss also rebuilds the shards that may lose acknowledged writes.
 	AcceptDataLoss bool `json:"accept_data_loss"`
 }
@@ -43,6 +44,8 @@ type LostShard struct {
 	// If HasMajority is true, a rebuild loses a write only if the disk of one of UnrestoredSurvivors has lost it.
 	HasMajority         bool     `json:"has_majority"`
 	UnrestoredSurvivors []string `json:"unrestored_survivors"`
+	// RolledBackSurvivors are known to have lost something, and do not count towards HasMajority.
+	RolledBackSurvivors []string `json:"rolled_back_survivors"`
 	// If MayLoseWrites is true, the writes after log entry LastIndex may be missing. A survivor last heard
 	// from a leader, or restarted, LeaderlessSeconds ago.
 	MayLoseWrites     bool    `json:"may_lose_writes"`
@@ -71,6 +74,7 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
 			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt,
 			AbsentVoters: listNames(lost.AbsentVoters), HasMajority: lost.HasMajority, UnrestoredSurvivors: listNames(lost.UnrestoredSurvivors),
+			RolledBackSurvivors: listNames(lost.RolledBackSurvivors),
 		}
 		if lost.Err != nil {
 			shard.Error = lost.Err.Error()

@@ -55,6 +55,9 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		if len(shard.AbsentVoters) > 0 {
 			fmt.Fprintf(output, "  It waits for %s.\n", strings.Join(shard.AbsentVoters, ", "))
 		}
+		if len(shard.RolledBackSurvivors) > 0 {
+			fmt.Fprintf(output, "  The journal disks of these nodes were rolled back or damaged: %s.\n", strings.Join(shard.RolledBackSurvivors, ", "))
+		}
 		if shard.IsInterrupted {
 			fmt.Fprintln(output, "  An earlier rebuild has not finished.")
 		}

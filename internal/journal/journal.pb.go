@@ -1024,8 +1024,10 @@ func (x *Message) GetIsRolledBack() bool {
 
 // Marker is a store's record of its promises in the machine's memory.
 type Marker struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Replicas      map[uint64]*ReplicaMark `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state    protoimpl.MessageState  `protogen:"open.v1"`
+	Replicas map[uint64]*ReplicaMark `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// No log segment with a higher number exists, unless the store has run without this marker.
+	LastSegment   uint64 `protobuf:"varint,2,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1065,6 +1067,13 @@ func (x *Marker) GetReplicas() map[uint64]*ReplicaMark {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Marker) GetLastSegment() uint64 {
+	if x != nil {
+		return x.LastSegment
+	}
+	return 0
 }
 
 // ReplicaMark is at least what a replica has promised in votes and acknowledgments.
@@ -1806,9 +1815,10 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18' \x01(\bR\fisRolledBack\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa0\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc3\x01\n" +
 	"\x06Marker\x12>\n" +
-	"\breplicas\x18\x01 \x03(\v2\".tyto.journal.Marker.ReplicasEntryR\breplicas\x1aV\n" +
+	"\breplicas\x18\x01 \x03(\v2\".tyto.journal.Marker.ReplicasEntryR\breplicas\x12!\n" +
+	"\flast_segment\x18\x02 \x01(\x04R\vlastSegment\x1aV\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.tyto.journal.ReplicaMarkR\x05value:\x028\x01\"\xb3\x03\n" +

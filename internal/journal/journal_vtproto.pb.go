@@ -309,6 +309,7 @@ func (m *Marker) CloneVT() *Marker {
 		return (*Marker)(nil)
 	}
 	r := new(Marker)
+	r.LastSegment = m.LastSegment
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make(map[uint64]*ReplicaMark, len(rhs))
 		for k, v := range rhs {
@@ -1035,6 +1036,9 @@ func (this *Marker) EqualVT(that *Marker) bool {
 				return false
 			}
 		}
+	}
+	if this.LastSegment != that.LastSegment {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2222,6 +2226,11 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastSegment != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSegment))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Replicas) > 0 {
 		for k := range m.Replicas {
 			v := m.Replicas[k]
@@ -3199,6 +3208,9 @@ func (m *Marker) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.LastSegment != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSegment))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5699,6 +5711,25 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Replicas[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSegment", wireType)
+			}
+			m.LastSegment = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSegment |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9397,6 +9428,25 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Replicas[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSegment", wireType)
+			}
+			m.LastSegment = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSegment |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,8 @@ type logWriter struct {
 	// hardStates is the latest record of each replica, without entries.
 	hardStates map[topology.ShardID]*LogRecord
 	spare      *spareSegment
+	// markSegment is called before each segment is created.
+	markSegment func(number uint64)
 }
 
 func (w *logWriter) appendFrame(frame *LogFrame) (frameLocation, error) {
@@ -89,6 +91,7 @@ func (w *logWriter) startSegment() error {
 		header.Records = append(header.Records, state)
 	}
 	w.active = frameLocation{segment: w.active.segment + 1}
+	w.markSegment(w.active.segment)
 	segmentPath := w.files.getSegmentPath(w.active.segment)
 	var err error
 	if w.activeLimit, err = w.spare.take(segmentPath); err != nil {

@@ -33,7 +33,9 @@ type LostShard struct {
 	AbsentVoters []topology.StoreID
 	// UnrestoredSurvivors have no proof that their disks hold everything that they have acknowledged (I3).
 	UnrestoredSurvivors []topology.StoreID
-	// HasMajority is true if a majority of the voters survives, and a majority of the new voters of each interrupted
+	// RolledBackSurvivors are those of them whose markers show that they have lost something.
+	RolledBackSurvivors []topology.StoreID
+	// HasMajority is true if the other survivors are a majority, and a majority of the new voters of each interrupted
 	// rebuild is reachable. A rebuild then loses a write only if one of UnrestoredSurvivors has lost it.
 	HasMajority bool
 	// MayLoseWrites is false if HasMajority is true, and a majority of the voters is restored or none is absent.
@@ -161,6 +163,9 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 			shard.LastIndex, shard.LeaderlessFor = survey.LastIndex, leaderlessFor
 		}
 		shard.Survivors = append(shard.Survivors, survey.store)
+		if survey.IsRolledBack {
+			shard.RolledBackSurvivors = append(shard.RolledBackSurvivors, survey.store)
+		}
 		if !survey.IsRestored {
 			shard.UnrestoredSurvivors = append(shard.UnrestoredSurvivors, survey.store)
 		}
@@ -175,7 +180,10 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 		isLost = isLost || count < len(voters) && count <= len(voters)/2+1 || len(state.Shard.Voters) == 1
 	}
 	isSurvivor := func(voter topology.StoreID) bool { return slices.Contains(shard.Survivors, voter) }
-	shard.AbsentVoters, shard.HasMajority = slices.DeleteFunc(state.listVoters(), isSurvivor), state.hasMajority(isSurvivor)
+	shard.AbsentVoters = slices.DeleteFunc(state.listVoters(), isSurvivor)
+	shard.HasMajority = state.hasMajority(func(voter topology.StoreID) bool {
+		return isSurvivor(voter) && !slices.Contains(shard.RolledBackSurvivors, voter)
+	})
 	isRestored := state.hasMajority(func(voter topology.StoreID) bool {
 		return isSurvivor(voter) && (!slices.Contains(shard.UnrestoredSurvivors, voter) || failpoint.IsEnabled("rebuild-trusts-unrestored-survivors"))
 	})

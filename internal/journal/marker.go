@@ -26,6 +26,8 @@ type marker struct {
 	file disk.File
 	// marks has the latest synced mark of each present or removed replica, and changed those that the file lacks.
 	marks, changed map[topology.ShardID]*ReplicaMark
+	// lastSegment is the number of the log's last segment, or of the one that is being created.
+	lastSegment uint64
 	// remainingBytes may be appended before the next rewrite.
 	remainingBytes int
 }
@@ -53,6 +55,14 @@ func (s *Store) openMarker(groups []*group) {
 		s.config.Logger.Info("the journal store has no marker of an earlier process", "error", err)
 		previous.Reset()
 	}
+	if segments := s.logQueue.segments; len(segments) > 0 {
+		m.lastSegment = segments[len(segments)-1].segment
+	}
+	// Every version starts a segment before its first promise.
+	if err == nil && m.lastSegment > previous.LastSegment && !failpoint.IsEnabled("marker-ignores-later-segment") {
+		s.config.Logger.Warn("the marker is outdated, because the store has since run without it")
+		previous.Reset()
+	}
 	hasLostPromises := false
 	for shard, mark := range previous.Replicas {
 		hasLostPromises = hasLostPromises || !s.keepsPromises(shard, mark)
@@ -70,8 +80,8 @@ func (s *Store) openMarker(groups []*group) {
 			g.recovery.isIntact, g.recovery.floor = true, position{mark.FloorTerm, mark.FloorIndex}
 			g.boots = bootVector{own: mark.BootId, others: mark.BootIds, digest: computeBootDigest(mark.BootIds)}
 		}
-		// A replica that the marker lacks has promised nothing, if the marker is confirmed for the parent.
-		g.recovery.isFirstReplica = mark == nil && s.tombstones[g.id] == 0
+		// A confirmed floor of the parent that precedes the split proves that this replica has lost nothing either.
+		g.recovery.isFirstReplica = !g.recovery.isIntact && s.tombstones[g.id] == 0
 		m.setMark(g.id, g.makeMark())
 	}
 	s.writeMarker()
@@ -120,6 +130,14 @@ func (g *group) markBootIDs() {
 	}
 }
 
+// markSegment precedes the creation of a log segment.
+func (s *Store) markSegment(number uint64) {
+	s.update(func() {
+		s.marker.lastSegment = number
+		s.marker.closeFile() // The update then rewrites it.
+	})
+}
+
 // writeMarker must precede the sending of any message. It deletes a marker that it cannot keep current.
 func (s *Store) writeMarker() {
 	m := &s.marker
@@ -146,7 +164,7 @@ func (s *Store) writeMarker() {
 }
 
 func (m *marker) appendChanges() error {
-	if m.remainingBytes <= 0 {
+	if m.file == nil || m.remainingBytes <= 0 {
 		return m.rewriteFile()
 	}
 	content, err := (&Marker{Replicas: m.changed}).MarshalVT()
@@ -159,7 +177,7 @@ func (m *marker) appendChanges() error {
 
 func (m *marker) rewriteFile() error {
 	m.closeFile()
-	content, err := (&Marker{Replicas: m.marks}).MarshalVT()
+	content, err := (&Marker{Replicas: m.marks, LastSegment: m.lastSegment}).MarshalVT()
 	if err != nil {
 		return err
 	}

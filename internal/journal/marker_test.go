@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -90,6 +91,10 @@ func TestShardWaitsForTheOnlyHoldersOfAWrite(t *testing.T) {
 				require.Len(t, lost[0].AbsentVoters, len(absent))
 				require.Contains(t, lost[0].AbsentVoters, absent[0].StoreID)
 				require.Contains(t, lost[0].UnrestoredSurvivors, c.Nodes[0].StoreID)
+				if !test.isRebooted {
+					require.Len(t, lost[0].RolledBackSurvivors, test.rolledBackCount)
+				}
+				require.Equal(t, test.isRebooted, lost[0].HasMajority)
 				c.restartEach(absent)
 				c.requirePromptValue(1, "key", "version 2")
 				c.requireConvergence(1)
@@ -203,5 +208,66 @@ func TestIntactReplicaKeepsTheBootIDsOfOthers(t *testing.T) {
 		s.Restart(s.subject)
 		s.take(0, isPoll)
 		require.Equal(t, uint64(1000), s.waitFor(0, isPoll).BootIds[s.peers[7].StoreID])
+	})
+}
+
+// The kill comes after two voters have stored the commit of a split, and before they have applied it.
+func TestRestartDuringASplitLeavesTheNewShardAvailable(t *testing.T) {
+	for name, restartCount := range map[string]int{"one restart": 1, "two restarts": 2, "three restarts": 3} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+				c.crashZones("c")
+				survivors := c.listOthers(c.listZoneNodes('c')...)
+				c.moveLeaderToNode(1, survivors[0])
+				time.Sleep(time.Second)
+				delayed, resume := survivors[4:], make(chan struct{})
+				blocked := []*journal.Replica{delayed[0].Store.Replica(1), delayed[1].Store.Replica(1)}
+				c.application.beforeApply.Store(new(func(replica *journal.Replica) {
+					if slices.Contains(blocked, replica) {
+						<-resume
+					}
+				}))
+				c.put(1, "z", "value")
+				c.splitFirstShard("m", 2)
+				time.Sleep(time.Second)
+				time.AfterFunc(time.Second, func() { close(resume) })
+				copies := []*disk.Disk{delayed[0].Disk.Clone(), delayed[1].Disk.Clone()}
+				markers := []*disk.Disk{delayed[0].MarkerDisk.Clone(), delayed[1].MarkerDisk.Clone()}
+				c.killEach(survivors)
+				for index, node := range delayed {
+					node.Disk, node.MarkerDisk = copies[index], markers[index]
+				}
+				for range restartCount {
+					c.killEach(survivors)
+					c.restartEach(survivors)
+					time.Sleep(recoveryWait / 2)
+				}
+				c.requirePromptValue(2, "z", "value")
+			})
+		})
+	}
+}
+
+// All stores stop together and run without their markers, as after a downgrade.
+func TestMarkersThatBecameOutdatedTogetherAreNoProof(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
+		time.Sleep(time.Second)
+		c.killEach(c.Nodes)
+		markers := make(map[*node]*disk.Disk)
+		for _, node := range c.Nodes {
+			markers[node], node.MarkerDisk = node.MarkerDisk, disk.NewMemory()
+		}
+		c.restartEach(c.Nodes)
+		copies := c.commitOnFiveVoters(c.Nodes[:5])
+		for node, marker := range markers {
+			node.MarkerDisk = marker
+		}
+		for _, node := range c.Nodes[:3] {
+			node.Disk = copies[node]
+		}
+		c.restartEach(c.listOthers(c.Nodes[3:5]...))
+		c.requireNoLeader(1)
+		c.restartEach(c.Nodes[3:5])
+		c.requireValue(1, "key", "version 2")
 	})
 }

@@ -109,7 +109,9 @@ type ReplicaSurvey struct {
 	// The time since the replica last led or heard from a leader, or since it started. It is 0 only on a leader.
 	LeaderlessNanoseconds int64 `protobuf:"varint,5,opt,name=leaderless_nanoseconds,json=leaderlessNanoseconds,proto3" json:"leaderless_nanoseconds,omitempty"`
 	// The log holds every committed entry that the replica ever acknowledged (I3). Always false before protocol version 3.
-	IsRestored    bool `protobuf:"varint,6,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	IsRestored bool `protobuf:"varint,6,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
+	// The marker has shown that the store lost a promise, and the replica is not restored yet.
+	IsRolledBack  bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *ReplicaSurvey) GetLeaderlessNanoseconds() int64 {
 func (x *ReplicaSurvey) GetIsRestored() bool {
 	if x != nil {
 		return x.IsRestored
+	}
+	return false
+}
+
+func (x *ReplicaSurvey) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
 	}
 	return false
 }
@@ -438,7 +447,7 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"is_passive\x18\x03 \x01(\bR\tisPassive\x122\n" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
-	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\"\xe7\x01\n" +
+	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\"\x8d\x02\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -447,7 +456,8 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x125\n" +
 	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\x12\x1f\n" +
 	"\vis_restored\x18\x06 \x01(\bR\n" +
-	"isRestored\"\xd6\x01\n" +
+	"isRestored\x12$\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\"\xd6\x01\n" +
 	"\x0eRebuildRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +

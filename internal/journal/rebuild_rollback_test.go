@@ -12,13 +12,19 @@ import (
 )
 
 func TestOldMembershipStaysFencedAfterARollbackOfOneZone(t *testing.T) {
+	t.Run("default", func(t *testing.T) { checkFencesAfterRollback(t, false) })
+	// The fenced voter answers no poll, so two voters are silent, and by default that alone prevents an election.
+	t.Run("outwaitsZone", func(t *testing.T) { checkFencesAfterRollback(t, true) })
+}
+
+func checkFencesAfterRollback(t *testing.T, outwaitsZone bool) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		c.put(1, "key", "value")
 		lost, survivors, _ := c.restartBareMajority()
 		snapshots := c.cloneZoneDisks('a')
 		require.NoError(t, lost.FenceSurvivors(t.Context(), survivors[0].Transport, survivors[0].View))
 		c.restoreDisks(snapshots)
-		c.outwaitsZone = true // The fenced voter answers no poll, so two voters are silent.
+		c.outwaitsZone = outwaitsZone
 		c.restartEach(c.Nodes)
 		c.Crash(c.Nodes[1]) // The others cannot know whether this survivor has rebuilt the shard.
 		time.Sleep(absenceTimeout)

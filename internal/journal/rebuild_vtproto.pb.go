@@ -63,6 +63,7 @@ func (m *ReplicaSurvey) CloneVT() *ReplicaSurvey {
 	r.LastIndex = m.LastIndex
 	r.LeaderlessNanoseconds = m.LeaderlessNanoseconds
 	r.IsRestored = m.IsRestored
+	r.IsRolledBack = m.IsRolledBack
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -226,6 +227,9 @@ func (this *ReplicaSurvey) EqualVT(that *ReplicaSurvey) bool {
 		return false
 	}
 	if this.IsRestored != that.IsRestored {
+		return false
+	}
+	if this.IsRolledBack != that.IsRolledBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -454,6 +458,16 @@ func (m *ReplicaSurvey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsRestored {
 		i--
@@ -781,6 +795,9 @@ func (m *ReplicaSurvey) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderlessNanoseconds))
 	}
 	if m.IsRestored {
+		n += 2
+	}
+	if m.IsRolledBack {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1212,6 +1229,26 @@ func (m *ReplicaSurvey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRestored = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2178,6 +2215,26 @@ func (m *ReplicaSurvey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRestored = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,7 +22,7 @@ type recovery struct {
 	isIntact bool
 	// isRolledBack is true if the marker has shown that the store lost a promise.
 	isRolledBack bool
-	// isFirstReplica is set if a snapshot or a start created the group, and the store has no trace of an earlier one's promises.
+	// isFirstReplica is set if the store has no trace of an earlier replica of the shard that has recovered.
 	isFirstReplica bool
 	// nonce identifies the reports that answer this group's polls.
 	nonce int64

@@ -90,6 +90,7 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 		g.noteRangeChange(left, entry)
 		if !wasRemoved {
 			child := store.addGroup(right, &shardLog{})
+			child.recovery.isFirstReplica = true // The parent's recovery may complete later.
 			if g.recovery.isCommittedAfterStart(position{entry.GetTerm(), entry.GetIndex()}) {
 				child.skipRecovery()
 			}

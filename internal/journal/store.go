@@ -135,9 +135,10 @@ func (s *Store) start() error {
 	}
 	s.applyCommitHints(logs)
 	writer := &logWriter{
-		files:      s.logFiles,
-		hardStates: make(map[topology.ShardID]*LogRecord),
-		spare:      newSpareSegment(s.logFiles, s.config.SegmentBytes),
+		files:       s.logFiles,
+		markSegment: s.markSegment,
+		hardStates:  make(map[topology.ShardID]*LogRecord),
+		spare:       newSpareSegment(s.logFiles, s.config.SegmentBytes),
 	}
 	if s.logQueue.segments = segments; len(segments) > 0 {
 		writer.active = segments[len(segments)-1]

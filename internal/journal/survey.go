@@ -51,6 +51,7 @@ func (g *group) addToSurvey(response *SurveyResponse) {
 	survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
 	// A fenced replica ignores the reports that would confirm its marker.
 	survey.IsRestored = g.isRestored() || g.recovery.isIntact && g.store.isFenced(g.state)
+	survey.IsRolledBack = g.recovery.isRolledBack && !survey.IsRestored
 	if g.state.AppliedIndex > last.index { // The log is not yet aligned with a snapshot or a rebuild.
 		survey.LastTerm, survey.LastIndex = g.state.AppliedTerm, g.state.AppliedIndex
 	}

@@ -26,7 +26,8 @@ func TestMarkerRules(t *testing.T) {
 		{failpoint: "outwait-voter-after-rollback", directory: "internal/journal", run: "OnlyHoldersOfAWrite/four_rollbacks"},
 		{failpoint: "marker-ignores-rollback", directory: "internal/journal", run: "OnlyHoldersOfAWrite/one_rollback"},
 		{failpoint: "marker-trusts-unrestored-replica", directory: "internal/journal", run: "OnlyHoldersOfAWrite/one_rollback"},
-		{failpoint: "rebuild-trusts-unrestored-survivors", directory: "internal/journal", run: "OnlyHoldersOfAWrite/one_rollback"},
+		{failpoint: "rebuild-trusts-unrestored-survivors", directory: "internal/journal", run: "OnlyHoldersOfAWrite/two_rollbacks_and_reboot"},
+		{failpoint: "marker-ignores-later-segment", directory: "internal/journal", run: "BecameOutdatedTogether"},
 		{failpoint: "trust-outdated-marker", directory: "internal/journal", run: "TestOutdatedMarkerIsNoProof"},
 		{failpoint: "merge-tombstone-expires", directory: "internal/journal", run: "TestI3MergeTombstoneOutlasts"},
 	})

@@ -7,3 +7,9 @@
 - Twelve journal mutants selected no test, and so ran the whole package against a timeout of 3 minutes. Each now names the scripted test that detects it.
 
 No mutant was dropped.
+
+## A roster that was not stable yet
+
+`announce-unreleased-commit` went undetected in 13 of 60 runs. In the first seconds a store counts as partitioned until it has pinged every zone, so the follower
+lost its lease and refused the read, which the test accepted. The test now requires that the follower still has its lease; that failed in 3 of 40 runs of the correct code, which confirmed
+the cause. The wait that one roster test had for this moved to their fixture. The mutant was then detected in 150 of 150 runs.

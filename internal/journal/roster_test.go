@@ -26,6 +26,7 @@ func runWithRoster(t *testing.T, body func(*testing.T, *rosterFixture)) {
 		c.put(1, "key", "old")
 		f := &rosterFixture{testCluster: c, leader: c.WaitForLeader(1)}
 		f.follower = c.listOthers(f.leader)[0]
+		time.Sleep(3 * time.Second) // A store that has not pinged every zone yet is excluded as partitioned.
 		f.waitForFullRoster()
 		body(t, f)
 	})
@@ -94,14 +95,13 @@ func TestFollowerShowsNoWriteBeforeTheLeaderDoes(t *testing.T) {
 		f.getLeaderReplica(1).Propose(0, []byte("key=new"), func(any, error) {})
 		time.Sleep(300 * time.Millisecond)
 		require.NotEqual(t, "new", f.readAtFollower(keyHash))
+		require.Equal(t, "old", f.readAtFollower(keyHash+1), "the follower still has its lease")
 		f.requireValue(1, "key", "old")
 	})
 }
 
 func TestLeaderInAMinorityRenewsNoReadLease(t *testing.T) {
 	runWithRoster(t, func(t *testing.T, f *rosterFixture) {
-		time.Sleep(3 * time.Second) // A store that has not pinged every zone yet is excluded as partitioned.
-		f.waitForFullRoster()
 		f.isolate(f.leader, f.follower)
 		f.leader.Clock.SetDrift(-1)
 		var successor *node

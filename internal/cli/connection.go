@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -63,6 +64,9 @@ func (c *adminConnection) connect(ctx context.Context) (admin.Client, error) {
 // run returns a RunE function that calls action with a client of the selected cluster.
 func (c *adminConnection) run(action func(command *cobra.Command, client admin.Client, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("cluster-id") && c.clusterID == "" {
+			return errors.New("--cluster-id is empty: expected the ID that 'tyto status' prints")
+		}
 		client, err := c.connect(command.Context())
 		if err != nil {
 			return err

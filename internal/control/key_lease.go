@@ -138,6 +138,24 @@ func hasStorageMajority(clusterMap *topology.Map, isCounted func(topology.NodeID
 	return 2*weight > float64(len(totals))+roundingMargin
 }
 
+// hasStorageMajorityOfEveryMap is hasStorageMajority for clusterMap, and for each map that the cluster can have had before
+// its later nodes joined. Nodes that are cut off count their majority in such a map.
+func hasStorageMajorityOfEveryMap(clusterMap *topology.Map, isCounted func(topology.NodeID) bool) bool {
+	zoneSizes, completeZoneCount := map[string]int{}, 0
+	for index, node := range clusterMap.Nodes {
+		if len(node.Disks) == 0 {
+			continue
+		}
+		if zoneSizes[node.Zone]++; zoneSizes[node.Zone] == topology.VotersPerZone {
+			completeZoneCount++
+		}
+		if completeZoneCount == topology.ZoneCount && !hasStorageMajority(&topology.Map{Nodes: clusterMap.Nodes[:index+1]}, isCounted) {
+			return false
+		}
+	}
+	return hasStorageMajority(clusterMap, isCounted)
+}
+
 // RenewKeyLease queries other nodes whenever heartbeats do not renew the lease, until ctx ends. It asks the root
 // shard's voters. Once they have not sufficed, it asks all storage nodes until a heartbeat succeeds.
 func (d *Discovery) RenewKeyLease(ctx context.Context) {
@@ -211,7 +229,7 @@ func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64, isRev
 			if !hasVoterMajority(snapshot.Map, hasVersion) {
 				return false, nil
 			}
-			if isRevocation && !hasStorageMajority(snapshot.Map, hasVersion) {
+			if isRevocation && !hasStorageMajorityOfEveryMap(snapshot.Map, hasVersion) {
 				isPending := func(node *topology.Node) bool { return !hasVersion(node.Id) && observed.getDowntime(node.Id, now) == 0 }
 				if slices.ContainsFunc(snapshot.Nodes, isPending) {
 					return false, nil

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +24,24 @@ func TestStorageMajoritiesIntersectAndOutliveAZoneAndANode(t *testing.T) {
 		snapshot := topology.NewSnapshot(clusterMap)
 		require.True(t, hasStorageMajority(clusterMap, func(node topology.NodeID) bool { return node != 1 && snapshot.FindNode(node).Zone != "c" }))
 	})
+}
+
+func TestNewNodesDoNotOutvoteAMajorityOfAnEarlierMap(t *testing.T) {
+	clusterMap := &topology.Map{}
+	for index, zone := range "aaaabbbbccccabc" {
+		clusterMap.Nodes = append(clusterMap.Nodes, &topology.Node{Id: topology.NodeID(index + 1), Zone: string(zone), Disks: []*topology.Disk{{}}})
+	}
+	isCutOff := func(id topology.NodeID) bool { return slices.Contains([]topology.NodeID{3, 4, 7, 8, 10, 11, 12}, id) }
+	isReached := func(id topology.NodeID) bool { return !isCutOff(id) }
+	require.True(t, hasStorageMajority(&topology.Map{Nodes: clusterMap.Nodes[:12]}, isCutOff))
+	require.True(t, hasStorageMajority(clusterMap, isReached))
+	require.False(t, hasStorageMajorityOfEveryMap(clusterMap, isReached))
+
+	for _, lostZone := range []string{"a", "b", "c"} {
+		for _, lostNode := range clusterMap.Nodes {
+			require.True(t, hasStorageMajorityOfEveryMap(clusterMap, func(id topology.NodeID) bool {
+				return id != lostNode.Id && clusterMap.Nodes[id-1].Zone != lostZone
+			}))
+		}
+	}
 }

@@ -19,3 +19,6 @@ A share of 40% from the start would copy much of an ordinary long upload just be
 **Cost.** One timer for each streamed write. A slow upload's bytes are written again once or a few times, and then about hourly.
 
 **Tests.** `TestSlowUploadDoesNotKeepOtherWritesInOpenExtents`, `TestSlowUploadReleasesItsEpochWithinAnHour`, `TestSlowUploadSurvivesAnInterruptedRelocation`.
+
+**A wrong test.** The first test required under twice the upload's bytes in all open extents, and failed in 2 of 64 runs under the race detector. The writer was right: in those runs
+the upload filled 13% and 16% of a shared extent, above the tenth from which it stays. The test now checks that tenth for each open extent, with twice the competing bytes.

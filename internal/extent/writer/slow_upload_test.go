@@ -50,14 +50,16 @@ func (u *pausedUpload) finishUpload(t *testing.T, gateway *extenttest.Node) {
 	gateway.RequireReadable(u.object)
 }
 
-func countOpenBytes(cluster *extenttest.Cluster) (byteCount int) {
+// getOpenLengths returns the length of each open extent that has data.
+func getOpenLengths(cluster *extenttest.Cluster) map[uint64]int {
+	lengths := map[uint64]int{}
 	for _, row := range cluster.Table.ListRows() {
 		info, err := cluster.GetDisk(row.Disks[0]).FS().Stat(cluster.GetPath(row.Disks[0], extent.ID(row.Id)))
-		if err == nil && row.State == extent.State_STATE_OPEN {
-			byteCount += int(info.Size())
+		if err == nil && row.State == extent.State_STATE_OPEN && info.Size() > 0 {
+			lengths[row.Id] = int(info.Size())
 		}
 	}
-	return byteCount
+	return lengths
 }
 
 func TestSlowUploadDoesNotKeepOtherWritesInOpenExtents(t *testing.T) {
@@ -67,14 +69,20 @@ func TestSlowUploadDoesNotKeepOtherWritesInOpenExtents(t *testing.T) {
 		upload := startPausedUpload(t, gateway, blockCount)
 		for range blockCount {
 			upload.sendBlock(t)
-			gateway.Write(1 << 20)
+			gateway.Write(2 << 20)
 		}
-		cluster.WaitUntil(35*time.Second, func() bool { return countOpenBytes(cluster) < 2*upload.sentBytes })
+		time.Sleep(35 * time.Second)
+		openLengths, heldBytes := getOpenLengths(cluster), map[uint64]int{}
+		require.NotEmpty(t, openLengths)
 		upload.finishUpload(t, gateway)
 		for _, segment := range upload.object.Segments {
+			heldBytes[segment.ExtentId] += int(segment.Length)
 			require.Less(t, len(cluster.ReadReplica(segment.Disks[0], extent.ID(segment.ExtentId))), 10*upload.sentBytes)
 		}
-		cluster.WaitUntil(35*time.Second, func() bool { return countOpenBytes(cluster) == 0 })
+		for id, length := range openLengths {
+			require.Less(t, length, 10*heldBytes[id], "the upload fills a tenth of each extent that it keeps open")
+		}
+		cluster.WaitUntil(35*time.Second, func() bool { return len(getOpenLengths(cluster)) == 0 })
 	})
 }
 
@@ -115,7 +123,7 @@ func TestSlowUploadSurvivesAnInterruptedRelocation(t *testing.T) {
 			for id := range topology.DiskID(18) {
 				cluster.GetDisk(id + 1).ClearFaults()
 			}
-			cluster.WaitUntil(time.Minute, func() bool { return countOpenBytes(cluster) == 0 })
+			cluster.WaitUntil(time.Minute, func() bool { return len(getOpenLengths(cluster)) == 0 })
 		})
 	}
 }

@@ -10,3 +10,5 @@ so the interval grows by 100 ms for each 64 replicas of the store, up to 1 s. It
 **Cost.** On a store with 640 or more replicas, a lost poll delays a recovery by 1 s. The rate still grows with the number of replicas beyond that.
 
 **Test.** `TestStoreWithManyWaitingReplicasPollsLessOften`.
+
+**Not confirmed on real processes.** Two runs of the report's script on a busy machine never reached its 1,500 shards. In one, the status listed no shards from some point on, and no log was kept.

@@ -212,6 +212,24 @@ func (f *fixture) sealExtent(id extent.ID) {
 	}))
 }
 
+// Its row is the only record that bytes may have been lost.
+func TestSealedExtentIsKeptUntilItsLengthIsConfirmed(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.putObject("key", 100)
+		f.sealExtent(id)
+		require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
+			row.IsLengthFromReplicas, row.NeedsReferenceScan, row.Sample = true, true, nil
+			return row, nil
+		}))
+		f.startCompaction()
+		time.Sleep(10 * testInterval)
+		require.True(t, f.hasRow(id))
+		f.runRequestedReferenceScan(id)
+		f.waitUntilReclaimed(id)
+		f.requireContent()
+	})
+}
+
 func TestI12PausedGatewayCommitsBeforeTheFenceOrNotAtAll(t *testing.T) {
 	for _, step := range steps {
 		t.Run(step, func(t *testing.T) {

@@ -104,7 +104,8 @@ func (s *Service) startReclamation(next candidate) error {
 // not reach can still return (I10).
 func (s *Service) mayGrow(row *extent.Row) bool {
 	snapshot := s.config.View.Snapshot()
-	if row.State == extent.State_STATE_OPEN || row.LacksReferencedBytes() || len(row.UnexaminedDisks) > 0 && !row.IsTailUnreferenced() {
+	if row.State == extent.State_STATE_OPEN || row.IsLengthUnconfirmed() || row.LacksReferencedBytes() ||
+		len(row.UnexaminedDisks) > 0 && !row.IsTailUnreferenced() {
 		return true
 	}
 	return slices.ContainsFunc(row.UnexaminedDisks, func(id topology.DiskID) bool {

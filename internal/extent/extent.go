@@ -109,6 +109,9 @@ func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.St
 // IsTailUnreferenced reports whether it is proven that no record references bytes beyond Length, or ever will (I12).
 func (r *Row) IsTailUnreferenced() bool { return r.ReferenceEnd != nil && *r.ReferenceEnd <= r.Length }
 
+// IsLengthUnconfirmed reports whether neither the writer nor a reference scan has been compared with the length that repair set.
+func (r *Row) IsLengthUnconfirmed() bool { return r.IsLengthFromReplicas && r.ReferenceEnd == nil }
+
 // LacksReferencedBytes reports whether the last reference scan found a segment beyond the final length.
 func (r *Row) LacksReferencedBytes() bool {
 	return r.HasFinalLength() && r.GetReferenceEnd() > r.Length

@@ -192,9 +192,11 @@ type Row struct {
 	NeedsReferenceScan bool `protobuf:"varint,18,opt,name=needs_reference_scan,json=needsReferenceScan,proto3" json:"needs_reference_scan,omitempty"`
 	// The highest offset plus length of a segment in the extent, at the last scan of all records. That scan has
 	// fenced the extent in every shard, so the true value can only decrease (I12).
-	ReferenceEnd  *uint64 `protobuf:"varint,19,opt,name=reference_end,json=referenceEnd,proto3,oneof" json:"reference_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReferenceEnd *uint64 `protobuf:"varint,19,opt,name=reference_end,json=referenceEnd,proto3,oneof" json:"reference_end,omitempty"`
+	// Repair took length from the replicas, which may all have lost acknowledged bytes, and the writer has not confirmed it.
+	IsLengthFromReplicas bool `protobuf:"varint,20,opt,name=is_length_from_replicas,json=isLengthFromReplicas,proto3" json:"is_length_from_replicas,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -358,6 +360,13 @@ func (x *Row) GetReferenceEnd() uint64 {
 		return *x.ReferenceEnd
 	}
 	return 0
+}
+
+func (x *Row) GetIsLengthFromReplicas() bool {
+	if x != nil {
+		return x.IsLengthFromReplicas
+	}
+	return false
 }
 
 // Batch lists every data frame from the offset of the first one to end. The frames have no weights.
@@ -537,7 +546,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xd6\x05\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\x8d\x06\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -561,7 +570,8 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x11unconfirmed_batch\x18\x10 \x01(\v2\x12.tyto.extent.BatchR\x10unconfirmedBatch\x12)\n" +
 	"\x10unexamined_disks\x18\x11 \x03(\rR\x0funexaminedDisks\x120\n" +
 	"\x14needs_reference_scan\x18\x12 \x01(\bR\x12needsReferenceScan\x12(\n" +
-	"\rreference_end\x18\x13 \x01(\x04H\x00R\freferenceEnd\x88\x01\x01B\x10\n" +
+	"\rreference_end\x18\x13 \x01(\x04H\x00R\freferenceEnd\x88\x01\x01\x125\n" +
+	"\x17is_length_from_replicas\x18\x14 \x01(\bR\x14isLengthFromReplicasB\x10\n" +
 	"\x0e_reference_end\"L\n" +
 	"\x05Batch\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +

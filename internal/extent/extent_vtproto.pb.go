@@ -63,6 +63,7 @@ func (m *Row) CloneVT() *Row {
 	r.Stopped = m.Stopped
 	r.UnconfirmedBatch = m.UnconfirmedBatch.CloneVT()
 	r.NeedsReferenceScan = m.NeedsReferenceScan
+	r.IsLengthFromReplicas = m.IsLengthFromReplicas
 	if rhs := m.WriteDisks; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -304,6 +305,9 @@ func (this *Row) EqualVT(that *Row) bool {
 	if p, q := this.ReferenceEnd, that.ReferenceEnd; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.IsLengthFromReplicas != that.IsLengthFromReplicas {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -514,6 +518,18 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLengthFromReplicas {
+		i--
+		if m.IsLengthFromReplicas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ReferenceEnd != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReferenceEnd))
@@ -981,6 +997,9 @@ func (m *Row) SizeVT() (n int) {
 	}
 	if m.ReferenceEnd != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ReferenceEnd))
+	}
+	if m.IsLengthFromReplicas {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1941,6 +1960,26 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReferenceEnd = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLengthFromReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLengthFromReplicas = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3182,6 +3221,26 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReferenceEnd = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLengthFromReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLengthFromReplicas = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

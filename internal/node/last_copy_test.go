@@ -12,7 +12,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/extent/store"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -77,18 +76,22 @@ func TestDecommissionRefusesADownNodeWithTheOnlyCopy(t *testing.T) {
 	}
 }
 
-func TestKnownIssueLossOfEveryReplicaOfAnOpenExtentIsNotReported(t *testing.T) {
+func TestLossOfEveryReplicaOfAnOpenExtentIsReportedUntilItsObjectIsOverwritten(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		getStatus := func() *admin.Status {
+			status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"])
+			require.NoError(t, err)
+			return status
+		}
 		cluster.loseReplicas(false, false)
 		time.Sleep(time.Minute)
 		_, err := cluster.getObjects("a1").GetObject(t.Context(), object.GetInput{Bucket: "bucket", Key: "key"})
 		require.Error(t, err)
-		status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"])
-		require.NoError(t, err)
-		var violation error
-		if status.Redundancy.UnrecoverableExtents == 0 {
-			violation = fmt.Errorf("an object is lost, but the status has only the problems %q", status.Problems)
-		}
-		knownissue.ExpectFailure(t, violation)
+		require.EqualValues(t, 1, getStatus().Redundancy.UnrecoverableExtents)
+		require.False(t, getStatus().Healthy)
+
+		require.NoError(t, cluster.putObject("a1", "bucket", "key", "new"))
+		time.Sleep(40 * time.Second)
+		require.Zero(t, getStatus().Redundancy.UnrecoverableExtents)
 	})
 }

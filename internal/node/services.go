@@ -83,8 +83,9 @@ func (s *services) startStorage() {
 	s.repair = repair.NewService(tune(n, repair.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Table: s.metadataClient, Store: s.extentStore,
 		Incarnation: n.incarnation, RotateExtents: s.extentWriter.RotateExtents, ScrubJournal: s.scrubJournal,
-		GetLedShards: func() []*topology.Shard { return metadata.GetLedExtentShards(s.store.Load()) },
-		GracePeriod:  config.RepairGracePeriod, ScrubPeriod: config.ScrubPeriod, RebalanceMinAge: config.RebalanceMinAge,
+		GetAcknowledgedLengths: s.extentWriter.GetAcknowledgedLengths,
+		GetLedShards:           func() []*topology.Shard { return metadata.GetLedExtentShards(s.store.Load()) },
+		GracePeriod:            config.RepairGracePeriod, ScrubPeriod: config.ScrubPeriod, RebalanceMinAge: config.RebalanceMinAge,
 		Logger: logger, Registerer: registerer,
 	}))
 	n.startLoop(s.repair.Run)

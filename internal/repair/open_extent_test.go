@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 func (f *fixture) isHealthy() bool {
@@ -81,17 +80,89 @@ func TestExtentsOpenedAfterARestartDoNotKeepItsDisksUnchecked(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReplicaLostUnderARunningNodeIsNotReportedWhileItsExtentIsOpen(t *testing.T) {
+func TestReplicaLostUnderARunningNodeIsRepairedOrReportedWhileItsExtentIsOpen(t *testing.T) {
+	for _, lostIndexes := range [][]int{{0}, {4}, {0, 1, 2, 3}, {0, 1, 2, 3, 4}} {
+		t.Run(fmt.Sprint(lostIndexes), func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				_, id, disks, content := f.writeTwoBatches()
+				f.advance(3 * time.Second)
+				for _, index := range lostIndexes {
+					f.TruncateReplica(disks[index], id, 8192)
+				}
+				if len(lostIndexes) < len(disks) {
+					f.waitUntilRepaired(10*time.Second, id, content)
+				} else {
+					f.WaitUntil(10*time.Second, func() bool { return f.getSummary().UnrecoverableCount == 1 })
+				}
+			})
+		})
+	}
+}
+
+func TestSlowReplicasOfAnOpenExtentAreNotReportedAsDamaged(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		_, id, disks, content := f.writeTwoBatches()
-		f.advance(3 * time.Second)
-		f.TruncateReplica(disks[0], id, 0)
-		f.advance(lengthCheckInterval + 3*time.Second)
-		var violation error
-		if copyCount := f.countCopies(id, content); copyCount < 5 && f.isHealthy() {
-			violation = fmt.Errorf("the cluster is healthy with %d copies", copyCount)
+		for index, node := range f.Nodes {
+			for _, device := range node.Disks {
+				device.SetDelay(time.Duration(len(f.Nodes)-index) * time.Millisecond)
+			}
 		}
-		knownissue.ExpectFailure(t, violation)
-		f.waitUntilRepaired(time.Minute, id, content)
+		for end := time.Now().Add(12 * time.Second); time.Now().Before(end); {
+			row := f.GetRow(f.gateway.Write(100).GetExtent())
+			require.Empty(t, row.IncompleteDisks)
+		}
 	})
+}
+
+// The replicas agree, so only the records show that the extent was longer.
+func TestRollbackOfEveryReplicaOfASealedExtentIsReported(t *testing.T) {
+	for _, length := range []int64{0, 8192} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("length=%d,restarted=%t", length, isRestarted), func(t *testing.T) {
+				runFixture(t, func(t *testing.T, f *fixture) {
+					last, id, disks, content := f.writeTwoBatches()
+					f.committedOffsets.Store(last.Segments[0].Offset, nil)
+					f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+					f.kill(f.gateway)
+					for _, disk := range disks {
+						f.TruncateReplica(disk, id, length)
+					}
+					if isRestarted {
+						f.restart(f.gateway)
+					}
+					require.Error(t, f.services[f.leader].checkExtentTable(t.Context()))
+					f.advance(10 * time.Second)
+					require.NotZero(t, f.getSummary().BytesByCopyCount[0])
+					// The gateway has the fifth copy, which may be intact while it is down.
+					require.Equal(t, isRestarted, f.getSummary().UnrecoverableCount == 1)
+
+					f.committedOffsets.Clear()
+					f.advance(passInterval + 5*time.Second)
+					require.NoError(t, f.services[f.leader].checkExtentTable(t.Context()))
+				})
+			})
+		}
+	}
+}
+
+func TestWriterConfirmsOnlyALengthThatCoversItsAcknowledgedBytes(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			last, id, disks, content := f.writeTwoBatches()
+			f.committedOffsets.Store(last.Segments[0].Offset, nil)
+			f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+			for _, disk := range disks {
+				if isRolledBack {
+					f.TruncateReplica(disk, id, 8192)
+				}
+			}
+			f.downSince[f.gateway] = time.Now()
+			f.publishLiveness()
+			f.WaitUntil(3*time.Second, func() bool { return f.GetRow(id).IsLengthUnconfirmed() })
+			delete(f.downSince, f.gateway)
+			f.gateway.Writer.RotateExtents()
+			f.advance(10 * time.Second)
+			require.Equal(t, isRolledBack, f.GetRow(id).ReferenceEnd != nil)
+			require.Equal(t, isRolledBack, f.getSummary().UnrecoverableCount == 1)
+		})
+	}
 }

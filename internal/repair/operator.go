@@ -89,6 +89,7 @@ func (s *Summary) add(other *Summary) {
 	s.PendingBytes += other.PendingBytes
 	s.RebalanceBytes += other.RebalanceBytes
 	s.UnsealedCount += other.UnsealedCount
+	s.UnconfirmedCount += other.UnconfirmedCount
 	s.UnrecoverableCount += other.UnrecoverableCount
 	s.BytesPerSecond += other.BytesPerSecond
 	s.UncheckedDiskCount = max(s.UncheckedDiskCount, other.UncheckedDiskCount)
@@ -131,7 +132,7 @@ func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScru
 // skip the replicas that await repair, and do not visit absent ones.
 func (s *Service) checkExtentTable(ctx context.Context) error {
 	request := &SummaryRequest{CheckLengths: true}
-	for deadline := time.Now().Add(tableCheckTimeout); ; {
+	for startTime := time.Now(); ; {
 		summary, err := s.collectSummaries(ctx, s.config.View.GetLeaderHint, request)
 		request.CheckLengths = err != nil
 		if summary.UnrecoverableCount > 0 {
@@ -140,7 +141,12 @@ func (s *Service) checkExtentTable(ctx context.Context) error {
 		if byteCount := summary.BytesByCopyCount[0]; byteCount > 0 {
 			err = fmt.Errorf("%d bytes have no intact copy on a reachable disk", byteCount)
 		}
-		if err == nil || time.Now().After(deadline) || !clock.Sleep(ctx, scanInterval) {
+		timeout := tableCheckTimeout
+		if err == nil && summary.UnconfirmedCount > 0 {
+			err = fmt.Errorf("%d extents of failed writers have not been compared with the records yet", summary.UnconfirmedCount)
+			timeout += deadWriterDowntime
+		}
+		if err == nil || time.Since(startTime) > timeout || !clock.Sleep(ctx, scanInterval) {
 			return err
 		}
 	}

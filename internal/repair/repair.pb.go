@@ -47,8 +47,10 @@ type Summary struct {
 	RebalanceBytes uint64 `protobuf:"varint,10,opt,name=rebalance_bytes,json=rebalanceBytes,proto3" json:"rebalance_bytes,omitempty"`
 	// The extents of which each draining node may have referenced bytes that no reachable disk has.
 	DrainingLastCopyCounts map[uint32]uint64 `protobuf:"bytes,11,rep,name=draining_last_copy_counts,json=drainingLastCopyCounts,proto3" json:"draining_last_copy_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Extents of dead or unreachable writers whose lengths have not been compared with the records.
+	UnconfirmedCount uint64 `protobuf:"varint,12,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -156,6 +158,13 @@ func (x *Summary) GetDrainingLastCopyCounts() map[uint32]uint64 {
 		return x.DrainingLastCopyCounts
 	}
 	return nil
+}
+
+func (x *Summary) GetUnconfirmedCount() uint64 {
+	if x != nil {
+		return x.UnconfirmedCount
+	}
+	return 0
 }
 
 type SummaryRequest struct {
@@ -394,7 +403,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xfc\x05\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xa9\x06\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -408,7 +417,8 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x17draining_replica_counts\x18\t \x03(\v2/.tyto.repair.Summary.DrainingReplicaCountsEntryR\x15drainingReplicaCounts\x12'\n" +
 	"\x0frebalance_bytes\x18\n" +
 	" \x01(\x04R\x0erebalanceBytes\x12k\n" +
-	"\x19draining_last_copy_counts\x18\v \x03(\v20.tyto.repair.Summary.DrainingLastCopyCountsEntryR\x16drainingLastCopyCounts\x1aH\n" +
+	"\x19draining_last_copy_counts\x18\v \x03(\v20.tyto.repair.Summary.DrainingLastCopyCountsEntryR\x16drainingLastCopyCounts\x12+\n" +
+	"\x11unconfirmed_count\x18\f \x01(\x04R\x10unconfirmedCount\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +

@@ -94,6 +94,7 @@ func (f *fixture) startService(node *extenttest.Node, isLeader bool) {
 				node.Writer.RotateExtents()
 			}
 		},
+		GetAcknowledgedLengths: node.GetAcknowledgedLengths,
 		GetLedShards: func() []*topology.Shard {
 			if isLeader {
 				return view.Snapshot().Shards

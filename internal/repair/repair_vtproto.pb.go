@@ -35,6 +35,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.UncheckedDiskCount = m.UncheckedDiskCount
 	r.MapVersion = m.MapVersion
 	r.RebalanceBytes = m.RebalanceBytes
+	r.UnconfirmedCount = m.UnconfirmedCount
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -208,6 +209,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 			return false
 		}
 	}
+	if this.UnconfirmedCount != that.UnconfirmedCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -358,6 +362,11 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnconfirmedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedCount))
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.DrainingLastCopyCounts) > 0 {
 		for k := range m.DrainingLastCopyCounts {
@@ -709,6 +718,9 @@ func (m *Summary) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.UnconfirmedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1242,6 +1254,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DrainingLastCopyCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCount", wireType)
+			}
+			m.UnconfirmedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2215,6 +2246,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DrainingLastCopyCounts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCount", wireType)
+			}
+			m.UnconfirmedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnconfirmedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

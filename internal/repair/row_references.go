@@ -21,6 +21,11 @@ func (p *planner) mayReturn(id topology.DiskID) bool {
 	return disk.State != topology.DiskState_DISK_STATE_FAILED && (p.isReachable(id) || !node.Draining)
 }
 
+// awaitsUnexaminedDisks reports whether row has disks that its seal did not reach, and all are expected to return.
+func (p *planner) awaitsUnexaminedDisks(row *extent.Row) bool {
+	return len(row.UnexaminedDisks) > 0 && len(filterDisks(row.UnexaminedDisks, p.mayReturn)) == len(row.UnexaminedDisks)
+}
+
 // needsReferenceScan reports whether only the records can show how long the extent of row must be.
 func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool {
 	switch {

@@ -123,12 +123,18 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if row.LacksReferencedBytes() {
 		summary.BytesByCopyCount[0] += row.GetReferenceEnd() - row.Length
 		summary.UnderReplicatedBytes += row.GetReferenceEnd() - row.Length
-		summary.UnrecoverableCount++
+		if !s.plan.awaitsUnexaminedDisks(row) {
+			summary.UnrecoverableCount++
+		}
 	}
 	writer := s.writers.getStatus(ctx, row)
 	needsReferenceScan := s.plan.needsReferenceScan(row, writer)
-	if needsReferenceScan {
+	// The scan that follows every crash of a writer can take hours, so it does not count toward UnsealedCount.
+	if needsReferenceScan || row.IsLengthUnconfirmed() && writer == writerDead {
 		s.rowsAwaitingReferences = append(s.rowsAwaitingReferences, row)
+	}
+	if writer != writerAlive && (row.IsLengthUnconfirmed() || !row.HasFinalLength()) {
+		summary.UnconfirmedCount++
 	}
 	if slices.ContainsFunc(row.UnexaminedDisks, s.plan.isReachable) || needsReferenceScan && row.ReferenceEnd == nil ||
 		!row.HasFinalLength() && (len(row.ExaminedDisks) > 0 || writer != writerAlive || hasLostCopy(s.plan.snapshot, row)) {

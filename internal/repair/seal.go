@@ -57,6 +57,7 @@ func (p verifiedPrefix) record(row *extent.Row) {
 // seal fences the writer out of an extent, and records the longest prefix that verifies.
 func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, writer writerStatus) error {
 	finish := func(row *extent.Row) {
+		row.IsLengthFromReplicas = row.IsLengthFromReplicas || !row.HasFinalLength()
 		row.Stopped, row.ExaminedDisks = true, nil
 		if writer == writerDead {
 			row.State, row.ClosedTime = extent.State_STATE_SEALED, c.config.Clock.Wall().Unix()

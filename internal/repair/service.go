@@ -65,9 +65,10 @@ type Config struct {
 	Clock     clock.Clock
 	Table     Table
 	Store     *store.Store
-	// Incarnation and RotateExtents belong to the node's extent.Writer.
-	Incarnation   uint64
-	RotateExtents func()
+	// Incarnation, RotateExtents and GetAcknowledgedLengths belong to the node's extent.Writer.
+	Incarnation            uint64
+	RotateExtents          func()
+	GetAcknowledgedLengths func() map[extent.Replica]uint64
 	// GetLedShards returns the shards of the extent table that the node leads.
 	GetLedShards func() []*topology.Shard
 	// ScrubJournal verifies the node's journal store, if it has one.
@@ -157,7 +158,9 @@ func (s *Service) registerGauge(name, help string, getValue func(*Summary) uint6
 // Run does the background work until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously, s.references.run} {
+	for _, loop := range []func(context.Context){
+		s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously, s.references.run, s.checkOpenReplicasContinuously,
+	} {
 		loops.Go(func() { loop(ctx) })
 	}
 	loops.Wait()

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,6 +53,8 @@ type Node struct {
 	Client    *extent.Client
 	// Writer is nil until the node first writes.
 	Writer *writer.Writer
+	// lastWriter is the last value of Writer that was not nil, for other goroutines.
+	lastWriter atomic.Pointer[writer.Writer]
 	// Reader has no cache.
 	Reader *reader.Reader
 
@@ -238,8 +241,17 @@ func (n *Node) StartWriter(config writer.Config) *writer.Writer {
 	config.Transport, config.View, config.Table, config.Clock = n.Transport, n.View, n.cluster.Table, n.Clock
 	config.Incarnation = n.View.Self().Incarnation
 	n.Writer = writer.New(config)
+	n.lastWriter.Store(n.Writer)
 	time.Sleep(100 * time.Millisecond)
 	return n.Writer
+}
+
+// GetAcknowledgedLengths calls that method of the node's writer, if it has one. It is safe for concurrent use.
+func (n *Node) GetAcknowledgedLengths() map[extent.Replica]uint64 {
+	if last := n.lastWriter.Load(); last != nil {
+		return last.GetAcknowledgedLengths()
+	}
+	return nil
 }
 
 // Write stores size random bytes, and releases them at once.

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -26,6 +27,8 @@ type asyncReplica struct {
 	// signal wakes the sender, and drained the lane.
 	signal, drained chan struct{}
 	sender          sync.WaitGroup
+	// acknowledgedLength is the length that disk has synced.
+	acknowledgedLength atomic.Uint64
 
 	mutex                            sync.Mutex // Guards the fields below.
 	pending                          *[]byte    // From bufferPool; nil if nothing is waiting.
@@ -107,6 +110,8 @@ func (f *asyncReplica) send(isBackground bool) {
 			f.pending, f.isBroken, isDone = nil, true, true
 			f.mutex.Unlock()
 			flow.Notify(f.drained)
+		} else {
+			f.acknowledgedLength.Store(offset)
 		}
 	}
 }

@@ -163,6 +163,9 @@ func (l *lane) acknowledgeBatch() {
 	target := l.extent
 	offset := target.length
 	target.length += uint64(len(l.batch))
+	if target.acknowledgedLength.Store(target.length); offset == 0 {
+		l.writer.currentExtents.Store(target, nil)
+	}
 	target.references.Add(int64(len(l.requests)))
 	for _, request := range l.requests {
 		segment := &extent.Segment{ExtentId: target.row.Id, Offset: offset, Length: uint32(request.length), Disks: target.row.Disks, Start: request.start}

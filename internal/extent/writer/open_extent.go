@@ -53,6 +53,8 @@ type openExtent struct {
 	// heldBytes is the size of those frames. length and firstAppendAt are immutable once isRetired is set.
 	heldBytes atomic.Int64
 	isRetired atomic.Bool
+	// acknowledgedLength is length for other goroutines.
+	acknowledgedLength atomic.Uint64
 }
 
 func newOpenExtent(writer *Writer, row *extent.Row, zones [2]string) *openExtent {
@@ -107,6 +109,7 @@ func (e *openExtent) releaseFrame(size int) {
 // retire ends the appends, and closes the extent in the background. It does not block.
 func (e *openExtent) retire() {
 	e.isRetired.Store(true)
+	e.writer.currentExtents.Delete(e)
 	e.release()
 	e.writer.finishers.Go(func() {
 		defer e.writer.allocator.forget(extent.ID(e.row.Id))
@@ -127,7 +130,9 @@ func (e *openExtent) finish(ctx context.Context) error {
 	hasAsyncReplica := e.asyncReplica.finish()
 	stop := func(row *extent.Row) *extent.Row {
 		if row.HasFinalLength() {
-			return row // Repair fixed a length, which covers every acknowledged byte.
+			// If repair fixed the length, it covers every acknowledged byte unless the replicas have lost some.
+			row.IsLengthFromReplicas = row.Length < e.length
+			return row
 		}
 		row.Stopped, row.Length, row.ExaminedDisks = true, e.length, nil
 		reported := row.IncompleteDisks

@@ -75,6 +75,8 @@ type Writer struct {
 	// relocationSlot admits one call of relocateRequests.
 	relocationSlot *semaphore.Weighted
 
+	// currentExtents has as its keys each *openExtent that has acknowledged bytes and is not retired.
+	currentExtents sync.Map
 	// rotationCount is the number of calls of RotateExtents.
 	rotationCount atomic.Uint64
 	// lastBulkAppend is when a batch of large bodies last became durable.
@@ -142,6 +144,22 @@ func (w *Writer) OldestEpoch() uint32 { return w.allocator.getOldestEpoch() }
 
 // RotateExtents makes the writer leave the extents that it is appending to within a second.
 func (w *Writer) RotateExtents() { w.rotationCount.Add(1) }
+
+// GetAcknowledgedLengths returns the length that each replica of the extents being appended to has synced, unless it is 0.
+func (w *Writer) GetAcknowledgedLengths() map[extent.Replica]uint64 {
+	lengths := make(map[extent.Replica]uint64)
+	for key := range w.currentExtents.Range {
+		current := key.(*openExtent)
+		id := extent.ID(current.row.Id)
+		for _, disk := range current.row.WriteDisks {
+			lengths[extent.Replica{Extent: id, Disk: disk}] = current.acknowledgedLength.Load()
+		}
+		if length := current.asyncReplica.acknowledgedLength.Load(); length > 0 {
+			lengths[extent.Replica{Extent: id, Disk: current.asyncReplica.disk}] = length
+		}
+	}
+	return lengths
+}
 
 // GetLastBulkAppendTime returns when a batch of large bodies last became durable, or the zero time. It tells
 // a write that waits for its turn from one that waits for an outage.

@@ -1,4 +1,6 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t tyto .
+# A container's /dev/shm is emptied at each start, but the journal's marker must outlive the process:
+#   docker run --mount type=bind,source=/dev/shm,target=/dev/shm ... tyto
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

@@ -2,6 +2,7 @@
 #   tyto token token && kubectl create secret generic tyto-token --from-file=token
 # The Kubernetes cluster must have exactly three zones, a storage class with WaitForFirstConsumer
 # binding, and the PodTopologyLabels admission plugin, which copies a node's zone label to its pods.
+# The namespace must allow hostPath volumes.
 apiVersion: v1
 kind: Service
 metadata:
@@ -83,6 +84,10 @@ spec:
             - name: TYTO_NAME
               valueFrom:
                 fieldRef: {fieldPath: metadata.name}
+            - name: POD_NAMESPACE
+              valueFrom:
+                fieldRef: {fieldPath: metadata.namespace}
+            - {name: RUNTIME_DIRECTORY, value: /run/tyto}
             - name: TYTO_ZONE
               valueFrom:
                 fieldRef:
@@ -103,7 +108,11 @@ spec:
             - {name: data, mountPath: /data}
             - {name: journal, mountPath: /journal}
             - {name: token, mountPath: /etc/tyto, readOnly: true}
+            - {name: runtime, mountPath: /run/tyto, subPathExpr: "tyto-namespace-$(POD_NAMESPACE)"}
       volumes:
+        # The journal's marker must be on tmpfs and outlive the pod. Without it, a new pod counts as a reboot.
+        - name: runtime
+          hostPath: {path: /dev/shm, type: Directory}
         - name: token
           secret: {secretName: tyto-token}
   volumeClaimTemplates:

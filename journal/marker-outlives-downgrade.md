@@ -9,7 +9,28 @@ After a later rollback and upgrade, the shard served without an acknowledged wri
 
 **Cost.** One rewrite of the marker for each segment.
 
-**What remains.** A disk that is restored to exactly the marker's state shows nothing. If five such or stopped voters confirm each other, a write can be hidden
-(`TestKnownIssueRollbackToTheStateOfOutdatedMarkersHidesAWrite`). An older version cannot invalidate a marker, so the operator must delete them at a downgrade.
-
 **Test.** `TestMarkersThatBecameOutdatedTogetherAreNoProof`.
+
+## A restore to exactly the marker's state
+
+**Symptom.** Such a disk has no later segment. Eight upgraded nodes stopped, zones a and b ran `b42705b` and took a write, and zone a was restored to the stop.
+Zones a and c then confirmed each other's markers and served the old value. This was first listed as a known issue, and also occurred with real processes.
+
+**Cause.** The older release outwaits a whole zone, so zone c never learned of the later boots. The disks and memory of zones a and c are then
+the same as if nothing had run, so no check can separate the two cases: both must wait.
+
+**Fix.** Each mark records whether the upgrade was complete, so that every node refused the older release, while its replica was restored.
+A replica with an earlier mark confirms no other. It can still be confirmed by four restored voters, which know any later boot.
+The end of an upgrade renews the marks of restored replicas only.
+
+| option | verdict |
+|---|---|
+| Keep no marker during an upgrade | Also gives up the detection of rollbacks, and a single restart among five voters. |
+| Check the protocol version at the start | The upgrade can complete after the marker became outdated. |
+| Record the inode and change time of the store's directory | A snapshot of the block device restores both. |
+
+**Cost.** During an upgrade with a zone down, three or more processes that restart together wait for that zone or for an operator.
+
+**Limit.** This build can also run without its marker, but it outwaits only one voter. By reading, hiding a write then takes four restored disks, which is more than a zone has.
+
+**Tests.** `marker_upgrade_test.go`, and the mutant `marker-ignores-downgrade`. The real processes now give errors until zone b returns, and then the new value.

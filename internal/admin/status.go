@@ -148,6 +148,9 @@ func (s *Status) confirmVoters(ctx context.Context, recoverer Recoverer, cluster
 		if response.GetStore() != nodes[index].StoreId || response.IsPassive {
 			names = append(names, nodes[index].Name)
 		}
+		if failure := response.GetMarkerFailure(); failure != "" {
+			s.addProblem("node %s cannot write its journal marker, so its next restart counts as a reboot: %s", nodes[index].Name, failure)
+		}
 	}
 	if len(names) > 0 {
 		s.addProblem("voters that do not answer or have just started: %s", strings.Join(names, ", "))

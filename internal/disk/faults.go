@@ -143,6 +143,9 @@ func (d *Disk) SetDescriptorShortage(isShort bool) {
 	d.backend.(*memoryFS).lacksDescriptors.Store(isShort)
 }
 
+// MakeReadOnly makes Remove and opening a file for writing fail with EROFS. It needs a memory disk.
+func (d *Disk) MakeReadOnly() { d.backend.(*memoryFS).isReadOnly.Store(true) }
+
 // FlipBits silently flips the lowest bit of the bytes at offsets in an existing file.
 func (d *Disk) FlipBits(path string, offsets ...int64) error {
 	if memory, ok := d.backend.(*memoryFS); ok {

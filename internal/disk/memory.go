@@ -80,7 +80,7 @@ type memoryFS struct {
 	root  *inode
 	locks map[string]bool
 
-	failsReads, lacksDescriptors atomic.Bool
+	failsReads, lacksDescriptors, isReadOnly atomic.Bool
 	// capacity replaces memoryCapacity unless it is 0, and foreignBytes count as used. Both are under mutex.
 	capacity, foreignBytes uint64
 }
@@ -126,6 +126,9 @@ func (m *memoryFS) withEntry(operation, name string, mustExist bool, action func
 func (m *memoryFS) open(name string, mode OpenMode) (opened vfs.File, err error) {
 	if m.lacksDescriptors.Load() {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EMFILE}
+	}
+	if mode != 0 && m.isReadOnly.Load() {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: syscall.EROFS}
 	}
 	err = m.withEntry("open", name, mode == 0, func(found entry) error {
 		if mode != 0 && found.node != nil && found.node.isDirectory() {
@@ -187,6 +190,9 @@ func (m *memoryFS) Rename(oldName, newName string) error {
 }
 
 func (m *memoryFS) Remove(name string) error {
+	if m.isReadOnly.Load() {
+		return &fs.PathError{Op: "remove", Path: name, Err: syscall.EROFS}
+	}
 	return m.withEntry("remove", name, true, func(found entry) error {
 		if len(found.node.children) > 0 {
 			return syscall.ENOTEMPTY

@@ -1091,10 +1091,12 @@ type ReplicaMark struct {
 	BootId       uint64            `protobuf:"fixed64,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	BootIds      map[uint64]uint64 `protobuf:"bytes,9,rep,name=boot_ids,json=bootIds,proto3" json:"boot_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The floor of the replica's last recovery without a marker.
-	FloorTerm     uint64 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
-	FloorIndex    uint64 `protobuf:"varint,11,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FloorTerm  uint64 `protobuf:"varint,10,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
+	FloorIndex uint64 `protobuf:"varint,11,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	// The replica was restored while every node refused the builds that keep no marker.
+	IsDowngradeRefused bool `protobuf:"varint,12,opt,name=is_downgrade_refused,json=isDowngradeRefused,proto3" json:"is_downgrade_refused,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaMark) Reset() {
@@ -1202,6 +1204,13 @@ func (x *ReplicaMark) GetFloorIndex() uint64 {
 		return x.FloorIndex
 	}
 	return 0
+}
+
+func (x *ReplicaMark) GetIsDowngradeRefused() bool {
+	if x != nil {
+		return x.IsDowngradeRefused
+	}
+	return false
 }
 
 // ReadGrant gives a follower a read lease, or renews it.
@@ -1821,7 +1830,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\flast_segment\x18\x02 \x01(\x04R\vlastSegment\x1aV\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.tyto.journal.ReplicaMarkR\x05value:\x028\x01\"\xb3\x03\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tyto.journal.ReplicaMarkR\x05value:\x028\x01\"\xe5\x03\n" +
 	"\vReplicaMark\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x1b\n" +
@@ -1838,7 +1847,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"floor_term\x18\n" +
 	" \x01(\x04R\tfloorTerm\x12\x1f\n" +
 	"\vfloor_index\x18\v \x01(\x04R\n" +
-	"floorIndex\x1a:\n" +
+	"floorIndex\x120\n" +
+	"\x14is_downgrade_refused\x18\f \x01(\bR\x12isDowngradeRefused\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"p\n" +

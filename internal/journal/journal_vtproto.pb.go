@@ -343,6 +343,7 @@ func (m *ReplicaMark) CloneVT() *ReplicaMark {
 	r.BootId = m.BootId
 	r.FloorTerm = m.FloorTerm
 	r.FloorIndex = m.FloorIndex
+	r.IsDowngradeRefused = m.IsDowngradeRefused
 	if rhs := m.BootIds; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -1096,6 +1097,9 @@ func (this *ReplicaMark) EqualVT(that *ReplicaMark) bool {
 		return false
 	}
 	if this.FloorIndex != that.FloorIndex {
+		return false
+	}
+	if this.IsDowngradeRefused != that.IsDowngradeRefused {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2284,6 +2288,16 @@ func (m *ReplicaMark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDowngradeRefused {
+		i--
+		if m.IsDowngradeRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.FloorIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FloorIndex))
 		i--
@@ -3259,6 +3273,9 @@ func (m *ReplicaMark) SizeVT() (n int) {
 	}
 	if m.FloorIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FloorIndex))
+	}
+	if m.IsDowngradeRefused {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6054,6 +6071,26 @@ func (m *ReplicaMark) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDowngradeRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDowngradeRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9771,6 +9808,26 @@ func (m *ReplicaMark) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDowngradeRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDowngradeRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

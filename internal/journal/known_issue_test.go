@@ -81,33 +81,3 @@ func TestKnownIssueStoreCannotCloseAfterAFatalErrorOfPebble(t *testing.T) {
 	require.ErrorIs(t, store.Err(), journal.ErrCorrupt)
 	knownissue.ExpectFailure(t, store.Close())
 }
-
-// All nodes stop, and zones a and b then run on protocol version 2, which keeps no marker. Zone a returns to its markers
-// with disks from exactly the moment of that stop, so neither they nor zone c show the later run.
-func TestKnownIssueRollbackToTheStateOfOutdatedMarkersHidesAWrite(t *testing.T) {
-	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
-		c.put(1, "key", "version 1")
-		time.Sleep(time.Second)
-		c.killEach(c.Nodes)
-		copies, markers := c.cloneZoneDisks('a'), make(map[*node]*disk.Disk)
-		for _, node := range c.listOthers(c.listZoneNodes('c')...) {
-			markers[node], node.MarkerDisk = node.MarkerDisk, disk.NewMemory()
-		}
-		c.outwaitsZone = true
-		c.restartZones("ab")
-		c.putSecondVersion()
-		c.killEach(c.Nodes)
-		for node, diskCopy := range copies {
-			node.Disk, node.MarkerDisk = diskCopy, markers[node]
-		}
-		c.outwaitsZone = false
-		c.restartZones("ac")
-		time.Sleep(absenceTimeout)
-		var violation error
-		if c.FindLeader(1) != nil {
-			c.requireValue(1, "key", "version 1")
-			violation = errors.New("the shard serves without an acknowledged write")
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}

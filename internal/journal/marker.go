@@ -1,11 +1,14 @@
 package journal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -30,6 +33,10 @@ type marker struct {
 	lastSegment uint64
 	// remainingBytes may be appended before the next rewrite.
 	remainingBytes int
+	// failure is the error of the last write. While it is not nil, no file has this process's boot IDs.
+	failure error
+	// isDowngradeRefused is true once no node can return to a build that keeps no marker.
+	isDowngradeRefused bool
 }
 
 // GetMarkerSuffix returns the end of the file name of the marker of the store at the absolute path directory.
@@ -45,11 +52,12 @@ func (s *Store) openMarker(groups []*group) {
 	if m.disk = s.config.MarkerDisk; m.disk == nil {
 		return
 	}
-	m.path = m.disk.Join(fmt.Sprintf("journal-%016x%s", s.ID(), GetMarkerSuffix(s.config.Directory)))
+	prefix := fmt.Sprintf("journal-%016x", s.ID())
+	m.path = m.disk.Join(prefix + GetMarkerSuffix(s.config.Directory))
 	previous := &Marker{}
 	content, err := m.disk.ReadFile(m.path)
 	if err == nil {
-		err = previous.UnmarshalVT(content)
+		err = previous.UnmarshalVT(trimTornAppend(content))
 	}
 	if err != nil {
 		s.config.Logger.Info("the journal store has no marker of an earlier process", "error", err)
@@ -78,13 +86,72 @@ func (s *Store) openMarker(groups []*group) {
 		g.recovery.isRolledBack = hasLostPromises || mark.GetIsRolledBack()
 		if !hasLostPromises && (mark.GetIsRestored() || mark != nil && failpoint.IsEnabled("marker-trusts-unrestored-replica")) {
 			g.recovery.isIntact, g.recovery.floor = true, position{mark.FloorTerm, mark.FloorIndex}
+			g.recovery.isDowngradeRefused = mark.IsDowngradeRefused
 			g.boots = bootVector{own: mark.BootId, others: mark.BootIds, digest: computeBootDigest(mark.BootIds)}
 		}
 		// A confirmed floor of the parent that precedes the split proves that this replica has lost nothing either.
 		g.recovery.isFirstReplica = !g.recovery.isIntact && s.tombstones[g.id] == 0
 		m.setMark(g.id, g.makeMark())
 	}
-	s.writeMarker()
+	if err = m.removeLinks(prefix, content); err == nil {
+		err = s.tryWriteMarker()
+	}
+	if err == nil {
+		return
+	}
+	s.config.Logger.Warn("the marker of the earlier process cannot be replaced, so this start counts as a reboot", "error", err)
+	m.failure = err
+	for _, g := range groups { // The new boot IDs outdate that marker.
+		g.recovery.isIntact, g.recovery.floor, g.boots = false, position{}, newBootVector(s.config.Clock.Wall())
+		m.setMark(g.id, g.makeMark())
+	}
+}
+
+// trimTornAppend removes an incomplete last mark, whose promise was never sent. SIGKILL ends a write only between pages.
+func trimTornAppend(content []byte) []byte {
+	for offset := 0; offset < len(content) && len(content)%disk.Alignment == 0; {
+		_, _, fieldBytes := protowire.ConsumeField(content[offset:])
+		if fieldBytes < 0 {
+			return content[:offset]
+		}
+		offset += fieldBytes
+	}
+	return content
+}
+
+// removeLinks deletes the other names that a move of the store has given the marker with content. Such a link has
+// the boot IDs that this process keeps, so no voter could tell that it is outdated, nor that its directory is.
+func (m *marker) removeLinks(prefix string, content []byte) error {
+	if len(content) == 0 || failpoint.IsEnabled("keep-marker-links") {
+		return nil
+	}
+	names, err := m.disk.FS().List(m.disk.Path())
+	for _, name := range names {
+		path := m.disk.Join(name)
+		if !strings.HasPrefix(name, prefix) || path == m.path {
+			continue
+		}
+		otherContent, linkErr := m.disk.ReadFile(path)
+		if bytes.Equal(otherContent, content) {
+			linkErr = m.disk.FS().Remove(path)
+		}
+		err = errors.Join(err, linkErr)
+	}
+	return err
+}
+
+// tickMarker renews the marks when an upgrade completes, and repeats a failed write.
+func (s *Store) tickMarker() {
+	m := &s.marker
+	if isRefused := s.config.View.Snapshot().HasProtocolVersion(3); isRefused != m.isDowngradeRefused {
+		m.isDowngradeRefused = isRefused
+		for _, g := range s.groups {
+			g.isMarkedRestored = false
+		}
+	}
+	if m.failure != nil {
+		m.failure = m.rewriteFile()
+	}
 }
 
 // keepsPromises reports whether the store's replica of shard has at least the vote, the log and the fence of mark.
@@ -107,6 +174,7 @@ func (g *group) makeMark() *ReplicaMark {
 		Term: g.log.term, Vote: g.log.vote, LastTerm: last.term, LastIndex: last.index, FenceNumber: g.store.getLastFence(g.id).GetNumber(),
 		IsRestored: isRestored, IsRolledBack: g.recovery.isRolledBack && !isRestored,
 		FloorTerm: g.recovery.floor.term, FloorIndex: g.recovery.floor.index,
+		IsDowngradeRefused: g.recovery.canConfirmMarkers() || g.isRestored() && g.store.marker.isDowngradeRefused,
 	}
 }
 
@@ -138,29 +206,41 @@ func (s *Store) markSegment(number uint64) {
 	})
 }
 
-// writeMarker must precede the sending of any message. It deletes a marker that it cannot keep current.
+// writeMarker must precede the sending of any message.
 func (s *Store) writeMarker() {
+	if err := s.tryWriteMarker(); err != nil {
+		s.outbox.clear()
+		s.fail(err)
+	}
+}
+
+// tryWriteMarker deletes a marker that it cannot keep current, and returns an error only if that fails too.
+func (s *Store) tryWriteMarker() error {
 	m := &s.marker
 	if m.disk == nil || len(m.changed) == 0 && m.file != nil {
-		return
+		return nil
 	}
 	for shard, mark := range m.changed {
 		if g := s.groups[shard]; g != nil {
 			mark.BootId, mark.BootIds = g.boots.own, g.boots.others
 		}
 	}
+	defer clear(m.changed)
+	if m.failure != nil {
+		return nil
+	}
 	err := m.appendChanges()
-	if clear(m.changed); err == nil {
-		return
+	if err == nil {
+		return nil
 	}
 	s.config.Logger.Warn("writing the marker failed, so the next start cannot prove that the disk is intact", "path", m.path, "error", err)
 	m.closeFile()
 	// The error may have marked the disk as failed, so the removal bypasses that check.
 	if err := m.disk.FS().Unwrap().Remove(m.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.outbox.clear()
-		s.fail(errors.New("remove the outdated marker: " + err.Error())) // Not wrapped, because the store's own disk is intact.
+		return errors.New("remove the outdated marker: " + err.Error()) // Not wrapped, because the store's own disk is intact.
 	}
-	m.disk = nil
+	m.failure = err
+	return nil
 }
 
 func (m *marker) appendChanges() error {

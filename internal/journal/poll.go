@@ -64,7 +64,7 @@ func (g *group) describeReplica(kind Kind, nonce int64) *Message {
 		ShardId: g.id, Kind: kind, Round: nonce, Term: g.log.term, LogTerm: last.term, Index: last.index, State: g.state,
 		IsRestored: g.isRestored(), RelayedTerm: relayed.term, RelayedIndex: relayed.index,
 		BootId: g.boots.own, BootIds: g.boots.others,
-		IsIntact: g.recovery.isIntact, IsRolledBack: g.recovery.isRolledBack && !g.isRestored(),
+		IsIntact: g.recovery.canConfirmMarkers(), IsRolledBack: g.recovery.isRolledBack && !g.isRestored(),
 	}
 }
 

@@ -31,8 +31,10 @@ type SurveyResponse struct {
 	Fences []*RebuildFence `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
 	// False for a build of protocol version 1.
 	SupportsFences bool `protobuf:"varint,11,opt,name=supports_fences,json=supportsFences,proto3" json:"supports_fences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Why the store cannot write its marker, or empty.
+	MarkerFailure string `protobuf:"bytes,12,opt,name=marker_failure,json=markerFailure,proto3" json:"marker_failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -98,6 +100,13 @@ func (x *SurveyResponse) GetSupportsFences() bool {
 		return x.SupportsFences
 	}
 	return false
+}
+
+func (x *SurveyResponse) GetMarkerFailure() string {
+	if x != nil {
+		return x.MarkerFailure
+	}
+	return ""
 }
 
 type ReplicaSurvey struct {
@@ -439,7 +448,7 @@ var File_internal_journal_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"\xdb\x01\n" +
+	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"\x82\x02\n" +
 	"\x0eSurveyResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\x12\x1d\n" +
@@ -447,7 +456,8 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"is_passive\x18\x03 \x01(\bR\tisPassive\x122\n" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
-	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\"\x8d\x02\n" +
+	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\x12%\n" +
+	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\"\x8d\x02\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

@@ -10,6 +10,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	unsafe "unsafe"
 )
 
 const (
@@ -27,6 +28,7 @@ func (m *SurveyResponse) CloneVT() *SurveyResponse {
 	r.Store = m.Store
 	r.IsPassive = m.IsPassive
 	r.SupportsFences = m.SupportsFences
+	r.MarkerFailure = m.MarkerFailure
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaSurvey, len(rhs))
 		for k, v := range rhs {
@@ -193,6 +195,9 @@ func (this *SurveyResponse) EqualVT(that *SurveyResponse) bool {
 		}
 	}
 	if this.SupportsFences != that.SupportsFences {
+		return false
+	}
+	if this.MarkerFailure != that.MarkerFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -376,6 +381,13 @@ func (m *SurveyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MarkerFailure) > 0 {
+		i -= len(m.MarkerFailure)
+		copy(dAtA[i:], m.MarkerFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MarkerFailure)))
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.SupportsFences {
 		i--
@@ -768,6 +780,10 @@ func (m *SurveyResponse) SizeVT() (n int) {
 	if m.SupportsFences {
 		n += 2
 	}
+	l = len(m.MarkerFailure)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1046,6 +1062,38 @@ func (m *SurveyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SupportsFences = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MarkerFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2032,6 +2080,42 @@ func (m *SurveyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SupportsFences = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MarkerFailure = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,9 @@ type recovery struct {
 	isComplete bool
 	// isIntact is true until the recovery completes, if the replica was restored and its disk matches the marker.
 	isIntact bool
+	// isDowngradeRefused is false if the marker dates from an incomplete upgrade. An older build may then have run
+	// on many stores without a trace, so that their outdated markers agree.
+	isDowngradeRefused bool
 	// isRolledBack is true if the marker has shown that the store lost a promise.
 	isRolledBack bool
 	// isFirstReplica is set if the store has no trace of an earlier replica of the shard that has recovered.
@@ -48,6 +51,11 @@ func newRecovery() recovery {
 }
 
 func (r *recovery) isCurrentEnough(last position) bool { return comparePositions(last, r.floor) >= 0 }
+
+// canConfirmMarkers reports whether the replica counts as restored in the confirmation of another voter's marker.
+func (r *recovery) canConfirmMarkers() bool {
+	return r.isIntact && (r.isDowngradeRefused || failpoint.IsEnabled("marker-ignores-downgrade"))
+}
 
 // isRestored reports whether the log holds every committed entry that the replica ever acknowledged.
 func (g *group) isRestored() bool {

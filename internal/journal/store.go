@@ -343,6 +343,7 @@ func (s *Store) tick(isDiskStalled bool) {
 	}
 	s.lastTick, s.isDiskStalled = s.now, isDiskStalled
 	s.measureLatencies()
+	s.tickMarker()
 	for _, group := range s.groups {
 		group.tick(pause)
 	}

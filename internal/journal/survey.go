@@ -30,6 +30,9 @@ func (s *Store) handleSurvey(context.Context, rpc.Peer, *rpc.Empty) (*SurveyResp
 	response := &SurveyResponse{Store: s.ID(), SupportsFences: true}
 	isRunning := s.update(func() {
 		response.IsPassive = s.now < s.getRecoveryStart()
+		if s.marker.failure != nil {
+			response.MarkerFailure = s.marker.failure.Error()
+		}
 		for _, g := range s.groups {
 			g.addToSurvey(response)
 		}
@@ -50,7 +53,7 @@ func (g *group) addToSurvey(response *SurveyResponse) {
 	last := g.log.getLast()
 	survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index}
 	// A fenced replica ignores the reports that would confirm its marker.
-	survey.IsRestored = g.isRestored() || g.recovery.isIntact && g.store.isFenced(g.state)
+	survey.IsRestored = g.isRestored() || g.recovery.canConfirmMarkers() && g.store.isFenced(g.state)
 	survey.IsRolledBack = g.recovery.isRolledBack && !survey.IsRestored
 	if g.state.AppliedIndex > last.index { // The log is not yet aligned with a snapshot or a rebuild.
 		survey.LastTerm, survey.LastIndex = g.state.AppliedTerm, g.state.AppliedIndex

@@ -28,6 +28,8 @@ func TestMarkerRules(t *testing.T) {
 		{failpoint: "marker-trusts-unrestored-replica", directory: "internal/journal", run: "OnlyHoldersOfAWrite/one_rollback"},
 		{failpoint: "rebuild-trusts-unrestored-survivors", directory: "internal/journal", run: "OnlyHoldersOfAWrite/two_rollbacks_and_reboot"},
 		{failpoint: "marker-ignores-later-segment", directory: "internal/journal", run: "BecameOutdatedTogether"},
+		{failpoint: "marker-ignores-downgrade", directory: "internal/journal", run: "OutdatedMarkersHidesNoWrite"},
+		{failpoint: "keep-marker-links", directory: "internal/journal", run: "UnusedCopyOfAMovedStore"},
 		{failpoint: "trust-outdated-marker", directory: "internal/journal", run: "TestOutdatedMarkerIsNoProof"},
 		{failpoint: "merge-tombstone-expires", directory: "internal/journal", run: "TestI3MergeTombstoneOutlasts"},
 	})

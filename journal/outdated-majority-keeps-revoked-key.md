@@ -7,12 +7,21 @@ The seven still accepted the key 30 s later.
 
 **Cause.** Each side counted its majority of storage nodes in its own map, and 8 of 15 need not meet 7 of 12.
 
-**Fix.** Nodes are listed in the order in which they joined, so every earlier membership is a prefix of the list. A revocation now needs a majority of each prefix that has three
-nodes in every zone. Joint majorities for every join would also cover removals, but need a new protocol.
+**First fix.** A revocation needed a majority of each prefix of the node list. That covered joins only. With three of the seven decommissioned and none added,
+a test in memory showed the same: the revocation succeeded, and the seven kept the key.
 
-**Left.** The same can happen if the cut-off nodes are decommissioned while they still run. That was not reproduced; the manual warns of it.
+**Fix.** Each change of the storage nodes or of the root shard's voters adds the previous membership to the map. The controller deletes it once the nodes that have
+reported no later map are no majority of it, normally within a heartbeat. A revocation is confirmed only if that holds for every one. A removed node reports
+no map, so a removal waits while an earlier membership needs that node's report.
 
-**Cost.** In a cluster that has grown, `revoke` reports an unconfirmed revocation while half of its oldest nodes are down. A zone and one node are still tolerated.
+| Rejected | Why |
+|---|---|
+| 503 on the cut-off nodes | They cannot tell the partition from an outage of the root shard, which must not stop other shards. Any time limit would stop those too |
+| No removal without a majority | The dead nodes of a rebuilt cluster could never be removed |
 
-**Test.** `TestNewNodesDoNotOutvoteAMajorityOfAnEarlierMap`.
-The report's script now ends with the unconfirmed revocation and exit status 1, as its control does.
+So the seven still accept the key while the partition lasts, but `revoke` fails and says so.
+
+**Cost.** One more version of the map for each such change, and a new field, which an older controller neither keeps nor fills. If half of the storage nodes are lost for good,
+nothing proves that they have stopped. After their decommission, the operator states it once with `--assume-removed-nodes-stopped`.
+
+**Tests.** `TestRevocationCountsNodesThatWereRemovedBehindAPartition`, `TestConcurrentRemovalOfMostNodesKeepsRevocationsConfirmed`, `TestNewNodesDoNotOutvoteAMajorityOfAnEarlierMap`.

@@ -88,8 +88,9 @@ func (c Client) ListKeys(ctx context.Context) ([]Key, error) {
 }
 
 // RevokeKey deletes an access key, which every node that is up refuses when the call returns.
-func (c Client) RevokeKey(ctx context.Context, accessKey string) error {
-	_, err := c.Fetch(ctx, http.MethodDelete, "/v1/keys/"+url.PathEscape(accessKey), nil)
+func (c Client) RevokeKey(ctx context.Context, accessKey string, assumesRemovedNodesStopped bool) error {
+	path := fmt.Sprintf("/v1/keys/%s?assume_removed_nodes_stopped=%t", url.PathEscape(accessKey), assumesRemovedNodesStopped)
+	_, err := c.Fetch(ctx, http.MethodDelete, path, nil)
 	return err
 }
 

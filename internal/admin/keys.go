@@ -99,5 +99,6 @@ func (s *server) listKeys(request *http.Request, _ struct{}) ([]Key, error) {
 
 func (s *server) revokeKey(request *http.Request, _ struct{}) (struct{}, error) {
 	change := &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: request.PathValue("id")}
-	return struct{}{}, s.changeMap(request, &control.ChangeRequest{Change: change})
+	assumesStopped := request.URL.Query().Get("assume_removed_nodes_stopped") == "true"
+	return struct{}{}, s.changeMap(request, &control.ChangeRequest{Change: change, AssumesRemovedNodesStopped: assumesStopped})
 }

@@ -43,6 +43,16 @@ func newKeyCommand() *cobra.Command {
 		"read:BUCKET[/PREFIX] or read-write:BUCKET[/PREFIX], where BUCKET may be *; repeat for several (default: read-write:*)")
 	create.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the key (default: unlimited)")
 
+	var assumesStopped bool
+	revoke := &cobra.Command{
+		Use: "revoke ACCESS_KEY", Short: "Revoke a key", Args: cobra.ExactArgs(1),
+		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
+			return client.RevokeKey(command.Context(), arguments[0], assumesStopped)
+		}),
+	}
+	revoke.Flags().BoolVar(&assumesStopped, "assume-removed-nodes-stopped", false,
+		"state that no decommissioned node still runs behind a partition, so that revocations no longer count those nodes")
+
 	command.AddCommand(create, &cobra.Command{
 		Use: "list", Short: "List the keys", Args: cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
@@ -64,11 +74,6 @@ func newKeyCommand() *cobra.Command {
 			}
 			return table.Flush()
 		}),
-	}, &cobra.Command{
-		Use: "revoke ACCESS_KEY", Short: "Revoke a key", Args: cobra.ExactArgs(1),
-		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
-			return client.RevokeKey(command.Context(), arguments[0])
-		}),
-	})
+	}, revoke)
 	return command
 }

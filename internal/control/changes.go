@@ -27,11 +27,13 @@ type mapChanges struct {
 	agedEpoch uint32
 	// foreignHeartbeat is nil unless a node has reported a map that may be of a lost history.
 	foreignHeartbeat *HeartbeatRequest
+	// supersededVersions has the LastVersion of each earlier membership that can no longer renew a KeyLease.
+	supersededVersions []uint64
 }
 
 func (c mapChanges) isEmpty() bool {
 	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0 &&
-		c.epochAge == 0 && c.foreignHeartbeat == nil
+		c.epochAge == 0 && c.foreignHeartbeat == nil && len(c.supersededVersions) == 0
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
@@ -39,6 +41,9 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 	if hasForeignMap(c.foreignHeartbeat, clusterMap) {
 		supersedeLostMaps(clusterMap, c.foreignHeartbeat.MapVersion)
 	}
+	clusterMap.EarlierMemberships = slices.DeleteFunc(clusterMap.EarlierMemberships, func(membership *topology.Membership) bool {
+		return slices.Contains(c.supersededVersions, membership.LastVersion)
+	})
 	for _, registration := range c.registrations {
 		// The node may have been removed since its heartbeat was checked.
 		if checkRegistration(clusterMap, registration) == nil {

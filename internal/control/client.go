@@ -67,7 +67,8 @@ func callController[Request any, Response interface{ GetOutcome() *Outcome }](
 var errNotController = errors.New("this node does not lead the root shard")
 
 var errRevocationUnconfirmed = errors.New("the revocation is stored, and the nodes that are up refuse the key, but no majority of the " +
-	"storage nodes has confirmed it: nodes that are running but cut off may accept the key until they reach the controller")
+	"storage nodes has confirmed it: nodes that are running but cut off may accept the key until they reach the controller; " +
+	"nodes that were decommissioned while no majority was up still count, unless --assume-removed-nodes-stopped is given")
 
 // buildOutcome converts the error of a controller's handler. Any failure but a refusal makes the
 // caller look for the controller again.

@@ -1318,9 +1318,11 @@ type ChangeRequest struct {
 	//	*ChangeRequest_DrainNode
 	//	*ChangeRequest_UndrainNode
 	//	*ChangeRequest_RemoveNode
-	Change        isChangeRequest_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Change isChangeRequest_Change `protobuf_oneof:"change"`
+	// With revoke_access_key: the operator states that no removed node is running.
+	AssumesRemovedNodesStopped bool `protobuf:"varint,6,opt,name=assumes_removed_nodes_stopped,json=assumesRemovedNodesStopped,proto3" json:"assumes_removed_nodes_stopped,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -1403,6 +1405,13 @@ func (x *ChangeRequest) GetRemoveNode() uint32 {
 		}
 	}
 	return 0
+}
+
+func (x *ChangeRequest) GetAssumesRemovedNodesStopped() bool {
+	if x != nil {
+		return x.AssumesRemovedNodesStopped
+	}
+	return false
 }
 
 type isChangeRequest_Change interface {
@@ -1912,7 +1921,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x02\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
 	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
@@ -1920,7 +1929,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"drain_node\x18\x03 \x01(\rH\x00R\tdrainNode\x12#\n" +
 	"\fundrain_node\x18\x04 \x01(\rH\x00R\vundrainNode\x12!\n" +
 	"\vremove_node\x18\x05 \x01(\rH\x00R\n" +
-	"removeNodeB\b\n" +
+	"removeNode\x12A\n" +
+	"\x1dassumes_removed_nodes_stopped\x18\x06 \x01(\bR\x1aassumesRemovedNodesStoppedB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\"T\n" +

@@ -476,6 +476,7 @@ func (m *ChangeRequest) CloneVT() *ChangeRequest {
 		return (*ChangeRequest)(nil)
 	}
 	r := new(ChangeRequest)
+	r.AssumesRemovedNodesStopped = m.AssumesRemovedNodesStopped
 	if m.Change != nil {
 		r.Change = m.Change.(interface{ CloneVT() isChangeRequest_Change }).CloneVT()
 	}
@@ -1319,6 +1320,9 @@ func (this *ChangeRequest) EqualVT(that *ChangeRequest) bool {
 		}).EqualVT(that.Change) {
 			return false
 		}
+	}
+	if this.AssumesRemovedNodesStopped != that.AssumesRemovedNodesStopped {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3012,6 +3016,16 @@ func (m *ChangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AssumesRemovedNodesStopped {
+		i--
+		if m.AssumesRemovedNodesStopped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3995,6 +4009,9 @@ func (m *ChangeRequest) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Change.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.AssumesRemovedNodesStopped {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7685,6 +7702,26 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Change = &ChangeRequest_RemoveNode{RemoveNode: v}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssumesRemovedNodesStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AssumesRemovedNodesStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12148,6 +12185,26 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Change = &ChangeRequest_RemoveNode{RemoveNode: v}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssumesRemovedNodesStopped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AssumesRemovedNodesStopped = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

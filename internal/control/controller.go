@@ -194,7 +194,7 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	default:
 		c.config.KeyLease.recordLoad(term)
 	}
-	if err := change(changed); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
+	if err := applyAndRecordMembership(changed, change); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
 		return err
 	}
 	changed.AdvanceVersion()
@@ -314,7 +314,20 @@ func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) e
 	if term == 0 {
 		return errNotController
 	}
-	err := c.updateMap(ctx, func(clusterMap *topology.Map) error { return applyChange(clusterMap, request) })
+	// This is a change of its own, because the revocation that it accompanies may be a repeated one, which is refused.
+	if request.AssumesRemovedNodesStopped {
+		if err := c.updateMap(ctx, markRemovedNodesStopped); err != nil {
+			return err
+		}
+	}
+	err := c.updateMap(ctx, func(clusterMap *topology.Map) error {
+		if node := request.GetRemoveNode(); node != 0 {
+			if err := c.checkRemoval(clusterMap, node); err != nil {
+				return err
+			}
+		}
+		return applyChange(clusterMap, request)
+	})
 	version := c.config.View.Snapshot().Version
 	ctx, cancel := context.WithTimeout(ctx, downThreshold)
 	defer cancel()

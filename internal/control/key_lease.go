@@ -103,59 +103,6 @@ func (c *Config) hasCurrentMap() bool {
 	return term != 0 && term == c.getRootStatus().Term
 }
 
-// listRootVoters returns the nodes that hold a voter of the root shard.
-func listRootVoters(clusterMap *topology.Map) (nodes []topology.NodeID) {
-	for _, voter := range clusterMap.Shards[0].Voters {
-		nodes = append(nodes, topology.GetStoreNode(voter))
-	}
-	return slices.Compact(slices.Sorted(slices.Values(nodes)))
-}
-
-// hasVoterMajority reports whether isCounted holds for more than half of the root shard's voters.
-func hasVoterMajority(clusterMap *topology.Map, isCounted func(topology.NodeID) bool) bool {
-	voters := listRootVoters(clusterMap)
-	voterCount := len(voters)
-	return 2*len(slices.DeleteFunc(voters, isCounted)) < voterCount
-}
-
-// hasStorageMajority reports whether isCounted holds for more than half of the storage nodes. All zones have the same
-// weight, so the majority outlives a zone and a node whatever their sizes.
-func hasStorageMajority(clusterMap *topology.Map, isCounted func(topology.NodeID) bool) bool {
-	const roundingMargin = 1e-12
-	totals, counts := map[string]float64{}, map[string]float64{}
-	for _, node := range clusterMap.Nodes {
-		if len(node.Disks) == 0 {
-			continue
-		}
-		if totals[node.Zone]++; isCounted(node.Id) {
-			counts[node.Zone]++
-		}
-	}
-	weight := 0.0
-	for zone, total := range totals {
-		weight += counts[zone] / total
-	}
-	return 2*weight > float64(len(totals))+roundingMargin
-}
-
-// hasStorageMajorityOfEveryMap is hasStorageMajority for clusterMap, and for each map that the cluster can have had before
-// its later nodes joined. Nodes that are cut off count their majority in such a map.
-func hasStorageMajorityOfEveryMap(clusterMap *topology.Map, isCounted func(topology.NodeID) bool) bool {
-	zoneSizes, completeZoneCount := map[string]int{}, 0
-	for index, node := range clusterMap.Nodes {
-		if len(node.Disks) == 0 {
-			continue
-		}
-		if zoneSizes[node.Zone]++; zoneSizes[node.Zone] == topology.VotersPerZone {
-			completeZoneCount++
-		}
-		if completeZoneCount == topology.ZoneCount && !hasStorageMajority(&topology.Map{Nodes: clusterMap.Nodes[:index+1]}, isCounted) {
-			return false
-		}
-	}
-	return hasStorageMajority(clusterMap, isCounted)
-}
-
 // RenewKeyLease queries other nodes whenever heartbeats do not renew the lease, until ctx ends. It asks the root
 // shard's voters. Once they have not sufficed, it asks all storage nodes until a heartbeat succeeds.
 func (d *Discovery) RenewKeyLease(ctx context.Context) {
@@ -210,7 +157,7 @@ func (d *Discovery) confirmMap(ctx context.Context, asksAllNodes bool) bool {
 			continue
 		}
 		confirmed[answer.node] = !response.IsMapUnconfirmed
-		if clusterMap := view.Snapshot().Map; response.IsController || hasVoterMajority(clusterMap, isConfirmed) || hasStorageMajority(clusterMap, isConfirmed) {
+		if response.IsController || canRenewKeyLease(buildMembership(view.Snapshot().Map), isConfirmed) {
 			return true
 		}
 	}
@@ -226,10 +173,14 @@ func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64, isRev
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		hasVersion := func(node topology.NodeID) bool { return observed.nodes[node].heartbeat.GetMapVersion() >= version }
 		if majoritySince == 0 {
-			if !hasVoterMajority(snapshot.Map, hasVersion) {
+			membership := buildMembership(snapshot.Map)
+			if !hasVoterMajority(membership, hasVersion) {
 				return false, nil
 			}
-			if isRevocation && !hasStorageMajorityOfEveryMap(snapshot.Map, hasVersion) {
+			mayKeepKey := func(earlier *topology.Membership) bool {
+				return observed.hasOutdatedMajority(earlier, min(version-1, earlier.LastVersion))
+			}
+			if isRevocation && (!hasStorageMajority(membership, hasVersion) || slices.ContainsFunc(snapshot.EarlierMemberships, mayKeepKey)) {
 				isPending := func(node *topology.Node) bool { return !hasVersion(node.Id) && observed.getDowntime(node.Id, now) == 0 }
 				if slices.ContainsFunc(snapshot.Nodes, isPending) {
 					return false, nil

@@ -19,27 +19,42 @@ func TestStorageMajoritiesIntersectAndOutliveAZoneAndANode(t *testing.T) {
 				isChosen[clusterMap.LastNodeId] = rapid.Bool().Draw(t, "is chosen")
 			}
 		}
-		require.False(t, hasStorageMajority(clusterMap, func(node topology.NodeID) bool { return isChosen[node] }) &&
-			hasStorageMajority(clusterMap, func(node topology.NodeID) bool { return !isChosen[node] }))
+		require.False(t, hasStorageMajority(buildMembership(clusterMap), func(node topology.NodeID) bool { return isChosen[node] }) &&
+			hasStorageMajority(buildMembership(clusterMap), func(node topology.NodeID) bool { return !isChosen[node] }))
 		snapshot := topology.NewSnapshot(clusterMap)
-		require.True(t, hasStorageMajority(clusterMap, func(node topology.NodeID) bool { return node != 1 && snapshot.FindNode(node).Zone != "c" }))
+		require.True(t, hasStorageMajority(buildMembership(clusterMap), func(node topology.NodeID) bool { return node != 1 && snapshot.FindNode(node).Zone != "c" }))
 	})
 }
 
 func TestNewNodesDoNotOutvoteAMajorityOfAnEarlierMap(t *testing.T) {
 	clusterMap := &topology.Map{}
-	for index, zone := range "aaaabbbbccccabc" {
-		clusterMap.Nodes = append(clusterMap.Nodes, &topology.Node{Id: topology.NodeID(index + 1), Zone: string(zone), Disks: []*topology.Disk{{}}})
+	for _, zones := range []string{"aaaabbbbccc", "c", "a", "b", "c"} {
+		require.NoError(t, applyAndRecordMembership(clusterMap, func(*topology.Map) error {
+			for _, zone := range zones {
+				clusterMap.LastNodeId++
+				clusterMap.Nodes = append(clusterMap.Nodes, &topology.Node{Id: clusterMap.LastNodeId, Zone: string(zone), Disks: []*topology.Disk{{}}})
+			}
+			return nil
+		}))
+		clusterMap.AdvanceVersion()
 	}
-	isCutOff := func(id topology.NodeID) bool { return slices.Contains([]topology.NodeID{3, 4, 7, 8, 10, 11, 12}, id) }
-	isReached := func(id topology.NodeID) bool { return !isCutOff(id) }
-	require.True(t, hasStorageMajority(&topology.Map{Nodes: clusterMap.Nodes[:12]}, isCutOff))
-	require.True(t, hasStorageMajority(clusterMap, isReached))
-	require.False(t, hasStorageMajorityOfEveryMap(clusterMap, isReached))
+	hasOutdatedMajority := func(isReached func(topology.NodeID) bool) bool {
+		observed := &observations{nodes: map[topology.NodeID]observedNode{}}
+		for _, node := range clusterMap.Nodes {
+			if isReached(node.Id) {
+				observed.nodes[node.Id] = observedNode{heartbeat: &HeartbeatRequest{MapVersion: clusterMap.Version}}
+			}
+		}
+		require.True(t, hasStorageMajority(buildMembership(clusterMap), isReached))
+		return slices.ContainsFunc(clusterMap.EarlierMemberships, func(earlier *topology.Membership) bool {
+			return observed.hasOutdatedMajority(earlier, earlier.LastVersion)
+		})
+	}
+	require.True(t, hasOutdatedMajority(func(id topology.NodeID) bool { return !slices.Contains([]topology.NodeID{3, 4, 7, 8, 10, 11, 12}, id) }))
 
 	for _, lostZone := range []string{"a", "b", "c"} {
 		for _, lostNode := range clusterMap.Nodes {
-			require.True(t, hasStorageMajorityOfEveryMap(clusterMap, func(id topology.NodeID) bool {
+			require.False(t, hasOutdatedMajority(func(id topology.NodeID) bool {
 				return id != lostNode.Id && clusterMap.Nodes[id-1].Zone != lostZone
 			}))
 		}

@@ -175,6 +175,11 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 			changes.shards = append(changes.shards, reported)
 		}
 	}
+	for _, membership := range snapshot.EarlierMemberships {
+		if !o.hasOutdatedMajority(membership, membership.LastVersion) {
+			changes.supersededVersions = append(changes.supersededVersions, membership.LastVersion)
+		}
+	}
 	if now.Sub(o.lastSpaceCheck) > spaceInterval {
 		changes.diskSpace, o.lastSpaceCheck = findSpaceChanges(snapshot, heartbeats), now
 	}

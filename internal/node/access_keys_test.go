@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -214,5 +216,96 @@ func TestNodeThatHasNotJoinedAnswers503(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		cluster.startS3Node(cluster.newGatewayConfig("g1"))
 		require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("g1", "key"))
+	})
+}
+
+// isolateRootMajority grows the cluster to 12 nodes, and cuts five voters of the root shard off from the other seven
+// nodes. connected starts with the controller. spares are the three nodes that hold no voter of the root shard.
+func (c *testCluster) isolateRootMajority() (connected, spares []string) {
+	for _, name := range []string{"a4", "b4", "c4"} {
+		id := c.addNode(c.newConfig(name)).Id
+		c.changeMap("a1", &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: id}})
+		spares = append(spares, name)
+	}
+	time.Sleep(30 * time.Second)
+	connected, cutOff := []string{c.getControllerName()}, slices.Clone(spares)
+	missingCounts := map[byte]int{'a': 2, 'b': 2, 'c': 1}
+	missingCounts[connected[0][0]]--
+	for _, name := range nineNodes {
+		switch {
+		case name == connected[0]:
+		case missingCounts[name[0]] > 0:
+			missingCounts[name[0]]--
+			connected = append(connected, name)
+		default:
+			cutOff = append(cutOff, name)
+		}
+	}
+	c.network.Partition(connected, cutOff)
+	time.Sleep(10 * time.Second)
+	return connected, spares
+}
+
+func (c *testCluster) buildRemoval(name string) *control.ChangeRequest {
+	return &control.ChangeRequest{Change: &control.ChangeRequest_RemoveNode{RemoveNode: c.getView(name).SelfID()}}
+}
+
+func TestRevocationCountsNodesThatWereRemovedBehindAPartition(t *testing.T) {
+	for _, assumesStopped := range []bool{false, true} {
+		t.Run(fmt.Sprint("assumesStopped=", assumesStopped), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				cluster.createKey("first")
+				cluster.createKey("second")
+				connected, spares := cluster.isolateRootMajority()
+				for _, name := range spares {
+					cluster.changeMap(connected[0], cluster.buildRemoval(name))
+				}
+				client, err := cluster.nodes[connected[0]].GetControlClient()
+				require.NoError(t, err)
+				revocationErr := client.ChangeMap(t.Context(), &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "first"}})
+				time.Sleep(revocationBound)
+				key, err := cluster.nodes[spares[0]].findAccessKey("first")
+				require.NoError(t, err)
+				require.NotNil(t, key, "the seven nodes cannot tell the partition from an outage of the root shard")
+				require.ErrorContains(t, revocationErr, "the revocation is stored")
+
+				if assumesStopped {
+					cluster.stopNodes(spares)
+				} else {
+					cluster.network.Heal()
+					time.Sleep(10 * time.Second)
+				}
+				cluster.changeMap(connected[0], &control.ChangeRequest{
+					Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "second"}, AssumesRemovedNodesStopped: assumesStopped,
+				})
+				time.Sleep(revocationBound)
+				for name, running := range cluster.nodes {
+					key, _ := running.findAccessKey("second")
+					require.Nil(t, key, name)
+				}
+			})
+		})
+	}
+}
+
+func TestConcurrentRemovalOfMostNodesKeepsRevocationsConfirmed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createKey("key")
+		var removals []*control.ChangeRequest
+		for index := range 12 {
+			name := fmt.Sprintf("%c%d", 'a'+index%3, 4+index/3)
+			cluster.changeMap("a1", &control.ChangeRequest{Change: &control.ChangeRequest_DrainNode{DrainNode: cluster.addNode(cluster.newConfig(name)).Id}})
+			removals = append(removals, cluster.buildRemoval(name))
+		}
+		client, err := cluster.nodes["a1"].GetControlClient()
+		require.NoError(t, err)
+		var calls errgroup.Group
+		for _, removal := range removals {
+			calls.Go(func() error { return client.ChangeMap(t.Context(), removal) })
+		}
+		require.NoError(t, calls.Wait())
+		cluster.revokeKey("key")
+		time.Sleep(revocationBound)
+		require.Empty(t, cluster.getView("a1").Snapshot().EarlierMemberships)
 	})
 }

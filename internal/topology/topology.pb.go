@@ -99,8 +99,10 @@ type Map struct {
 	VersionNonces []uint64 `protobuf:"fixed64,13,rep,packed,name=version_nonces,json=versionNonces,proto3" json:"version_nonces,omitempty"`
 	// A lower bound of the time since the epoch began, for a process that has started since.
 	EpochAgeNanoseconds int64 `protobuf:"varint,14,opt,name=epoch_age_nanoseconds,json=epochAgeNanoseconds,proto3" json:"epoch_age_nanoseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The memberships of earlier maps in which nodes that are cut off may still have a majority.
+	EarlierMemberships []*Membership `protobuf:"bytes,15,rep,name=earlier_memberships,json=earlierMemberships,proto3" json:"earlier_memberships,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -231,6 +233,121 @@ func (x *Map) GetEpochAgeNanoseconds() int64 {
 	return 0
 }
 
+func (x *Map) GetEarlierMemberships() []*Membership {
+	if x != nil {
+		return x.EarlierMemberships
+	}
+	return nil
+}
+
+// Membership lists the nodes of one map whose majorities confirm access keys. Node ID 0 stands for a node that has stopped.
+type Membership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the last map with this membership.
+	LastVersion uint64 `protobuf:"varint,1,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// The nodes that hold a voter of the root shard.
+	RootVoters []uint32 `protobuf:"varint,2,rep,packed,name=root_voters,json=rootVoters,proto3" json:"root_voters,omitempty"`
+	// In the order of the zones' names.
+	Zones         []*ZoneMembership `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Membership) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *Membership) GetRootVoters() []uint32 {
+	if x != nil {
+		return x.RootVoters
+	}
+	return nil
+}
+
+func (x *Membership) GetZones() []*ZoneMembership {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type ZoneMembership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StorageNodes  []uint32               `protobuf:"varint,1,rep,packed,name=storage_nodes,json=storageNodes,proto3" json:"storage_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ZoneMembership) Reset() {
+	*x = ZoneMembership{}
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ZoneMembership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ZoneMembership) ProtoMessage() {}
+
+func (x *ZoneMembership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ZoneMembership.ProtoReflect.Descriptor instead.
+func (*ZoneMembership) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ZoneMembership) GetStorageNodes() []uint32 {
+	if x != nil {
+		return x.StorageNodes
+	}
+	return nil
+}
+
 // MapDelta turns the map of one version into a later one.
 type MapDelta struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +363,7 @@ type MapDelta struct {
 
 func (x *MapDelta) Reset() {
 	*x = MapDelta{}
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +375,7 @@ func (x *MapDelta) String() string {
 func (*MapDelta) ProtoMessage() {}
 
 func (x *MapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +388,7 @@ func (x *MapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
 func (*MapDelta) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MapDelta) GetBaseVersion() uint64 {
@@ -322,7 +439,7 @@ type MapManifest struct {
 
 func (x *MapManifest) Reset() {
 	*x = MapManifest{}
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +451,7 @@ func (x *MapManifest) String() string {
 func (*MapManifest) ProtoMessage() {}
 
 func (x *MapManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +464,7 @@ func (x *MapManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapManifest.ProtoReflect.Descriptor instead.
 func (*MapManifest) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MapManifest) GetHeader() *Map {
@@ -390,7 +507,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +519,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +532,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Node) GetId() uint32 {
@@ -505,7 +622,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +634,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +647,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Disk) GetId() uint32 {
@@ -594,7 +711,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +723,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +736,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -680,7 +797,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +809,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +822,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AccessKey) GetId() string {
@@ -763,7 +880,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +892,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +905,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Grant) GetBucket() string {
@@ -825,7 +942,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_topology_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +954,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +967,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Liveness) GetDownMilliseconds() map[uint32]int64 {
@@ -871,7 +988,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\xbf\x04\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\x8b\x05\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -891,7 +1008,16 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\rlast_shard_id\x18\v \x01(\x04R\vlastShardId\x12;\n" +
 	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\x12%\n" +
 	"\x0eversion_nonces\x18\r \x03(\x06R\rversionNonces\x122\n" +
-	"\x15epoch_age_nanoseconds\x18\x0e \x01(\x03R\x13epochAgeNanoseconds\"\xd7\x01\n" +
+	"\x15epoch_age_nanoseconds\x18\x0e \x01(\x03R\x13epochAgeNanoseconds\x12J\n" +
+	"\x13earlier_memberships\x18\x0f \x03(\v2\x19.tyto.topology.MembershipR\x12earlierMemberships\"\x85\x01\n" +
+	"\n" +
+	"Membership\x12!\n" +
+	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12\x1f\n" +
+	"\vroot_voters\x18\x02 \x03(\rR\n" +
+	"rootVoters\x123\n" +
+	"\x05zones\x18\x03 \x03(\v2\x1d.tyto.topology.ZoneMembershipR\x05zones\"5\n" +
+	"\x0eZoneMembership\x12#\n" +
+	"\rstorage_nodes\x18\x01 \x03(\rR\fstorageNodes\"\xd7\x01\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12,\n" +
 	"\achanges\x18\x02 \x01(\v2\x12.tyto.topology.MapR\achanges\x12#\n" +
@@ -968,38 +1094,42 @@ func file_internal_topology_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_topology_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_topology_topology_proto_goTypes = []any{
-	(DiskState)(0),      // 0: tyto.topology.DiskState
-	(*Map)(nil),         // 1: tyto.topology.Map
-	(*MapDelta)(nil),    // 2: tyto.topology.MapDelta
-	(*MapManifest)(nil), // 3: tyto.topology.MapManifest
-	(*Node)(nil),        // 4: tyto.topology.Node
-	(*Disk)(nil),        // 5: tyto.topology.Disk
-	(*Shard)(nil),       // 6: tyto.topology.Shard
-	(*AccessKey)(nil),   // 7: tyto.topology.AccessKey
-	(*Grant)(nil),       // 8: tyto.topology.Grant
-	(*Liveness)(nil),    // 9: tyto.topology.Liveness
-	nil,                 // 10: tyto.topology.Liveness.DownMillisecondsEntry
-	nil,                 // 11: tyto.topology.Liveness.LeadersEntry
+	(DiskState)(0),         // 0: tyto.topology.DiskState
+	(*Map)(nil),            // 1: tyto.topology.Map
+	(*Membership)(nil),     // 2: tyto.topology.Membership
+	(*ZoneMembership)(nil), // 3: tyto.topology.ZoneMembership
+	(*MapDelta)(nil),       // 4: tyto.topology.MapDelta
+	(*MapManifest)(nil),    // 5: tyto.topology.MapManifest
+	(*Node)(nil),           // 6: tyto.topology.Node
+	(*Disk)(nil),           // 7: tyto.topology.Disk
+	(*Shard)(nil),          // 8: tyto.topology.Shard
+	(*AccessKey)(nil),      // 9: tyto.topology.AccessKey
+	(*Grant)(nil),          // 10: tyto.topology.Grant
+	(*Liveness)(nil),       // 11: tyto.topology.Liveness
+	nil,                    // 12: tyto.topology.Liveness.DownMillisecondsEntry
+	nil,                    // 13: tyto.topology.Liveness.LeadersEntry
 }
 var file_internal_topology_topology_proto_depIdxs = []int32{
-	4,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
-	6,  // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
-	7,  // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
-	6,  // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
-	1,  // 4: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
-	1,  // 5: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
-	5,  // 6: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
-	0,  // 7: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	8,  // 8: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
-	10, // 9: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	11, // 10: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
+	8,  // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
+	9,  // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
+	8,  // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
+	2,  // 4: tyto.topology.Map.earlier_memberships:type_name -> tyto.topology.Membership
+	3,  // 5: tyto.topology.Membership.zones:type_name -> tyto.topology.ZoneMembership
+	1,  // 6: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
+	1,  // 7: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
+	7,  // 8: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
+	0,  // 9: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
+	10, // 10: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
+	12, // 11: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	13, // 12: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }
@@ -1013,7 +1143,7 @@ func file_internal_topology_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topology_proto_rawDesc), len(file_internal_topology_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -146,7 +146,7 @@ func writeUpgradeBucket(t *testing.T, cluster *clustertest.Cluster, name, nodeNa
 	require.NoError(t, err)
 	b.revokedKey, err = client.CreateKey(ctx, admin.KeyOptions{Name: name + "-revoked"})
 	require.NoError(t, err)
-	require.NoError(t, client.RevokeKey(ctx, b.revokedKey.AccessKey))
+	require.NoError(t, client.RevokeKey(ctx, b.revokedKey.AccessKey, false))
 	return b
 }
 

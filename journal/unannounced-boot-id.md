@@ -4,6 +4,7 @@
 one, and a leader with a stopped clock could count an acknowledgment that a rollback had removed.
 
 **Fix.** The replica takes no append and no vote request until four other voters have answered a poll with the new ID. Any five reports to its next boot include one of them.
+Four did not suffice against [a copy of the store](copied-node-admitted.md#an-original-that-returns), so the replica now repeats its recovery.
 
 **Cost.** One round trip, only after the wall clock has gone back.
 

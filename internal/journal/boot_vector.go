@@ -24,7 +24,7 @@ type bootVector struct {
 	// first guess: a replica that learns of a higher one raises its own and polls again. An intact replica has
 	// lost nothing, so it keeps the boot IDs of its marker.
 	own uint64
-	// isUnannounced is true from a raise of own after the recovery until a majority has answered a poll with it.
+	// isUnannounced is true from a raise of own after the recovery until the replica has recovered again.
 	isUnannounced bool
 	// others has the highest known boot ID of each other store. It is replaced, never modified.
 	others map[topology.StoreID]uint64
@@ -51,7 +51,8 @@ func (b *bootVector) stampResponse(response *Message) {
 	}
 }
 
-// acceptBootIDs merges the boot IDs of message, and returns false if its sender has restarted since.
+// acceptBootIDs merges the boot IDs of message, and returns false if its sender has restarted since, or if
+// this replica has to raise its own.
 func (g *group) acceptBootIDs(from topology.StoreID, message *Message) bool {
 	if message.BootId == 0 {
 		return true
@@ -60,11 +61,12 @@ func (g *group) acceptBootIDs(from topology.StoreID, message *Message) bool {
 		g.sendPoll(from) // If the sender still runs, it must raise its boot ID.
 		return false
 	}
+	ownBootID := g.boots.own
 	g.mergeBootIDs(from, message)
 	if g.leadership != nil && len(message.BootIds) > 0 && g.state.isMember(from) {
 		g.leadership.getFollower(from).bootIDsDigest = computeBootDigest(message.BootIds)
 	}
-	return true
+	return g.boots.own == ownBootID
 }
 
 func (g *group) mergeBootIDs(from topology.StoreID, message *Message) {
@@ -83,17 +85,39 @@ func (g *group) mergeBootIDs(from topology.StoreID, message *Message) {
 			g.discardMarker()
 		}
 		if g.recovery.isComplete {
-			g.boots.isUnannounced = !failpoint.IsEnabled("use-unannounced-boot-id")
+			if !failpoint.IsEnabled("use-unannounced-boot-id") {
+				g.repeatRecovery()
+			}
 			g.sendPolls()
 		}
 	}
 }
 
-// checkBootAnnouncement lets the replica vote and acknowledge again once its next boot is sure to learn of own.
+// repeatRecovery makes a recovered replica passive again. The higher boot ID may be that of a process on a copy of the
+// store's disk, whose promises this replica lacks as after a rollback. See journal/copied-node-admitted.md.
+func (g *group) repeatRecovery() {
+	if g.leadership != nil {
+		g.resign(0, "another voter knows a later start of this store")
+	}
+	_ = g.node.ForgetLeader() // Otherwise the library ignores the term that the recovery adopts.
+	g.processReady(nil)
+	g.dropReadLease()
+	g.boots.isUnannounced, g.election.hasVoidVote = true, true
+	previous := g.recovery
+	g.recovery = newRecovery()
+	g.recovery.newest, g.recovery.lastSender = previous.newest, previous.lastSender
+	g.recovery.isRolledBack = previous.isRolledBack
+	// The other process may have had replicas of any shard that was split off since this store's start.
+	clear(g.store.ownedRanges)
+	clear(g.store.removedFloors)
+	g.discardMarker()
+}
+
+// checkBootAnnouncement ends a repeated recovery. The other process may have supported a lease until then (I4).
 func (g *group) checkBootAnnouncement() {
-	g.boots.isUnannounced = g.boots.isUnannounced && !g.getNewestState().hasMajority(func(voter topology.StoreID) bool {
-		return voter == g.store.ID() || g.recovery.evidence.answers[voter].hasReplica
-	})
+	if g.boots.isUnannounced && g.recovery.isComplete {
+		g.boots.isUnannounced, g.election.lastContact = false, g.store.now
+	}
 }
 
 func (g *group) recordBootID(store topology.StoreID, bootID uint64) {
@@ -110,6 +134,10 @@ func (g *group) recordBootID(store topology.StoreID, bootID uint64) {
 		return
 	}
 	delete(g.recovery.evidence.answers, store)
+	if l := g.leadership; l != nil && l.followers[store] != nil {
+		// The earlier boot may still run, so its acknowledgment of a new round proves nothing.
+		l.followers[store].acknowledgedRound = min(l.followers[store].acknowledgedRound, l.confirmedRound)
+	}
 	// The library cannot take back a vote or an acknowledgment that it has counted.
 	if g.role == raft.StateCandidate && slices.Contains(g.election.supporters, store) {
 		g.election.hasVoidVote = true

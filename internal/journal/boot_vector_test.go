@@ -2,10 +2,13 @@ package journal_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tyto-store/tyto/internal/journal"
 )
 
 // runWithRestartedPeer lets body send a response from four peers, in each of two orders, while the subject's
@@ -86,9 +89,42 @@ func TestI3RaisedBootIDIsUsedOnlyOnceAMajorityKnowsIt(t *testing.T) {
 		require.True(t, isAcknowledged())
 		poll := s.waitFor(0, isPoll)
 		s.send(6, &message{Kind: poll.Kind, BootIds: map[uint64]uint64{s.subject.StoreID: poll.BootId + 1}})
-		s.report(1, 1, 1, 1)
-		require.False(t, isAcknowledged())
 		s.report(1, 1, 1, 1, 1)
+		require.False(t, isAcknowledged())
+		s.report(1, 1, 1, 1, 1, 1)
 		require.True(t, isAcknowledged())
+	})
+}
+
+func TestI3LeaderThatLearnsOfALaterBootOfItsStoreRecoversAgain(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		term := s.elect(time.Hour)
+		laterBootIDs := map[uint64]uint64{s.subject.StoreID: uint64(s.subject.Clock.Wall().UnixMicro())}
+		s.send(0, makeMessage(raftpb.MsgHeartbeatResp, &message{Term: term, BootId: 10, BootIds: laterBootIDs}))
+		require.False(t, s.getStatus().IsLeader)
+		require.True(t, s.getStatus().IsRecovering)
+	})
+}
+
+func TestI3RoundIsNotConfirmedByAnEarlierBoot(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		s.acknowledgeLog(s.elect(time.Hour))
+		outcomes := make(chan error, 1)
+		go func() {
+			_, err := read(s.subject.Store.Replica(1), journal.ReadQuorum, "key")
+			outcomes <- err
+		}()
+		synctest.Wait()
+		heartbeat := s.waitFor(0, matchType(raftpb.MsgHeartbeat))
+		sendResponse := func(peer int, bootIDs map[uint64]uint64) {
+			s.send(peer, makeMessage(raftpb.MsgHeartbeatResp, &message{Term: heartbeat.Term, Round: heartbeat.Round, BootId: 10, BootIds: bootIDs}))
+		}
+		for peer := range 3 {
+			sendResponse(peer, nil)
+		}
+		sendResponse(3, map[uint64]uint64{s.peers[0].StoreID: 11})
+		require.Empty(t, outcomes)
+		sendResponse(4, nil)
+		require.NoError(t, <-outcomes)
 	})
 }

@@ -256,9 +256,6 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	if !g.recovery.isComplete && !failpoint.IsEnabled("answer-during-recovery") {
 		return // I3
 	}
-	if g.boots.isUnannounced && (message.isRaft(raftpb.MsgApp) || message.isRaft(raftpb.MsgVote)) {
-		return // I3
-	}
 	if !g.acceptHistory(from, message) || !g.acceptBootIDs(from, message) {
 		return
 	}

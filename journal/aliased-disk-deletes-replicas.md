@@ -17,6 +17,9 @@ That is deliberately not "no such file", which callers take for an empty replica
 
 A mount can still fall between the check and the operation. A wrong deletion needs a wrong listing and wrong confirmations before it, each behind its own check.
 
+An empty directory that was given twice through a symlink started as two disks: it has no label to compare, and a process can take its own file lock
+again. The start now compares the directories of all disks, and refuses before it writes.
+
 **Cost.** One `stat` for each open, listing, rename and deletion.
 
-**Test.** `TestDiskTouchesNoFileOfAnotherDirectoryAtItsPath`.
+**Tests.** `TestDiskTouchesNoFileOfAnotherDirectoryAtItsPath`, `TestEmptyDiskThatIsGivenTwiceThroughASymlinkIsRefused`.

@@ -30,6 +30,12 @@ func (d *Disk) Prepare() error {
 	})
 }
 
+// HasSameDirectory reports whether Prepare has found one directory at the paths of both disks.
+func (d *Disk) HasSameDirectory(other *Disk) bool {
+	own, others := d.directory.Load(), other.directory.Load()
+	return own != nil && others != nil && os.SameFile(*own, *others)
+}
+
 func (d *Disk) checkDirectory() error {
 	expected := d.directory.Load()
 	if expected == nil {

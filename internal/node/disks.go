@@ -128,6 +128,12 @@ func (n *Node) openDisks() error {
 }
 
 func (n *Node) checkLabel(checked *nodeDisk) error {
+	// A new disk has no label to compare, and a process can take its own file lock again through another path.
+	for _, other := range n.disks[:slices.Index(n.disks, checked)] {
+		if checked.HasSameDirectory(other.Disk) {
+			return fmt.Errorf("is the same directory as disk %s: it is given twice", other.Path())
+		}
+	}
 	label := checked.label
 	if label.Label == "" {
 		return nil

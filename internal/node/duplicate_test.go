@@ -1,12 +1,17 @@
 package node
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // copyNode returns the configuration of a copy of the node's disks that listens at "copy-" and its name.
@@ -126,4 +131,56 @@ func TestGatewayJoinsThroughASingleSeedOnlyOfItsOwnCluster(t *testing.T) {
 		cluster.waitUntil(gateway.CheckReady)
 		require.Equal(t, cluster.getView("c3").Snapshot().ClusterId, cluster.getView("g1").Snapshot().ClusterId)
 	})
+}
+
+func TestOriginalThatReturnsAfterItsCopyCompletesNoSecondMajority(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.copyNode("b2")
+		config.MarkerDisk = disk.NewMemory()
+		cluster.waitUntilHealthy()
+		require.NoError(t, cluster.getObjects("c1").CreateBucket(t.Context(), "bucket"))
+		require.NoError(t, cluster.putObject("c1", "bucket", "key", "old"))
+		copySide, originalSide := []string{"a1", "a2", "a3", "b3", "copy-b2"}, []string{"b1", "c1", "c2", "c3"}
+		cluster.network.Partition([]string{"b2"}, slices.Concat(copySide, originalSide))
+		copied := cluster.startNode(config)
+		cluster.waitUntil(copied.CheckReady)
+		cluster.requireRegistered(copied)
+
+		cluster.network.Partition(copySide, originalSide)
+		cluster.waitUntil(func() error { return cluster.putObject("a1", "bucket", "key", "new") })
+		for _, name := range originalSide {
+			cluster.network.SetBlocked("b2", name, false)
+			cluster.network.SetBlocked(name, "b2", false)
+		}
+		for range 6 {
+			time.Sleep(2 * time.Second)
+			require.Contains(t, cluster.getContentOrError("c1", "bucket", "key"), "error: ")
+		}
+
+		cluster.network.Heal()
+		requireRefusal(t, cluster.nodes["b2"], "in use by the running node at copy-b2")
+		cluster.stopNode("b2")
+		cluster.requireRegistered(copied)
+		require.Equal(t, "new", cluster.getContentOrError("c1", "bucket", "key"))
+	})
+}
+
+func TestEmptyDiskThatIsGivenTwiceThroughASymlinkIsRefused(t *testing.T) {
+	directory, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(directory, link))
+	cluster := &testCluster{t: t, network: rpc.NewMemoryNetwork()}
+	config := cluster.newConfig("a1")
+	for index, path := range []string{directory, link} {
+		var err error
+		config.Disks[index], err = disk.New(path)
+		require.NoError(t, err)
+	}
+	started, err := cluster.tryStartNode(config)
+	if err == nil {
+		started.Close()
+	}
+	require.ErrorContains(t, err, "is the same directory as disk "+directory)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
 }

@@ -9,6 +9,8 @@
 **Mitigation.** `--cluster-id` gives the client the missing fact, and a node of any other cluster answers 409. Without the flag the fault remains. Remembering the first cluster seen
 at an address was rejected: it needs state on every operator's machine, and refuses a cluster that was created again.
 
-**Cost.** None. A node of an older build ignores the header.
+`tyto console` made no request, and so ignored the flag. With the flag it now asks the node first.
 
-**Tests.** `TestAdminRequestForAnotherClusterIsRefused`, `TestKnownIssueAdminRequestWithoutAClusterIDActsOnAnyClusterOfItsToken`.
+**Cost.** None. A node of an older build ignores the header, and answers that request with 404.
+
+**Tests.** `TestAdminRequestForAnotherClusterIsRefused`, `TestConsoleChecksTheClusterID`, `TestKnownIssueAdminRequestWithoutAClusterIDActsOnAnyClusterOfItsToken`.

@@ -72,6 +72,14 @@ func (c Client) CheckReady(ctx context.Context) error {
 	return err
 }
 
+// CheckCluster returns nil if c.ClusterID is empty, or is that of the node's cluster. It needs no controller.
+func (c Client) CheckCluster(ctx context.Context) (err error) {
+	if c.ClusterID != "" {
+		_, err = c.Fetch(ctx, http.MethodGet, "/v1/cluster", nil)
+	}
+	return err
+}
+
 // GetStatus returns the status of the cluster.
 func (c Client) GetStatus(ctx context.Context) (*Status, error) {
 	return callJSON[*Status](ctx, c, http.MethodGet, "/v1/status", nil)

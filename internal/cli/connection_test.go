@@ -1,9 +1,14 @@
 package cli
 
 import (
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func TestEmptyClusterIDIsRefused(t *testing.T) {
@@ -11,4 +16,29 @@ func TestEmptyClusterIDIsRefused(t *testing.T) {
 	command := newRootCommand()
 	command.SetArgs([]string{"key", "list", "--cluster-id", ""})
 	require.ErrorContains(t, command.Execute(), "--cluster-id is empty")
+}
+
+// memberBackend is a node of the cluster "actual" that has only its map.
+type memberBackend struct{ admin.Backend }
+
+func (memberBackend) GetInspector() (admin.Inspector, error) {
+	return admin.Inspector{View: topology.NewView(1, &topology.Map{ClusterId: "actual"})}, nil
+}
+
+func TestConsoleChecksTheClusterID(t *testing.T) {
+	token := strings.Repeat("token", 10)
+	t.Setenv(tokenVariable, token)
+	server := httptest.NewServer(admin.NewHandler(admin.Config{Backend: memberBackend{}, Token: token}))
+	defer server.Close()
+	var output strings.Builder
+	runConsole := func(clusterID string) error {
+		command := newRootCommand()
+		command.SetOut(&output)
+		command.SetArgs([]string{"console", "--admin", server.URL, "--cluster-id", clusterID})
+		return command.Execute()
+	}
+	require.ErrorContains(t, runConsole("other"), "the node belongs to cluster actual")
+	require.Empty(t, output.String())
+	require.NoError(t, runConsole("actual"))
+	require.Contains(t, output.String(), admin.DeriveConsolePassword(token))
 }

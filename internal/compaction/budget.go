@@ -60,7 +60,14 @@ func (s *Service) fitsShare(next candidate, capacity int64) bool {
 // startDeferred starts the candidates that need the disks' reserves, fewest live bytes first. It leaves to the next pass
 // those that do not fit within deferralIntervals. One that exceeds the node's share is exclusive.
 func (s *Service) startDeferred(candidates []candidate) error {
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
+	// An extent without an intact replica can fail in every pass, and would use up the time of those behind it.
+	getRank := func(next candidate) int64 {
+		if len(s.listIntactDisks(next.row)) == 0 {
+			return math.MaxInt64
+		}
+		return next.liveBytes
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(getRank(a), getRank(b)) })
 	for deadline := time.Now().Add(deferralIntervals * s.config.Interval); len(candidates) > 0 && time.Now().Before(deadline); {
 		next, capacity, isIdle := candidates[0], s.getCapacity(disk.GetJournalReserve), s.admittedBytes.Load() == 0
 		// Nothing but an evacuation shows how much of a sealed extent is dead.

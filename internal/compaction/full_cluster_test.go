@@ -136,3 +136,23 @@ func TestLeadersUseTheReservesInTurn(t *testing.T) {
 		f.requireContent()
 	})
 }
+
+// The damaged extents have fewer live bytes, and their evacuations fail in every pass.
+func TestFailingEvacuationsDoNotStarveOthersInAFullCluster(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		for index := range 6 {
+			id := f.writeExtent(fmt.Sprint("damaged", index, "/"), 4, 4)
+			for _, disk := range f.extents.GetRow(id).Disks {
+				f.extents.TruncateReplica(disk, id, 0)
+			}
+			require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
+				row.IncompleteDisks = row.Disks
+				return row, nil
+			}))
+		}
+		id := f.writeExtent("intact/", 10, 5)
+		f.fillDisks()
+		f.startCompaction()
+		f.waitUntilReclaimed(id)
+	})
+}

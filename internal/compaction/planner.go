@@ -36,6 +36,7 @@ var errRowChanged = errors.New("the extent's length, state or disks changed duri
 
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
 func (s *Service) runPass() {
+	defer s.garbage.dropEntriesBefore(time.Now())
 	var deferred []candidate
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
 		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
@@ -65,6 +66,9 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 		return nil, err
 	}
 	deadShare, err := s.estimateDeadShare(row)
+	if err == nil {
+		deadShare = s.garbage.recordEstimate(extent.ID(row.Id), deadShare)
+	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
 	if err != nil || deadShare < s.getThreshold() && !s.lacksIntactReplica(row) {
 		s.logFailure("cannot estimate the garbage of an extent", err, "extent", extent.ID(row.Id))

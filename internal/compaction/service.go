@@ -94,6 +94,7 @@ type Service struct {
 	config  Config
 	extents *extent.Client
 	pins    *pinPoller
+	garbage garbageTable
 	metrics metrics
 
 	estimateLimiter *rate.Limiter
@@ -128,6 +129,7 @@ func NewService(config Config) *Service {
 	service := &Service{
 		config:          config,
 		extents:         extent.NewClient(config.Transport, config.View).WithThrottle(config.Throttle),
+		garbage:         garbageTable{entries: make(map[extent.ID]garbageEntry)},
 		estimateLimiter: rate.NewLimiter(maxEstimatesPerSecond, maxEstimatesPerSecond),
 		requestSlots:    semaphore.NewWeighted(maxRequestedEvacuations),
 		workerSlots:     semaphore.NewWeighted(maxRunningEvacuations),
@@ -159,6 +161,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.workers.Go(func() { s.repeat(uploadSweepIntervals*interval, s.expireUploads) })
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
 	s.workers.Go(func() { s.repeat(fenceSweepIntervals*interval, s.raiseWatermarks) })
+	s.workers.Go(s.measureContinuously)
 	s.workers.Go(s.pollPins)
 	<-ctx.Done()
 	evacuateMethod.RemoveHandler(s.config.Transport)

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +19,9 @@ func newInspectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "inspect BUCKET/KEY",
 		Short: "Show an object's shard and replicas, and verify each replica's checksums",
-		Args:  cobra.ExactArgs(1),
+		Long: "Show an object's shard and replicas, and verify each replica's checksums. The exit code is 1 if one of\n" +
+			"its extents has no replica that is reachable and intact.",
+		Args: cobra.ExactArgs(1),
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
 			bucket, key, _ := strings.Cut(strings.TrimPrefix(arguments[0], "s3://"), "/")
 			if bucket == "" || key == "" {
@@ -28,7 +32,7 @@ func newInspectCommand() *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return printJSON(command.OutOrStdout(), inspection)
+				return cmp.Or(printJSON(command.OutOrStdout(), inspection), checkInspection(inspection))
 			}
 			table := newTable(command.OutOrStdout())
 			fmt.Fprintf(table, "%q: %s, modified %s, in shard %d (leader %s)\n", bucket+"/"+key,
@@ -40,10 +44,19 @@ func newInspectCommand() *cobra.Command {
 						extent.ID, extent.State, extent.Bytes, replica.Zone, replica.Node, replica.Disk, replica.Checksums)
 				}
 			}
-			return table.Flush()
+			return cmp.Or(table.Flush(), checkInspection(inspection))
 		}),
 	}
 	connection.addFlags(command)
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
+}
+
+func checkInspection(inspection *admin.Inspection) error {
+	for _, extent := range inspection.Extents {
+		if !slices.ContainsFunc(extent.Replicas, func(replica admin.InspectedReplica) bool { return replica.Checksums == "ok" }) {
+			return fmt.Errorf("no reachable replica of extent %s has the object's bytes intact", extent.ID)
+		}
+	}
+	return nil
 }

@@ -12,3 +12,5 @@ is reported failed until it has one again. Failing it for good was rejected: dir
 **Cost.** A second `statfs` for each disk and heartbeat.
 
 **Test.** `TestDiskStateDependsOnFreeInodes`. The report's script covers a real file system.
+
+**Replaced.** The failed state [had a bug of its own](no-inodes-gives-503.md).

@@ -84,7 +84,7 @@ func TestDiskStateDependsOnFreeInodes(t *testing.T) {
 		{0, 0, 500, topology.DiskState_DISK_STATE_ACTIVE},
 		{1000, 20, 500, topology.DiskState_DISK_STATE_ACTIVE},
 		{1000, 19, 500, topology.DiskState_DISK_STATE_FULL},
-		{1000, 0, 500, topology.DiskState_DISK_STATE_FAILED},
+		{1000, 0, 500, topology.DiskState_DISK_STATE_FULL},
 		{1000, 0, 0, topology.DiskState_DISK_STATE_FULL},
 	} {
 		usage := disk.Usage{TotalBytes: 1000, AvailableBytes: test.availableBytes, TotalInodes: test.totalInodes, AvailableInodes: test.availableInodes}

@@ -51,19 +51,11 @@ func (n *Node) buildRegistration() *control.Registration {
 	return registration
 }
 
-// getDiskState reports a disk without any free inode as failed until it has one: it cannot store a fence, so
-// repair could not finish with it.
 func getDiskState(usage disk.Usage) topology.DiskState {
-	switch {
-	case usage.AvailableBytes < disk.GetReserve(usage.TotalBytes):
+	if usage.AvailableBytes < disk.GetReserve(usage.TotalBytes) || usage.AvailableInodes < min(maxReservedInodes, usage.TotalInodes/50) {
 		return topology.DiskState_DISK_STATE_FULL
-	case usage.TotalInodes > 0 && usage.AvailableInodes == 0:
-		return topology.DiskState_DISK_STATE_FAILED
-	case usage.AvailableInodes < min(maxReservedInodes, usage.TotalInodes/50):
-		return topology.DiskState_DISK_STATE_FULL
-	default:
-		return topology.DiskState_DISK_STATE_ACTIVE
 	}
+	return topology.DiskState_DISK_STATE_ACTIVE
 }
 
 // watchDisk fails a disk that has stopped answering, and logs any failure.

@@ -26,6 +26,14 @@ func (p *planner) awaitsUnexaminedDisks(row *extent.Row) bool {
 	return len(row.UnexaminedDisks) > 0 && len(filterDisks(row.UnexaminedDisks, p.mayReturn)) == len(row.UnexaminedDisks)
 }
 
+// awaitsFence reports whether a reachable replica may still lengthen row. A full disk may have no inode for its
+// fence, so a reference scan decides in its place.
+func (p *planner) awaitsFence(row *extent.Row) bool {
+	return slices.ContainsFunc(row.UnexaminedDisks, func(disk topology.DiskID) bool {
+		return p.isReachable(disk) && (p.disks[disk] != diskFull || !row.IsTailUnreferenced())
+	})
+}
+
 // needsReferenceScan reports whether only the records can show how long the extent of row must be.
 func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool {
 	switch {
@@ -37,7 +45,7 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 		// The scan fails the uncommitted writes of a live writer, which only a decommission justifies.
 		return slices.ContainsFunc(row.UnexaminedDisks, func(disk topology.DiskID) bool {
 			_, node := p.snapshot.FindDisk(disk)
-			return !p.mayReturn(disk) && (writer == writerDead || writer == writerAlive && node.GetDraining())
+			return (!p.mayReturn(disk) || p.disks[disk] == diskFull) && (writer == writerDead || writer == writerAlive && node.GetDraining())
 		})
 	case writer == writerAlive, p.planSeal(row).kind != stepNone:
 		return false

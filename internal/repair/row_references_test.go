@@ -157,3 +157,22 @@ func TestDownNodeIsDrainedOfAnExtentThatItsLiveWriterHasAbandoned(t *testing.T) 
 		})
 	}
 }
+
+// A disk without a free inode cannot store a fence.
+func TestSealEndsWithoutAFenceOnAFullDisk(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.writeTwoBatches()
+		f.committedOffsets.Store(last.Segments[0].Offset, nil)
+		f.kill(f.gateway)
+		f.GetDisk(disks[0]).SetDescriptorShortage(true) // Fails the creation of a file, which SetFull does not for a fence.
+		f.SetDiskState(topology.DiskState_DISK_STATE_FULL, disks[0])
+		f.restart(f.gateway)
+		f.advance(10 * time.Second)
+		require.Equal(t, disks[:1], f.GetRow(id).UnexaminedDisks)
+		require.True(t, f.isHealthy())
+
+		f.GetDisk(disks[0]).SetDescriptorShortage(false)
+		require.GreaterOrEqual(t, f.countCopies(id, content), 5)
+		f.WaitUntil(time.Minute, func() bool { return len(f.GetRow(id).UnexaminedDisks) == 0 })
+	})
+}

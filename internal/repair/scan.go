@@ -136,7 +136,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if writer != writerAlive && (row.IsLengthUnconfirmed() || !row.HasFinalLength()) {
 		summary.UnconfirmedCount++
 	}
-	if slices.ContainsFunc(row.UnexaminedDisks, s.plan.isReachable) || needsReferenceScan && row.ReferenceEnd == nil ||
+	if s.plan.awaitsFence(row) || needsReferenceScan && row.ReferenceEnd == nil ||
 		!row.HasFinalLength() && (len(row.ExaminedDisks) > 0 || writer != writerAlive || hasLostCopy(s.plan.snapshot, row)) {
 		summary.UnsealedCount++
 	}

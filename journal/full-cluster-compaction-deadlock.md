@@ -28,3 +28,5 @@ as on disks of a few GB, an evacuation can still exhaust them before it ends. Co
 
 **Tests.** `TestFullClusterReclaimsEveryExtentWithinItsReserve` and `TestEvacuationThatCannotFinishDoesNotStart`, which also fail with the store's check alone, and
 `TestEvacuationSpreadsOverTheReserves`, `TestLeadersUseTheReservesInTurn`.
+
+**Later.** An extent that fits only by its estimate is now [measured first](sealed-extent-exhausts-reserves.md).

@@ -70,10 +70,8 @@ func (s *Service) startDeferred(candidates []candidate) error {
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(getRank(a), getRank(b)) })
 	for deadline := time.Now().Add(deferralIntervals * s.config.Interval); len(candidates) > 0 && time.Now().Before(deadline); {
 		next, capacity, isIdle := candidates[0], s.getCapacity(disk.GetJournalReserve), s.admittedBytes.Load() == 0
-		// Nothing but an evacuation shows how much of a sealed extent is dead.
-		mayFinish := next.liveBytes <= capacity || next.row.State == extent.State_STATE_SEALED
 		switch fitsShare := s.fitsShare(next, capacity); {
-		case isIdle && !mayFinish:
+		case isIdle && !s.mayFinish(next, capacity):
 			candidates = candidates[1:]
 		case isIdle || fitsShare:
 			next.isExclusive = !fitsShare
@@ -86,6 +84,20 @@ func (s *Service) startDeferred(candidates []candidate) error {
 		}
 	}
 	return nil
+}
+
+// mayFinish measures an extent that fits in capacity only by its estimate, or has none. The copies of an evacuation
+// that stops halfway are live, and would keep the reserves.
+func (s *Service) mayFinish(next candidate, capacity int64) bool {
+	switch {
+	case int64(next.row.Length) <= capacity:
+		return true
+	case next.liveBytes > capacity && next.row.State != extent.State_STATE_SEALED:
+		return false
+	}
+	deadShare, _, err := s.measureDeadShare(extent.ID(next.row.Id))
+	// Only an evacuation can free an extent whose frames cannot be listed.
+	return err != nil || int64((1-deadShare)*float64(next.row.Length)) <= capacity
 }
 
 // findExclusiveWorker returns the address to which all leaders send their exclusive evacuations.

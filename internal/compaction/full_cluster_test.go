@@ -156,3 +156,30 @@ func TestFailingEvacuationsDoNotStarveOthersInAFullCluster(t *testing.T) {
 		f.waitUntilReclaimed(id)
 	})
 }
+
+// A sealed extent has no estimate. Its partial copies would be live, and keep the reserves from all other extents.
+func TestSealedExtentThatDoesNotFitLeavesTheReservesToOthers(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		sealed, closed := f.writeExtent("sealed/", 64, 64), f.writeExtent("closed/", 20, 20)
+		for index := range 12 {
+			f.deleteObject(fmt.Sprint("sealed/", index))
+		}
+		require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), sealed, func(row *extent.Row) (*extent.Row, error) {
+			row.State, row.Sample = extent.State_STATE_SEALED, nil
+			return row, nil
+		}))
+		f.fillDisks()
+		f.startCompaction()
+		time.Sleep(10 * testInterval)
+		for index := range 6 {
+			f.deleteObject(fmt.Sprint("closed/", index))
+		}
+		f.waitUntilAllReclaimed([]extent.ID{closed})
+
+		for index := 12; index < 60; index++ {
+			f.deleteObject(fmt.Sprint("sealed/", index))
+		}
+		f.waitUntilAllReclaimed([]extent.ID{sealed})
+		f.requireContent()
+	})
+}

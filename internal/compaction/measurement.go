@@ -122,7 +122,7 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 	if err != nil {
 		return 0, 0, err
 	}
-	var deadBytes, totalBytes int
+	var liveBytes, totalBytes int
 	err = batchFrames(func(visit func(*extent.Frame) error) error {
 		_, err := s.extents.ScanOwners(ctx, id, s.extents.SortByDistance(s.config.View.SelfID(), s.listIntactDisks(row)), 0, row.Length, visit)
 		return err
@@ -134,14 +134,14 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 		for index, frame := range frames {
 			size := extent.GetFrameSize(int(frame.Length), len(frame.Owner.Key))
 			totalBytes, costBytes = totalBytes+size, costBytes+max(size, extent.Alignment)
-			if !isLive[index] {
-				deadBytes += size
+			if isLive[index] {
+				liveBytes += size
 			}
 		}
 		return nil
 	})
-	if err != nil || totalBytes == 0 {
+	if err != nil {
 		return 0, costBytes, err
 	}
-	return float64(deadBytes) / float64(totalBytes), costBytes, nil
+	return 1 - float64(liveBytes)/float64(max(totalBytes, 1)), costBytes, nil
 }

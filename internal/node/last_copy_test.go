@@ -91,7 +91,6 @@ func TestLossOfEveryReplicaOfAnOpenExtentIsReportedUntilItsObjectIsOverwritten(t
 		require.False(t, getStatus().Healthy)
 
 		require.NoError(t, cluster.putObject("a1", "bucket", "key", "new"))
-		time.Sleep(40 * time.Second)
-		require.Zero(t, getStatus().Redundancy.UnrecoverableExtents)
+		cluster.waitUntilHealthy()
 	})
 }

@@ -1,0 +1,139 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+func (c *testCluster) createOneObject() {
+	require.NoError(c.t, c.getObjects("c3").CreateBucket(c.t.Context(), "bucket"))
+	require.NoError(c.t, c.putObject("c3", "bucket", "key", "content"))
+}
+
+func (c *testCluster) deleteOneObject() error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	return c.getObjects("c3").DeleteObject(ctx, "bucket", object.Deletion{Key: "key"})
+}
+
+func TestKnownIssueZoneAndTwoJournalDisksStopTheShards(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createOneObject()
+		stopped := cluster.stopNodes(zoneA)
+		cluster.configs["b1"].JournalDisk.Fail()
+		cluster.configs["c1"].JournalDisk.Fail()
+		time.Sleep(30 * time.Second)
+		knownissue.ExpectFailure(t, cluster.putObject("c3", "bucket", "other", "content"))
+
+		cluster.startNodes(stopped)
+		cluster.waitUntilHealthy()
+		require.Equal(t, "content", cluster.getContentOrError("c3", "bucket", "key"))
+	})
+}
+
+func TestKnownIssueRebuiltShardOfFiveVotersCommitsInOneZone(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createOneObject()
+		survivors := cluster.stopNodes(nineNodes)[4:]
+		for index := range survivors {
+			survivors[index].MarkerDisk = disk.NewMemory()
+		}
+		cluster.startNodes(survivors)
+		time.Sleep(20 * time.Second)
+		cluster.rebuildWithDataLoss("c3")
+		cluster.waitUntil(func() error { return cluster.putObject("c3", "bucket", "key", "new") })
+		cluster.stopNodes(zoneB[1:])
+		time.Sleep(20 * time.Second)
+		var violation error
+		if cluster.deleteOneObject() == nil {
+			violation = errors.New("zone c alone acknowledged a DELETE")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestKnownIssueDirectoriesOfOneFileSystemCountAsSeparateDisks(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
+		for _, name := range nineNodes {
+			config := cluster.newConfig(name)
+			for index := 0; name == "b1" && index < len(config.Disks); index++ {
+				var err error
+				config.Disks[index], err = disk.Open(t.TempDir())
+				require.NoError(t, err)
+			}
+			cluster.startNode(config)
+		}
+		cluster.waitUntilHealthy()
+		for _, name := range slices.Concat(zoneA, zoneB[1:]) {
+			for _, device := range cluster.configs[name].Disks {
+				device.Fail()
+			}
+		}
+		time.Sleep(5 * time.Second)
+		require.NoError(t, cluster.getObjects("c3").CreateBucket(t.Context(), "bucket"))
+		var violation error
+		if cluster.putObject("c3", "bucket", "key", "content") == nil {
+			violation = errors.New("a PUT was acknowledged although zone b has one file system for data")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestKnownIssueJournalsWithoutFreeSpaceRefuseDeletions(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		setFull := func(isFull bool) {
+			for _, running := range cluster.nodes {
+				for _, device := range running.disks {
+					device.SetFull(isFull)
+				}
+			}
+		}
+		cluster.createOneObject()
+		setFull(true)
+		knownissue.ExpectFailure(t, cluster.deleteOneObject())
+		setFull(false)
+		cluster.waitUntil(cluster.deleteOneObject)
+	})
+}
+
+// checkStatusContains returns an error if the JSON of the status lacks expected.
+func (c *testCluster) checkStatusContains(expected string) error {
+	status, err := admin.GetStatus(c.t.Context(), c.nodes["c3"])
+	require.NoError(c.t, err)
+	output, err := json.Marshal(status)
+	require.NoError(c.t, err)
+	if !strings.Contains(string(output), expected) {
+		return fmt.Errorf("the status lacks %q, and has the problems %q", expected, status.Problems)
+	}
+	return nil
+}
+
+func TestKnownIssueStatusDoesNotNameLostObjects(t *testing.T) {
+	t.Run("replicas", func(t *testing.T) {
+		runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+			cluster.loseReplicas(true, false)
+			time.Sleep(30 * time.Second)
+			require.NoError(t, cluster.checkStatusContains(`"unrecoverable_extents":1`))
+			knownissue.ExpectFailure(t, cluster.checkStatusContains("bucket"))
+		})
+	})
+	t.Run("divergence", func(t *testing.T) {
+		runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+			cluster.divergeZoneBByRebuild()
+			knownissue.ExpectFailure(t, cluster.checkStatusContains("manifest"))
+		})
+	})
+}

@@ -31,6 +31,8 @@ type gate struct {
 	// demand counts the requests that are admitted, or wait for a slot or for their refusal.
 	demand   limit
 	overload *overloadDetector
+	// reserveSlots is always full below its reserve, whose slots add to slotCount and do not expire.
+	reserveSlots limit
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -53,7 +55,8 @@ type permit struct {
 	gate   *gate
 	demand allocation
 	// period is that of the slot, or 0 if the request needed none.
-	period int64
+	period      int64
+	reserveSlot allocation
 }
 
 // newGates returns two gates with slotCount slots each, which share one overloadDetector.
@@ -62,6 +65,9 @@ func newGates(slotCount int) (readGate, writeGate *gate) {
 	readGate = &gate{slotCount: slotCount, slotPeriod: readSlotPeriod, overload: overload}
 	writeGate = &gate{slotCount: slotCount, slotPeriod: writeSlotPeriod, overload: overload}
 	overload.demands = [2]*limit{&readGate.demand, &writeGate.demand}
+	for _, g := range []*gate{readGate, writeGate} {
+		g.reserveSlots.used.Store(int64(slotCount - slotCount/reserveDivisor))
+	}
 	return readGate, writeGate
 }
 
@@ -74,9 +80,13 @@ func (g *gate) acquirePermit(accessKeyID string, now time.Time) (_ permit, isAdm
 	if !g.overload.checkOverload(now) {
 		return permit{gate: g, demand: demand}, true
 	}
+	if slot, isAcquired := g.reserveSlots.tryAcquire(accessKeyID, 1, int64(g.slotCount)); isAcquired {
+		g.overload.countAdmission()
+		return permit{gate: g, demand: demand, reserveSlot: slot}, true
+	}
 	if period := g.waitForSlot(now); period != 0 {
 		g.overload.countAdmission()
-		return permit{g, demand, period}, true
+		return permit{gate: g, demand: demand, period: period}, true
 	}
 	time.Sleep(time.Until(now.Add(g.overload.getRefusalDelay())))
 	demand.release()
@@ -137,6 +147,7 @@ func (t *permit) release() {
 
 // releaseSlot is for a request that becomes a long transfer, which the storage layer's memory budgets pace.
 func (t *permit) releaseSlot() {
+	t.reserveSlot.release()
 	g, period := t.gate, t.period
 	if t.period = 0; period == 0 {
 		return

@@ -146,6 +146,26 @@ func TestStalledRequestsDoNotKeepOthersOut(t *testing.T) {
 	})
 }
 
+func TestOneAccessKeyCannotHoldEverySlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, g := newGates(testSlotCount)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		for index := range 1000 {
+			requests.Go(func() {
+				admission, _ := g.acquirePermit("stalled", time.Now())
+				time.Sleep(time.Minute)
+				admission.release()
+			})
+			time.Sleep(10 * time.Millisecond)
+			admission, isAdmitted := g.acquirePermit("other", time.Now())
+			require.True(t, isAdmitted, "request %d", index)
+			admission.release()
+		}
+		require.True(t, g.overload.checkOverload(time.Now()))
+	})
+}
+
 func TestFullGateAnswersSlowDown(t *testing.T) {
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})

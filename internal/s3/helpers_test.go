@@ -153,7 +153,7 @@ type testServer struct {
 
 var unrestrictedKey = &topology.AccessKey{Id: "unrestricted", Secret: "secret"}
 
-func startServer(t testing.TB, config Config) *testServer {
+func startServer(t testing.TB, config Config, options ...func(*Server)) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := &testServer{t: t, address: listener.Addr().String()}
@@ -165,6 +165,9 @@ func startServer(t testing.TB, config Config) *testServer {
 		return key, nil
 	}
 	server.Server = NewServer(config)
+	for _, applyOption := range options {
+		applyOption(server.Server)
+	}
 	served := make(chan error)
 	go func() { served <- server.Serve(listener) }()
 	t.Cleanup(func() {

@@ -21,4 +21,5 @@ A share of 40% from the start would copy much of an ordinary long upload just be
 **Tests.** `TestSlowUploadDoesNotKeepOtherWritesInOpenExtents`, `TestSlowUploadReleasesItsEpochWithinAnHour`, `TestSlowUploadSurvivesAnInterruptedRelocation`.
 
 **A wrong test.** The first test required under twice the upload's bytes in all open extents, and failed in 2 of 64 runs under the race detector. The writer was right: in those runs
-the upload filled 13% and 16% of a shared extent, above the tenth from which it stays. The test now checks that tenth for each open extent, with twice the competing bytes.
+the upload filled 13% and 16% of a shared extent, above the tenth from which it stays. The test now checks that tenth for each open extent, at three amounts of competing bytes.
+An independent check found that 2 MiB for each block, alone, missed a threshold of 3% in 8 of 10 runs, which the first test detected in all. With 768 KiB, 5% was detected in 10 of 10.

@@ -63,13 +63,21 @@ func getOpenLengths(cluster *extenttest.Cluster) map[uint64]int {
 }
 
 func TestSlowUploadDoesNotKeepOtherWritesInOpenExtents(t *testing.T) {
+	// The upload writes 8%, 6% and 3% of all bytes. The shares nearest to a tenth detect a threshold that is too low.
+	for name, competingBytes := range map[string]int{"768 KiB": 768 << 10, "1 MiB": 1 << 20, "2 MiB": 2 << 20} {
+		t.Run(name, func(t *testing.T) { checkHeldShares(t, competingBytes) })
+	}
+}
+
+// checkHeldShares writes competingBytes after each block of a slow upload.
+func checkHeldShares(t *testing.T, competingBytes int) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		const blockCount = 20
 		gateway.StartWriter(writer.Config{})
 		upload := startPausedUpload(t, gateway, blockCount)
 		for range blockCount {
 			upload.sendBlock(t)
-			gateway.Write(2 << 20)
+			gateway.Write(competingBytes)
 		}
 		time.Sleep(35 * time.Second)
 		openLengths, heldBytes := getOpenLengths(cluster), map[uint64]int{}

@@ -16,3 +16,6 @@ was outwaited at once. It now counts from when only one voter is silent.
 **Cost.** None beyond that of the wait. The flag is in memory, so after a restart the replica can serve until its neighbor has applied the merge again.
 
 **Tests.** `TestI3MergeTombstoneOutlastsTheSilenceOfItsVoter`, `TestRebuiltShardIsKeptWhenItsLostMergeReturns` and `TestI3LastSilentVoterGetsTheWholeTimeout`.
+
+**On real processes.** The report's script no longer gets its split from DELETEs, so it was ported to HEAD requests. An independent reviewer (a model) checked the port:
+release `b42705b` acknowledged the PUT in 4 of 4 completed runs and lost it in 2, and the fixed build acknowledged it in neither of 2.

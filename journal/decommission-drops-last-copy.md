@@ -19,3 +19,6 @@ protection holds only under an upgraded leader of the extent table.
 
 **Tests.** `TestDownNodeWithTheOnlyCopyOfReferencedBytesIsNotDrained`, `TestReferencedBytesThatOnlyFailedDisksHaveAreReported`,
 `TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn`.
+
+**On real processes.** The shards now wait for the two down nodes, so the report's script was ported to run `tyto recover` first. An independent reviewer (a model) checked the port:
+release `b42705b` loses the objects, and the fixed build refuses both decommissions and serves all ten (one run each).

@@ -12,6 +12,6 @@ file that alternates between a conditional PUT and a DELETE. The rows are the sa
 
 **Not changed.** A GET of a deleted key still steps over that key's writes in the memtable. It does not run on the applying goroutine.
 
-**Cost.** A map insertion for each DELETE, and a lookup for each PUT.
+**Cost.** A map insertion for each DELETE, and a lookup for each PUT. A load of DELETEs of 100 absent keys no longer splits a shard, probably because of this change.
 
 **Test.** `TestHotKeyIsNotReadOrDeletedWhileItIsAbsent`.

@@ -97,6 +97,8 @@ type machine struct {
 	disks []*disk.Disk
 	// markerDisk is the machine's memory, which a reboot empties.
 	markerDisk *disk.Disk
+	// hasRebooted is true if the machine has lost its marker since the last call of clearReboots.
+	hasRebooted bool
 	// process is nil while the machine is down.
 	process atomic.Pointer[process]
 	// pauseCount and clockStopCount are the numbers of active faults that pause the machine and that stop its clock.

@@ -65,9 +65,8 @@ func (s *simulation) cutPower(targets []*machine) func() {
 
 // dropMarkers makes the next start of each of targets, which are down, that of a rebooted machine.
 func (s *simulation) dropMarkers(targets []*machine) {
-	s.hasRebooted = true
 	for _, target := range targets {
-		target.markerDisk = nil
+		target.markerDisk, target.hasRebooted = nil, true
 	}
 }
 

@@ -25,7 +25,7 @@ func runOnBalancedCluster(t *testing.T, check func(s *simulation, zone string)) 
 				defer s.cluster.stop()
 				s.formCluster()
 				time.Sleep(10 * time.Second) // The controller balances the leaders.
-				s.checkProgress()
+				s.checkProgress(progressTimeout)
 				check(s, zone)
 			})
 			require.NoError(t, history.Check(s.workload.recorder.Operations(), checkTimeout))

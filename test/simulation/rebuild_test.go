@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -76,6 +77,11 @@ func (s *simulation) watchForRebuild(ctx context.Context, firstShard topology.Sh
 
 // finishRebuild repeats the command, which a fault may have interrupted, while a shard has no leader.
 func (s *simulation) finishRebuild() {
+	s.waitForLeaders(func(gateway *machine, _ error) { s.runRecover(s.t.Context(), gateway) })
+}
+
+// waitForLeaders calls onOutage after each status that fails or has a shard without a leader.
+func (s *simulation) waitForLeaders(onOutage func(gateway *machine, err error)) {
 	s.waitUntil("every shard has a leader", healthTimeout, func() error {
 		gateway := pick(s.random, s.cluster.listOthers(s.lostMachines)...)
 		status, err := gateway.getStatus(s.t.Context())
@@ -83,28 +89,57 @@ func (s *simulation) finishRebuild() {
 			err = errors.New(strings.Join(status.Problems, "; "))
 		}
 		if err != nil {
-			s.runRecover(s.t.Context(), gateway)
+			onOutage(gateway, err)
 		}
 		return err
 	})
 }
 
-// recoverAfterReboots does an operator's work if machines have rebooted while a zone is lost. Every other case must recover unattended.
-func (s *simulation) recoverAfterReboots() {
-	if s.hasRebooted && s.lostMachines != nil {
-		s.finishRebuild()
+// recoverAfterReboots gives the shards progressTimeout to elect leaders unattended. It then runs `tyto recover`
+// if each lost shard needs an operator, and otherwise fails the test. It returns the remainder of progressTimeout.
+func (s *simulation) recoverAfterReboots() time.Duration {
+	deadline := time.Now().Add(progressTimeout)
+	if slices.ContainsFunc(s.cluster.listOthers(s.lostMachines), func(survivor *machine) bool { return survivor.hasRebooted }) {
+		s.waitForLeaders(func(gateway *machine, err error) {
+			if time.Now().Before(deadline) {
+				return
+			}
+			var lost []admin.LostShard
+			response := s.callRecover(s.t.Context(), gateway, `{}`)
+			if json.Unmarshal(response, &lost) != nil || len(lost) == 0 || slices.ContainsFunc(lost, s.mustRecoverUnattended) {
+				s.cluster.logState()
+				s.t.Fatalf("shards without a leader have not recovered unattended within %v: %v; tyto recover lists %s", progressTimeout, err, response)
+			}
+			s.runRecover(s.t.Context(), gateway)
+			deadline = time.Now().Add(progressTimeout)
+		})
 	}
+	return time.Until(deadline)
 }
 
-// runRecover calls the handler of `tyto recover --confirm --assume-intact-disks`. It never accepts data loss.
+// mustRecoverUnattended is false only if two or more voters of shard are absent, and the voters that have
+// neither rebooted nor been rolled back are no majority (I3).
+func (s *simulation) mustRecoverUnattended(shard admin.LostShard) bool {
+	withoutProof := s.cluster.listMachines(func(voter *machine) bool {
+		return voter.hasRebooted && slices.Contains(shard.Survivors, voter.name) || slices.Contains(shard.RolledBackSurvivors, voter.name)
+	})
+	return len(shard.AbsentVoters) < 2 || 2*(len(shard.AbsentVoters)+len(withoutProof)) < shard.VoterCount
+}
+
+// runRecover runs `tyto recover --confirm --assume-intact-disks`. It never accepts data loss.
 func (s *simulation) runRecover(ctx context.Context, gateway *machine) {
+	s.callRecover(ctx, gateway, `{"confirm": true, "assume_intact_disks": true}`)
+}
+
+// callRecover calls the handler of `tyto recover` with options in JSON. It returns the response body, or nil if gateway is down.
+func (s *simulation) callRecover(ctx context.Context, gateway *machine, options string) []byte {
 	running := gateway.process.Load()
 	if running == nil {
-		return
+		return nil
 	}
-	options := strings.NewReader(`{"confirm": true, "assume_intact_disks": true}`)
-	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", options), httptest.NewRecorder()
+	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", strings.NewReader(options)), httptest.NewRecorder()
 	request.SetBasicAuth(admin.UserName, admin.DerivePassword(joinToken))
 	admin.NewHandler(admin.Config{Backend: running.node, Token: joinToken}).ServeHTTP(response, request)
-	s.cluster.logger.Warn("OPERATOR tyto recover", "machine", gateway.name, "status", response.Code, "response", response.Body.String())
+	s.cluster.logger.Warn("OPERATOR tyto recover", "machine", gateway.name, "options", options, "status", response.Code, "response", response.Body.String())
+	return response.Body.Bytes()
 }

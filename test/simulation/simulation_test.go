@@ -42,9 +42,7 @@ type simulation struct {
 	faultPhase
 	// lostMachines stay down until replaceHardware.
 	lostMachines []*machine
-	// hasRebooted is true if a machine has lost its marker since the cluster was last healthy.
-	hasRebooted bool
-	duration    time.Duration
+	duration     time.Duration
 	// failoverLatency is the longest request of checkFailover.
 	failoverLatency time.Duration
 }
@@ -67,13 +65,13 @@ func (s *simulation) execute() {
 	if s.finishDamage != nil {
 		s.finishDamage()
 	}
-	s.recoverAfterReboots()
-	s.checkProgress()
+	s.checkProgress(s.recoverAfterReboots())
 	s.readEverything()
 	if s.lostMachines != nil {
 		s.waitForStatus("every shard has six live voters", func(status *admin.Status) bool {
 			return !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.LiveVoters < 6 })
 		})
+		s.clearReboots()
 		s.restartAndRead(false)
 	}
 	s.cluster.logger.Warn("PHASE replace hardware")
@@ -99,8 +97,7 @@ func (s *simulation) restartAndRead(isReboot bool) {
 		s.dropMarkers(s.cluster.machines)
 	}
 	restart()
-	s.recoverAfterReboots()
-	s.checkProgress()
+	s.checkProgress(s.recoverAfterReboots())
 	s.readEverything()
 }
 
@@ -155,14 +152,21 @@ func (s *simulation) waitUntilHealthy() {
 	s.waitForStatus("the cluster is healthy", func(status *admin.Status) bool {
 		return status.Healthy && len(status.Nodes) == len(s.cluster.machines)
 	})
-	s.hasRebooted = false
+	s.clearReboots()
+}
+
+// clearReboots requires that every shard serves. Earlier reboots then justify no further `tyto recover`.
+func (s *simulation) clearReboots() {
+	for _, target := range s.cluster.machines {
+		target.hasRebooted = false
+	}
 }
 
 // checkProgress requires every gateway that is up to write to, read from and list every bucket.
-func (s *simulation) checkProgress() {
+func (s *simulation) checkProgress(timeout time.Duration) {
 	ctx := s.t.Context()
 	gateways := s.cluster.listOthers(s.lostMachines)
-	s.waitUntil("every gateway serves requests", progressTimeout, func() error {
+	s.waitUntil("every gateway serves requests", timeout, func() error {
 		var group errgroup.Group
 		for _, gateway := range gateways {
 			random := forkRandom(s.random)

@@ -11,6 +11,7 @@ import (
 
 func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
 	const capacity, hotCount, scanCount = 16 << 20, 1000, 10_000
+	const trialCount, minPassCount = 25, 19
 	var cache *Cache
 	block := make([]byte, 8192)
 	countHits := func(writeID extent.WriteID, blockCount int64) (hitCount int) {
@@ -24,7 +25,7 @@ func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
 		return hitCount
 	}
 	var hitCounts []int
-	for range 5 {
+	for range trialCount {
 		cache = New(capacity)
 		hot, scanned := extent.NewWriteID(), extent.NewWriteID()
 		countHits(extent.NewWriteID(), scanCount)
@@ -36,7 +37,7 @@ func TestCacheKeepsHotBlocksThroughAScan(t *testing.T) {
 		require.LessOrEqual(t, countHits(scanned, scanCount)*len(block), capacity)
 	}
 	// The scan is five times the capacity, so an LRU cache would have no hit. Frequencies are estimates from
-	// a randomly seeded sketch, which keeps under 90% in about one trial of 60, so the median counts.
+	// a randomly seeded sketch, which keeps under 90% in about one trial of 60, so minPassCount trials must keep more.
 	slices.Sort(hitCounts)
-	require.Greater(t, hitCounts[2], hotCount*9/10)
+	require.Greater(t, hitCounts[trialCount-minPassCount], hotCount*9/10)
 }

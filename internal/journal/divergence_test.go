@@ -50,9 +50,7 @@ func TestDivergedZoneKeepsItsDataAndReportsIt(t *testing.T) {
 			c.publishDirectory()
 		},
 	} {
-		// A restarted replica compares its history before it takes any append.
-		restarts := map[string][]string{"idle": {"b", "abc"}, "replacement": {"b"}}[name]
-		for _, restartedZones := range append(restarts, "") {
+		for _, restartedZones := range []string{"", "b", "abc"} {
 			t.Run(name+"/restarted="+restartedZones, func(t *testing.T) {
 				config := shortLog
 				config.SpareNodeCount = 2

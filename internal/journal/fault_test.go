@@ -28,7 +28,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeededFaults")
-	seedCount = flag.Uint64("seed-count", 3, "number of seeds of TestSeededFaults")
+	seedCount = flag.Uint64("seed-count", 4, "number of seeds of TestSeededFaults")
 )
 
 const (

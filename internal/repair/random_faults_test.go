@@ -16,7 +16,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-var seedCount = flag.Uint64("seeds", 8, "number of random fault sequences")
+var seedCount = flag.Uint64("seeds", 20, "number of random fault sequences")
 
 // One write replica is never damaged. The extent exceeds MaxBatchSize, and may end with an unacknowledged or
 // torn batch. Repair's new copies are damaged too, and the coordinator stops and restarts.

@@ -103,11 +103,14 @@ func TestDefectsAreReported(t *testing.T) {
 			}
 			runner, _ := prepareRunner(t, config)
 			server.setDefect(testCase.defect)
-			// A stale version that a read returns during a write can first show as an impossible 412.
 			isExpected := func(example string) bool { return strings.Contains(example, testCase.expected.Error()) }
+			// The first wrong answer decides, except that a stale read during a write can first show as an impossible 412.
+			isDecisive := func(example string) bool {
+				return testCase.defect != staleRead || !strings.Contains(example, errCondition.Error())
+			}
 			runUntil(t, runner, 0, func() bool {
 				count, examples := runner.GetWrongAnswers()
-				return count >= maxExamples || slices.ContainsFunc(examples, isExpected)
+				return count >= maxExamples || slices.ContainsFunc(examples, isDecisive)
 			})
 			report, err := runner.Finish(t.Context())
 			require.NoError(t, err)

@@ -168,10 +168,27 @@ func TestClockFarAheadChangesNoOtherKeyInProtocolVersion2(t *testing.T) {
 }
 
 func TestMinorityOfTombstonesFarAheadChangesNoOtherKey(t *testing.T) {
-	shard := newMemoryShard(t)
-	shard.putAndDeleteMany(testStartTime+testYear, maxTombstones/2)
-	shard.putAndDeleteMany(testStartTime, maxRecentTombstones)
-	require.Equal(t, versionTime{testStartTime + 1000, false}, shard.putAt(testStartTime+1000, "other"))
+	for name, testCase := range map[string]struct {
+		aheadCount, otherCount int
+		// age is that of the other versions at their deletion, in milliseconds.
+		age int64
+	}{
+		"small minority":                          {maxTombstones / 2, maxRecentTombstones, 0},
+		"largest minority at maxTombstones":       {maxTombstones / 2, maxTombstones/2 + 1, 10_000},
+		"largest minority at maxRecentTombstones": {maxRecentTombstones / 2, maxRecentTombstones/2 + 1, 0},
+	} {
+		shard := newMemoryShard(t)
+		for index := range testCase.aheadCount + testCase.otherCount {
+			modifiedTime := testStartTime - testCase.age
+			if index < testCase.aheadCount {
+				modifiedTime = testStartTime + testYear
+			}
+			shard.putAt(modifiedTime, fmt.Sprint(index))
+			shard.deleteAt(testStartTime, fmt.Sprint(index))
+		}
+		require.Len(t, shard.state.tombstones.times, testCase.aheadCount, "%s: the other tombstones must have been evicted", name)
+		require.Equal(t, versionTime{testStartTime + 1000, false}, shard.putAt(testStartTime+1000, "other"), name)
+	}
 }
 
 func TestDeletedTimeOutlastsEvictionUnderAnyClocks(t *testing.T) {

@@ -14,7 +14,8 @@ This reverses the choice in [version-times.md](version-times.md#limits): a date 
 and an equal date counts as modified. Such writes need a client whose clock is as far ahead, or their signatures are refused. A key that
 was written through such a clock keeps its time, as before: any lower time would give a 304 to a client that holds the old date.
 
-**Not fixed.** Records from before protocol version 2 do not say whether their second is shared. That information was never stored.
+**Not fixed.** Records from before protocol version 2 do not say whether their second is shared. That information was never stored, and nothing
+tells such a record from a later one (`TestKnownIssueVersionsOfTheFirstReleaseDoNotShareTheirDate`).
 
 **Tests.** `TestDeletedTimeOutlastsEvictionUnderAnyClocks` fails under the old rule. `TestMinorityOfTombstonesFarAheadChangesNoOtherKey` holds the limit above.
 `TestClockFarAheadChangesNoOtherKey` now covers the old rule, with `InProtocolVersion2` in its name.

@@ -12,3 +12,17 @@ new address exits with 78 if voters of the root shard answer at their old addres
 **Cost.** A node that moves and also gets an entirely new `join` list must list a running member. A change of all addresses at once still works, since silence blocks nothing.
 
 **Test.** `TestRestoredClusterDoesNotJoinItsOriginal`.
+
+## A copy that started in isolation
+
+An audit by the developers (models) copied eight of nine nodes, started them on an isolated network, and then connected it. The copy's map still listed the ninth
+node, so the copy stored replicas on that original's disks. By the code, it could delete and fence there too.
+
+**Fix.** If a caller's address differs from the map's, a node probes both addresses before it accepts the connection. It refuses if the registered process answers and the caller
+does not know all of its seeds.
+
+**Cost.** Up to 300 ms for each connection of a node that has moved, until the map has its new address.
+
+**Limit.** Copies whose originals are silent are a move of those nodes, and copies that know all the original's seeds are not told from a single duplicate. Another token separates both.
+
+**Test.** `TestPartialCopyThatLeavesItsIsolationCannotUseAnOriginalNode`.

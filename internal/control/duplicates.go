@@ -18,6 +18,8 @@ import (
 const (
 	// registeredProbeTimeout is below the timeout of a heartbeat's attempt.
 	registeredProbeTimeout = 500 * time.Millisecond
+	// callerProbeTimeout is below the silence after which a dialer counts its peer as unreachable.
+	callerProbeTimeout = 300 * time.Millisecond
 	// startProbeTimeout is how long a silent peer delays each of the two steps of CheckDuplicate.
 	startProbeTimeout = time.Second
 	// movedProbeTimeout replaces it at a new address, where a copy is likely.
@@ -158,4 +160,31 @@ func (c *Controller) probeRegistered(ctx context.Context, node *topology.Node, r
 		return false, newDuplicateRefusal(node.Name, node.Address)
 	}
 	return response.Incarnation == registration.Incarnation, nil
+}
+
+// CheckCaller refuses a caller from a restored copy of the cluster, whose map lists this node if it was not copied too.
+// Such a caller has the ID of a node that runs at another address, and does not know this node's seeds. Any other
+// duplicate may connect, so that the controller can stop it. savedMap, which may be nil, applies until SetMembership.
+func (j *Joiner) CheckCaller(ctx context.Context, savedMap *topology.Map, id topology.NodeID, address string) error {
+	nodes := savedMap.GetNodes()
+	j.mutex.Lock()
+	if j.view != nil {
+		nodes = j.view.Snapshot().Nodes
+	}
+	j.mutex.Unlock()
+	index := slices.IndexFunc(nodes, func(node *topology.Node) bool { return node.Id == id && node.Address != address })
+	if index < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callerProbeTimeout)
+	defer cancel()
+	listed := nodes[index]
+	// Both responses are nil after a failure.
+	if original, _ := probeMethod.CallNode(ctx, j.transport, id, listed.Address, &ProbeRequest{}); original == nil || original.Incarnation != listed.Incarnation {
+		return nil
+	}
+	if caller, _ := probeMethod.Call(ctx, j.transport, address, &ProbeRequest{Seeds: j.seeds}); len(caller.GetKnownSeeds()) == len(j.seeds) {
+		return nil
+	}
+	return newDuplicateRefusal(listed.Name, listed.Address)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -183,4 +184,41 @@ func TestEmptyDiskThatIsGivenTwiceThroughASymlinkIsRefused(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+func TestPartialCopyThatLeavesItsIsolationCannotUseAnOriginalNode(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		configs := cluster.stopNodes(nineNodes)
+		for _, config := range configs[:8] {
+			config.ListenAddress, config.Join = "copy-"+config.Name, []string{"copy-a1", "copy-b1", "copy-c1"}
+			config.MarkerDisk = disk.NewMemory()
+			cluster.network.Partition([]string{config.ListenAddress}, nineNodes)
+			cluster.startNode(cloneDisks(config))
+		}
+		cluster.startNodes(configs)
+		cluster.waitUntil(cluster.nodes["copy-a1"].CheckReady)
+		cluster.waitUntil(func() error { return cluster.putObject("copy-a1", "bucket", "key", "isolated") })
+		cluster.network.Heal()
+		cluster.stopNodes([]string{"copy-c1", "copy-c2"})
+		time.Sleep(10 * time.Second)
+		const content = "written by the copy"
+		cluster.waitUntil(func() error { return cluster.putObject("copy-a2", "bucket", "key", content) })
+		time.Sleep(5 * time.Second)
+		hasReplica := func(name string) bool {
+			return slices.ContainsFunc(cluster.configs[name].Disks, func(target *disk.Disk) bool { return containsText(target, target.Join("extents"), content) })
+		}
+		require.True(t, slices.ContainsFunc([]string{"copy-b1", "copy-b2", "copy-b3"}, hasReplica))
+		require.False(t, hasReplica("c3"))
+		cluster.waitUntilHealthy()
+	})
+}
+
+// containsText searches the file or the directory tree at path.
+func containsText(source *disk.Disk, path, text string) bool {
+	if names, err := source.FS().Unwrap().List(path); err == nil && len(names) > 0 {
+		return slices.ContainsFunc(names, func(name string) bool { return containsText(source, filepath.Join(path, name), text) })
+	}
+	content, _ := source.ReadFile(path)
+	return bytes.Contains(content, []byte(text))
 }

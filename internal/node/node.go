@@ -101,6 +101,9 @@ func (n *Node) start() (err error) {
 		n.storeDirectory.Store(n.chooseStoreDirectory(savedMap.FindNodeByName(n.identity.name)))
 	}
 	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.incarnation, n.config.Join)
+	n.transport.SetCallerCheck(func(ctx context.Context, id topology.NodeID, address string) error {
+		return joiner.CheckCaller(ctx, savedMap, id, address)
+	})
 	n.transport.Start()
 	n.startTask(func(context.Context) error { return n.joinAndServe(joiner, savedMap) })
 	return nil

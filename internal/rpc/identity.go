@@ -47,6 +47,12 @@ func (t *Transport) SetIdentity(identity Identity) {
 	}
 }
 
+// SetCallerCheck makes the transport refuse a member's connection, unless it is of ClassJoin, if check returns an error
+// for the member's node ID and advertised address. It must precede Start. check may make calls of ClassJoin.
+func (t *Transport) SetCallerCheck(check func(ctx context.Context, nodeID uint32, address string) error) {
+	t.checkCaller = check
+}
+
 // GetIdentity returns the identity of the node at address. It fails if the local node belongs to another cluster.
 func (t *Transport) GetIdentity(ctx context.Context, address string) (Identity, error) {
 	c, err := t.getPeer(address).getJoinConnection()
@@ -138,6 +144,12 @@ func (c *connection) exchangeHellosAsListener() error {
 	class := Class(hello.status)
 	c.class, c.isShared = class, hello.method == helloShared && class < sharedClassCount
 	local := *c.transport.identity.Load()
+	if check := c.transport.checkCaller; check != nil && class != ClassJoin && local.ClusterID == c.remote.ClusterID {
+		if err := check(c.ctx, c.remote.NodeID, c.remoteAddress); err != nil {
+			c.transport.refusalLog.Do(func() { c.transport.logger.Warn("refused a connection", "remote", c.remoteAddress, "error", err) })
+			return err
+		}
+	}
 	if c.isShared && local.checkPeer(c.remote, class) == nil {
 		c.transport.getPeer(c.remoteAddress).addAccepted(c)
 		if err := c.closeWithRetirement(); err != nil {

@@ -59,6 +59,8 @@ type Transport struct {
 	retireVersion2   context.CancelFunc
 	// helloVersion is the protocol version that the transport's hellos name.
 	helloVersion uint32
+	// checkCaller is nil unless SetCallerCheck has set it.
+	checkCaller func(ctx context.Context, nodeID uint32, address string) error
 
 	identity         atomic.Pointer[Identity]
 	handlers         atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.

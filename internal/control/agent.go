@@ -75,6 +75,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		if store := a.config.GetStore(); store != nil {
 			request.DivergedShards = store.ListDivergedShards()
 		}
+		request.WallUnixMilliseconds = a.config.Clock.Wall().UnixMilli()
 		requested := a.config.Clock.Now()
 		response, err := a.client.sendHeartbeat(ctx, request)
 		if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
@@ -93,6 +94,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				a.config.Metadata.ForgetRoutes()
 			}
 			lastContact = requested
+			a.config.CappedClock.recordMajorityTime(response.MajorityUnixMilliseconds, requested)
 			// A new map is acknowledged early, since an operator's command may be waiting for that.
 			newMap := response.Map
 			if response.MapDelta != nil {

@@ -413,6 +413,8 @@ type HeartbeatRequest struct {
 	S3Failure string `protobuf:"bytes,16,opt,name=s3_failure,json=s3Failure,proto3" json:"s3_failure,omitempty"`
 	// The last of the map's version_nonces, or 0.
 	MapNonce uint64 `protobuf:"fixed64,17,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
+	// The sender's wall clock, or 0 if its build does not report it.
+	WallUnixMilliseconds int64 `protobuf:"varint,18,opt,name=wall_unix_milliseconds,json=wallUnixMilliseconds,proto3" json:"wall_unix_milliseconds,omitempty"`
 	// The targets of voter replacements that the sender cannot dial, although they are up.
 	UnreachableNodes []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The sender understands MapOffer.
@@ -514,6 +516,13 @@ func (x *HeartbeatRequest) GetMapNonce() uint64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetWallUnixMilliseconds() int64 {
+	if x != nil {
+		return x.WallUnixMilliseconds
+	}
+	return 0
+}
+
 func (x *HeartbeatRequest) GetUnreachableNodes() []uint32 {
 	if x != nil {
 		return x.UnreachableNodes
@@ -606,6 +615,8 @@ type HeartbeatResponse struct {
 	IsMapUnconfirmed bool `protobuf:"varint,7,opt,name=is_map_unconfirmed,json=isMapUnconfirmed,proto3" json:"is_map_unconfirmed,omitempty"`
 	// The time since the receiver started its services, or 0 if its build does not report it.
 	UptimeNanoseconds int64 `protobuf:"varint,8,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
+	// The earliest time that the wall clocks of a majority of the storage nodes do not exceed, or 0 if it is unknown.
+	MajorityUnixMilliseconds int64 `protobuf:"varint,9,opt,name=majority_unix_milliseconds,json=majorityUnixMilliseconds,proto3" json:"majority_unix_milliseconds,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -694,6 +705,13 @@ func (x *HeartbeatResponse) GetIsMapUnconfirmed() bool {
 func (x *HeartbeatResponse) GetUptimeNanoseconds() int64 {
 	if x != nil {
 		return x.UptimeNanoseconds
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetMajorityUnixMilliseconds() int64 {
+	if x != nil {
+		return x.MajorityUnixMilliseconds
 	}
 	return 0
 }
@@ -1843,7 +1861,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xcc\x03\n" +
+	"isAddition\"\x82\x04\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1856,13 +1874,14 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0fdiverged_shards\x18\x0f \x03(\x04R\x0edivergedShards\x12\x1d\n" +
 	"\n" +
 	"s3_failure\x18\x10 \x01(\tR\ts3Failure\x12\x1b\n" +
-	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x12+\n" +
+	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x124\n" +
+	"\x16wall_unix_milliseconds\x18\x12 \x01(\x03R\x14wallUnixMilliseconds\x12+\n" +
 	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12:\n" +
-	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\xc7\x03\n" +
+	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\x85\x04\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
@@ -1871,7 +1890,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x10liveness_version\x18\x04 \x01(\x04R\x0flivenessVersion\x123\n" +
 	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\x12,\n" +
 	"\x12is_map_unconfirmed\x18\a \x01(\bR\x10isMapUnconfirmed\x12-\n" +
-	"\x12uptime_nanoseconds\x18\b \x01(\x03R\x11uptimeNanoseconds\x123\n" +
+	"\x12uptime_nanoseconds\x18\b \x01(\x03R\x11uptimeNanoseconds\x12<\n" +
+	"\x1amajority_unix_milliseconds\x18\t \x01(\x03R\x18majorityUnixMilliseconds\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\\\n" +
 	"\bMapOffer\x126\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\x12\x18\n" +

@@ -146,6 +146,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.IsStopping = m.IsStopping
 	r.S3Failure = m.S3Failure
 	r.MapNonce = m.MapNonce
+	r.WallUnixMilliseconds = m.WallUnixMilliseconds
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
@@ -203,6 +204,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.LivenessVersion = m.LivenessVersion
 	r.IsMapUnconfirmed = m.IsMapUnconfirmed
 	r.UptimeNanoseconds = m.UptimeNanoseconds
+	r.MajorityUnixMilliseconds = m.MajorityUnixMilliseconds
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -896,6 +898,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.MapNonce != that.MapNonce {
 		return false
 	}
+	if this.WallUnixMilliseconds != that.WallUnixMilliseconds {
+		return false
+	}
 	if len(this.UnreachableNodes) != len(that.UnreachableNodes) {
 		return false
 	}
@@ -997,6 +1002,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.UptimeNanoseconds != that.UptimeNanoseconds {
+		return false
+	}
+	if this.MajorityUnixMilliseconds != that.MajorityUnixMilliseconds {
 		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
@@ -2041,6 +2049,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xca
 	}
+	if m.WallUnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallUnixMilliseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.MapNonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MapNonce))
@@ -2229,6 +2244,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.MajorityUnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityUnixMilliseconds))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.UptimeNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeNanoseconds))
@@ -3658,6 +3678,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.MapNonce != 0 {
 		n += 10
 	}
+	if m.WallUnixMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallUnixMilliseconds))
+	}
 	if len(m.UnreachableNodes) > 0 {
 		l = 0
 		for _, e := range m.UnreachableNodes {
@@ -3746,6 +3769,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.UptimeNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeNanoseconds))
+	}
+	if m.MajorityUnixMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MajorityUnixMilliseconds))
 	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
@@ -5457,6 +5483,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallUnixMilliseconds", wireType)
+			}
+			m.WallUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType == 0 {
 				var v uint32
@@ -5983,6 +6028,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UptimeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityUnixMilliseconds", wireType)
+			}
+			m.MajorityUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9891,6 +9955,25 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallUnixMilliseconds", wireType)
+			}
+			m.WallUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 25:
 			if wireType == 0 {
 				var v uint32
@@ -10421,6 +10504,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UptimeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityUnixMilliseconds", wireType)
+			}
+			m.MajorityUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

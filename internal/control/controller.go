@@ -44,6 +44,8 @@ type Config struct {
 	Metadata  *metadataclient.Client
 	Clock     clock.Clock
 	Logger    *slog.Logger
+	// CappedClock receives the time of the majority from each heartbeat.
+	CappedClock *CappedClock
 	// GetStore returns the node's journal store, or nil while it has none.
 	GetStore func() *journal.Store
 	// VoterGracePeriod is how long a node may be down before its voters move to other nodes of its zone.
@@ -111,6 +113,7 @@ func (c *Controller) Run(ctx context.Context) {
 			}
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)
+			c.observations.majorityTime = c.observations.computeMajorityTime(snapshot.Map, now)
 			c.observations.planActions(snapshot, now, c.config.VoterGracePeriod)
 			changes = c.observations.collectChanges(snapshot, now, now.Sub(epochStart), c.config.EpochInterval)
 			// Processes that each run for less than an epoch add up their times in the map.
@@ -274,6 +277,9 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 		}
 		if response.LivenessVersion = observed.livenessVersion; response.LivenessVersion != request.LivenessVersion {
 			response.Liveness = observed.liveness
+		}
+		if wall, isKnown := observed.majorityTime.extrapolateTo(now); isKnown {
+			response.MajorityUnixMilliseconds = wall.UnixMilli()
 		}
 		response.Actions = observed.actions[node.Id]
 		delete(observed.actions, node.Id)

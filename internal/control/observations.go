@@ -47,6 +47,9 @@ type observations struct {
 	// livenessVersion is random, so that it differs between controllers.
 	livenessVersion uint64
 
+	// majorityTime is nil unless a majority of the storage nodes has reported.
+	majorityTime *wallReading
+
 	lastPlan       clock.Instant
 	lastSpaceCheck clock.Instant
 }

@@ -30,3 +30,22 @@ func TestDateConditionsSeeANewerVersionUnderClockSkew(t *testing.T) {
 		assert.ErrorIs(t, err, object.ErrPreconditionFailed, "If-Unmodified-Since")
 	})
 }
+
+func TestWriteThroughAClockFarAheadGetsTheTimeOfTheMajority(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		for index := range zoneA {
+			cluster.getClock(zoneA[index]).StepWall(1000 * time.Hour)
+			cluster.getClock(zoneC[index]).StepWall(-1000 * time.Hour)
+		}
+		for _, delay := range []time.Duration{0, 2 * time.Second} {
+			time.Sleep(delay)
+			for _, name := range []string{"a1", "b1"} {
+				key := name + delay.String()
+				require.NoError(t, cluster.putObject(name, "bucket", key, "content"))
+				output, _ := cluster.readObject("b2", "bucket", key)
+				require.WithinDuration(t, cluster.getClock("b2").Wall(), output.ModificationTime, 2*time.Second, key)
+			}
+		}
+	})
+}

@@ -37,6 +37,7 @@ type services struct {
 	repair         *repair.Service
 	objects        *object.Service
 	keyLease       *control.KeyLease
+	cappedClock    *control.CappedClock
 	controlClient  *control.Client
 	agent          *control.Agent
 
@@ -44,7 +45,7 @@ type services struct {
 }
 
 func (n *Node) startServices(view *topology.View) *services {
-	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock)}
+	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock), cappedClock: &control.CappedClock{Clock: n.config.Clock}}
 	n.startLoop(s.retireOlderVersions)
 	s.startStorage()
 	s.startGateway()
@@ -105,7 +106,7 @@ func (s *services) startStorage() {
 
 func (s *services) startGateway() {
 	s.objects = object.NewService(object.Config{
-		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.node.config.Clock, Stopped: s.node.ctx.Done(),
+		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.cappedClock, Stopped: s.node.ctx.Done(),
 	})
 	s.node.s3Objects.Operations = s.objects
 }
@@ -115,7 +116,7 @@ func (s *services) startControl() {
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
 	controlConfig := control.Config{
 		Transport: n.transport, View: view, KeyLease: s.keyLease, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
-		GetStore: s.store.Load, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
+		CappedClock: s.cappedClock, GetStore: s.store.Load, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
 	}
 	s.controlClient = control.NewClient(n.transport, view, s.metadataClient)
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)

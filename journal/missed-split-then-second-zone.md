@@ -11,5 +11,6 @@ floor, so their replicas have nothing to recover.
 
 **Cost.** If zone c's machines have rebooted, the new shards wait for zone b or for an operator, where they waited 15 s. The window lasts from
 the parent's recovery until the new replicas exist. Polling for shards that have no local replica yet would close it, and was not built.
+Nothing is safe once zone b has gone: a write to the new shard may have been on zones b and c only, before a rollback of zone c.
 
 **Test.** `TestMarkerLetsAZoneThatMissedSplitsReplaceAnother`.

@@ -34,3 +34,8 @@ rolled-back store, and full disks make that happen in several zones at once.
 
 - A shard with no surviving replica keeps the nodes that held it from creating new stores, until they are emptied and added again.
 - A survey asks every node. Only a node with a failed, missing or second store makes one.
+
+## A shard without a survivor
+
+Ignoring such a shard was considered again and rejected. A survey cannot tell nine destroyed stores from nine that are unmounted or cut off,
+and in those cases the new stores would gain voters and compete with the old ones. It needs a command with which an operator gives the shard up.

@@ -16,8 +16,6 @@ const (
 	// A recovery that gives up on silent voters skips at least minTermGap terms, and at most termGapRange more.
 	minTermGap   = 1 << 10
 	termGapRange = 1 << 15
-	// maxTermGaps is the number of such recoveries that a shard's state records.
-	maxTermGaps = 32
 )
 
 // divergence tracks the replicas whose committed entries contradict this one's. That happens if a shard
@@ -53,7 +51,7 @@ func (s *ShardState) extendTermGaps(nextTerm uint64) []*TermGap {
 		return s.TermGaps
 	}
 	gap := &TermGap{LastTerm: s.AppliedTerm, LastIndex: s.AppliedIndex, NextTerm: nextTerm}
-	return slices.Concat(s.TermGaps[max(0, len(s.TermGaps)+1-maxTermGaps):], []*TermGap{gap})
+	return slices.Concat(s.TermGaps, []*TermGap{gap})
 }
 
 // isInTermGap reports whether a history with gaps cannot contain entry.
@@ -61,6 +59,13 @@ func isInTermGap(entry position, gaps []*TermGap) bool {
 	return slices.ContainsFunc(gaps, func(gap *TermGap) bool {
 		return entry.term < gap.NextTerm && comparePositions(entry, position{gap.LastTerm, gap.LastIndex}) > 0
 	})
+}
+
+// haveConflictingGaps reports whether one history has skipped the entry that follows a gap of the other. Their
+// later entries can have the same terms. No entry need follow the gap of a rebuild.
+func haveConflictingGaps(first, second []*TermGap) bool {
+	gaps := slices.DeleteFunc(slices.Concat(first, second), (*TermGap).isFromRebuild)
+	return slices.ContainsFunc(gaps, func(gap *TermGap) bool { return isInTermGap(position{gap.NextTerm, gap.LastIndex + 1}, gaps) })
 }
 
 // getCommitted returns the last entry that the replica knows to be committed.
@@ -84,7 +89,7 @@ func (g *group) contradictsEntry(entry position) bool {
 }
 
 func (g *group) contradictsState(other *ShardState) bool {
-	return !failpoint.IsEnabled("ignore-divergence") && (g.contradictsEntry(other.getApplied()) ||
+	return !failpoint.IsEnabled("ignore-divergence") && (g.contradictsEntry(other.getApplied()) || haveConflictingGaps(g.state.TermGaps, other.TermGaps) ||
 		isInTermGap(g.getCommitted(), other.TermGaps) || isInTermGap(other.getApplied(), g.state.TermGaps))
 }
 

@@ -119,9 +119,9 @@ type ShardState struct {
 	Origin *SplitOrigin `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The origins of the parent, of its parent and so on, up to a fixed number.
 	AncestorOrigins []*SplitOrigin `protobuf:"bytes,9,rep,name=ancestor_origins,json=ancestorOrigins,proto3" json:"ancestor_origins,omitempty"`
-	// The latest large steps between the terms of consecutive entries, oldest first.
+	// The large steps between the terms of consecutive entries, oldest first.
 	TermGaps []*TermGap `protobuf:"bytes,15,rep,name=term_gaps,json=termGaps,proto3" json:"term_gaps,omitempty"`
-	// The latest term gaps of the other shards that owned this one's keys, oldest first.
+	// The term gaps of the other shards that owned this one's keys, oldest first.
 	InheritedTermGaps []*TermGap `protobuf:"bytes,16,rep,name=inherited_term_gaps,json=inheritedTermGaps,proto3" json:"inherited_term_gaps,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -22,7 +22,7 @@ func (s *ShardState) inheritTermGaps(source *ShardState) {
 			gaps = append(gaps, gap)
 		}
 	}
-	s.InheritedTermGaps = gaps[max(0, len(gaps)-maxTermGaps):]
+	s.InheritedTermGaps = gaps
 }
 
 // listTermGaps returns a copy of the gaps that s knows in the log of shard.
@@ -38,15 +38,19 @@ func (s *ShardState) excludesLineage(other *ShardState) bool {
 	if failpoint.IsEnabled("ignore-lineage") {
 		return false
 	}
-	return isInTermGap(other.getApplied(), s.listTermGaps(other.Shard.Id)) || slices.ContainsFunc(other.listOrigins(), func(origin *SplitOrigin) bool {
+	if gaps := s.listTermGaps(other.Shard.Id); isInTermGap(other.getApplied(), gaps) || haveConflictingGaps(gaps, other.TermGaps) {
+		return true
+	}
+	return slices.ContainsFunc(other.listOrigins(), func(origin *SplitOrigin) bool {
 		// A rebuild keeps the shards of the splits that its origin has missed.
-		return isInTermGap(position{origin.Term, origin.Index}, slices.DeleteFunc(s.listTermGaps(origin.ParentId), (*TermGap).isFromRebuild))
+		gaps := slices.DeleteFunc(s.listTermGaps(origin.ParentId), (*TermGap).isFromRebuild)
+		return isInTermGap(position{origin.Term, origin.Index}, gaps) || haveConflictingGaps(gaps, other.listTermGaps(origin.ParentId))
 	})
 }
 
 // lacksTermGapOf reports whether other has a gap that s would know if it descended from other.
 func (s *ShardState) lacksTermGapOf(other *ShardState) bool {
-	if len(other.TermGaps) == 0 || len(s.InheritedTermGaps) == maxTermGaps || failpoint.IsEnabled("ignore-lineage") {
+	if len(other.TermGaps) == 0 || failpoint.IsEnabled("ignore-lineage") {
 		return false
 	}
 	last := other.TermGaps[len(other.TermGaps)-1]

@@ -1,0 +1,47 @@
+package journal
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// makeStateWithTerms returns the state of a shard that has applied one entry of each of terms.
+func makeStateWithTerms(shard topology.ShardID, terms ...uint64) *ShardState {
+	state := &ShardState{Shard: &topology.Shard{Id: shard}, AppliedTerm: initialTerm, AppliedIndex: initialIndex}
+	for _, term := range terms {
+		state.TermGaps = state.extendTermGaps(term)
+		state.AppliedTerm, state.AppliedIndex = term, state.AppliedIndex+1
+	}
+	return state
+}
+
+func TestTermGapOutlastsManyLaterRecoveries(t *testing.T) {
+	lost := makeStateWithTerms(1, 2)
+	var terms []uint64
+	for count := range uint64(100) {
+		terms = append(terms, (count+2)*minTermGap)
+		require.True(t, makeStateWithTerms(1, terms...).excludesLineage(lost), "after %d gaps", len(terms))
+	}
+}
+
+func TestInheritedTermGapOutlastsManyMerges(t *testing.T) {
+	merged, lost, revived := makeStateWithTerms(1), makeStateWithTerms(2, 2), makeStateWithTerms(2, 5000, 9000)
+	for count := range uint64(100) {
+		merged.inheritTermGaps(makeStateWithTerms(count+2, 5000))
+		require.True(t, merged.excludesLineage(lost), "after %d merges", count+1)
+		require.True(t, merged.lacksTermGapOf(revived), "after %d merges", count+1)
+	}
+}
+
+func TestLineagesWithDifferentGapsBeforeOneTermExcludeEachOther(t *testing.T) {
+	parent, child := makeStateWithTerms(1, 5000, 5001), makeStateWithTerms(2)
+	child.Origin = &SplitOrigin{ParentId: 1, Term: parent.AppliedTerm, Index: parent.AppliedIndex}
+	child.inheritTermGaps(parent)
+	for _, state := range []*ShardState{parent, child} {
+		require.True(t, makeStateWithTerms(1, 5001, 5001).excludesLineage(state))
+		require.False(t, makeStateWithTerms(1, 5000, 5001, 9000).excludesLineage(state))
+	}
+}

@@ -100,21 +100,31 @@ func (s *simulation) waitForLeaders(onOutage func(gateway *machine, err error)) 
 func (s *simulation) recoverAfterReboots() time.Duration {
 	deadline := time.Now().Add(progressTimeout)
 	if slices.ContainsFunc(s.cluster.listOthers(s.lostMachines), func(survivor *machine) bool { return survivor.hasRebooted }) {
-		s.waitForLeaders(func(gateway *machine, err error) {
+		s.waitForLeaders(func(_ *machine, err error) {
 			if time.Now().Before(deadline) {
 				return
 			}
-			var lost []admin.LostShard
-			response := s.callRecover(s.t.Context(), gateway, `{}`)
-			if json.Unmarshal(response, &lost) != nil || len(lost) == 0 || slices.ContainsFunc(lost, s.mustRecoverUnattended) {
+			gateway, lost := s.listLostShards()
+			if len(lost) == 0 || slices.ContainsFunc(lost, s.mustRecoverUnattended) {
 				s.cluster.logState()
-				s.t.Fatalf("shards without a leader have not recovered unattended within %v: %v; tyto recover lists %s", progressTimeout, err, response)
+				s.t.Fatalf("shards without a leader have not recovered unattended within %v: %v; tyto recover lists %+v", progressTimeout, err, lost)
 			}
 			s.runRecover(s.t.Context(), gateway)
 			deadline = time.Now().Add(progressTimeout)
 		})
 	}
 	return time.Until(deadline)
+}
+
+// listLostShards runs plain `tyto recover` on the first machine that accepts it. One without a saved map cannot
+// join while the root shard is lost, and refuses.
+func (s *simulation) listLostShards() (gateway *machine, lost []admin.LostShard) {
+	for _, gateway = range s.cluster.listOthers(s.lostMachines) {
+		if json.Unmarshal(s.callRecover(s.t.Context(), gateway, `{}`), &lost) == nil {
+			return gateway, lost
+		}
+	}
+	return nil, nil
 }
 
 // mustRecoverUnattended is false only if two or more voters of shard are absent, and the voters that have

@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Draining   bool         `json:"draining"`
 	HasJournal bool         `json:"has_journal"`
 	Disks      []DiskStatus `json:"disks"`
+	// FailedJournalDisk is the path of the node's --journal-disk while that has failed. Disks has only the data disks.
+	FailedJournalDisk string `json:"failed_journal_disk,omitempty"`
 	// DivergedShards are the shards whose replica on this node contradicts the committed entries of other voters.
 	DivergedShards []topology.ShardID `json:"diverged_shards,omitempty"`
 }
@@ -165,7 +167,7 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 	nodeStatus := NodeStatus{
 		Name: node.Name, Zone: node.Zone, Address: node.Address,
 		Up: heartbeat != nil, Draining: node.Draining, HasJournal: node.StoreId != 0, Disks: []DiskStatus{},
-		DivergedShards: heartbeat.GetDivergedShards(),
+		DivergedShards: heartbeat.GetDivergedShards(), FailedJournalDisk: heartbeat.GetFailedJournalDisk(),
 	}
 	if len(nodeStatus.DivergedShards) > 0 {
 		s.addProblem("node %s has diverged: it holds committed writes that shards %v have lost (see \"Diverged replicas\" in docs/operations.md)",

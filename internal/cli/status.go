@@ -113,5 +113,8 @@ func describeDisks(node admin.NodeStatus) string {
 			descriptions = append(descriptions, "unreachable")
 		}
 	}
+	if node.FailedJournalDisk != "" {
+		descriptions = append(descriptions, fmt.Sprintf("journal disk failed (%q)", node.FailedJournalDisk))
+	}
 	return cmp.Or(strings.Join(descriptions, ", "), "none (gateway)")
 }

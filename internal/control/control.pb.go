@@ -415,6 +415,8 @@ type HeartbeatRequest struct {
 	MapNonce uint64 `protobuf:"fixed64,17,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	// The sender's wall clock, or 0 if its build does not report it.
 	WallUnixMilliseconds int64 `protobuf:"varint,18,opt,name=wall_unix_milliseconds,json=wallUnixMilliseconds,proto3" json:"wall_unix_milliseconds,omitempty"`
+	// The path of the node's journal disk if that has failed or is unmounted, and otherwise empty.
+	FailedJournalDisk string `protobuf:"bytes,24,opt,name=failed_journal_disk,json=failedJournalDisk,proto3" json:"failed_journal_disk,omitempty"`
 	// The targets of voter replacements that the sender cannot dial, although they are up.
 	UnreachableNodes []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The sender understands MapOffer.
@@ -521,6 +523,13 @@ func (x *HeartbeatRequest) GetWallUnixMilliseconds() int64 {
 		return x.WallUnixMilliseconds
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetFailedJournalDisk() string {
+	if x != nil {
+		return x.FailedJournalDisk
+	}
+	return ""
 }
 
 func (x *HeartbeatRequest) GetUnreachableNodes() []uint32 {
@@ -1861,7 +1870,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\x82\x04\n" +
+	"isAddition\"\xb2\x04\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1875,7 +1884,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
 	"s3_failure\x18\x10 \x01(\tR\ts3Failure\x12\x1b\n" +
 	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x124\n" +
-	"\x16wall_unix_milliseconds\x18\x12 \x01(\x03R\x14wallUnixMilliseconds\x12+\n" +
+	"\x16wall_unix_milliseconds\x18\x12 \x01(\x03R\x14wallUnixMilliseconds\x12.\n" +
+	"\x13failed_journal_disk\x18\x18 \x01(\tR\x11failedJournalDisk\x12+\n" +
 	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +

@@ -147,6 +147,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.S3Failure = m.S3Failure
 	r.MapNonce = m.MapNonce
 	r.WallUnixMilliseconds = m.WallUnixMilliseconds
+	r.FailedJournalDisk = m.FailedJournalDisk
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
@@ -899,6 +900,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.WallUnixMilliseconds != that.WallUnixMilliseconds {
+		return false
+	}
+	if this.FailedJournalDisk != that.FailedJournalDisk {
 		return false
 	}
 	if len(this.UnreachableNodes) != len(that.UnreachableNodes) {
@@ -2048,6 +2052,15 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xca
+	}
+	if len(m.FailedJournalDisk) > 0 {
+		i -= len(m.FailedJournalDisk)
+		copy(dAtA[i:], m.FailedJournalDisk)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedJournalDisk)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.WallUnixMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallUnixMilliseconds))
@@ -3680,6 +3693,10 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.WallUnixMilliseconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallUnixMilliseconds))
+	}
+	l = len(m.FailedJournalDisk)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.UnreachableNodes) > 0 {
 		l = 0
@@ -5502,6 +5519,38 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedJournalDisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedJournalDisk = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 25:
 			if wireType == 0 {
 				var v uint32
@@ -9974,6 +10023,42 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedJournalDisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FailedJournalDisk = stringValue
+			iNdEx = postIndex
 		case 25:
 			if wireType == 0 {
 				var v uint32

@@ -37,9 +37,13 @@ func (c *testCluster) loseReplicas(isExtentClosed, sparesOne bool) (holder strin
 	require.NoError(c.t, c.getObjects("a9").CreateBucket(c.t.Context(), "bucket"))
 	require.NoError(c.t, c.putObject("a9", "bucket", "key", strings.Repeat("x", 100_000)))
 	time.Sleep(2 * time.Second)
-	c.nodes["a9"].transport.SetIsolated(!isExtentClosed)
+	if !isExtentClosed {
+		c.network.Partition([]string{"a9"}, nineNodes)
+	}
 	c.nodes["a9"].Close()
-	for _, config := range c.stopNodes(nineNodes) {
+	configs := c.stopNodes(nineNodes)
+	c.network.Heal()
+	for _, config := range configs {
 		removals := listReplicaRemovals(c.t, config)
 		if sparesOne && holder == "" && len(removals) > 0 {
 			holder = config.Name

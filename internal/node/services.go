@@ -161,6 +161,11 @@ func (s *services) scrubJournal(ctx context.Context) error {
 func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
 	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
+	if device := s.node.config.JournalDisk; device != nil {
+		if _, err := device.Usage(); err != nil || device.Err() != nil {
+			request.FailedJournalDisk = device.Path()
+		}
+	}
 	if err := s.checkS3Descriptors(); err != nil {
 		request.S3Failure = err.Error()
 	}

@@ -42,3 +42,18 @@ func TestStatusIsNotHealthyUntilARestartedVoterTakesPartAgain(t *testing.T) {
 		cluster.waitUntilHealthy()
 	})
 }
+
+func TestHealthyStatusNamesAFailedJournalDisk(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.configs["b2"]
+		config.JournalDisk.Fail()
+		for _, node := range cluster.waitUntilHealthy().Nodes {
+			if node.Name == config.Name {
+				require.NotEmpty(t, node.FailedJournalDisk)
+				require.Equal(t, config.JournalDisk.Path(), node.FailedJournalDisk)
+			} else {
+				require.Empty(t, node.FailedJournalDisk)
+			}
+		}
+	})
+}

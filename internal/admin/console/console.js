@@ -90,7 +90,8 @@ function renderZones(status) {
       node.name,
       createNodeState(node),
       createText("muted", node.disks.length > 0 ? `leads ${leaders[node.name]?.length ?? 0}` : "gateway"),
-      createElement("div", {}, ...node.disks.map((disk) => createDiskSummary(node, disk))),
+      createElement("div", {}, ...node.disks.map((disk) => createDiskSummary(node, disk)),
+        node.failed_journal_disk ? createText("bad", `journal disk failed: ${node.failed_journal_disk}`) : ""),
     ))),
   )));
 }

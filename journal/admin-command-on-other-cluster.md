@@ -11,6 +11,6 @@ at an address was rejected: it needs state on every operator's machine, and refu
 
 `tyto console` made no request, and so ignored the flag. With the flag it now asks the node first.
 
-**Cost.** None. A node of an older build ignores the header, and answers that request with 404.
+**Cost.** None. A node of an older build ignores the header: see [cluster-id-ignored.md](cluster-id-ignored.md).
 
 **Tests.** `TestAdminRequestForAnotherClusterIsRefused`, `TestConsoleChecksTheClusterID`, `TestKnownIssueAdminRequestWithoutAClusterIDActsOnAnyClusterOfItsToken`.

@@ -50,6 +50,13 @@ func refuseConsoleUser(writer http.ResponseWriter, _ *http.Request) {
 	http.Error(writer, "the console user may only read the console's data", http.StatusForbidden)
 }
 
+func checkClusterID(actual, expected string) error {
+	if actual != expected {
+		return fmt.Errorf("the node belongs to cluster %s, expected %q", actual, expected)
+	}
+	return nil
+}
+
 // requireCluster refuses a request that names another cluster than the node's.
 func (s *server) requireCluster(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -59,8 +66,8 @@ func (s *server) requireCluster(next http.Handler) http.Handler {
 				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 				return
 			}
-			if actual := inspector.View.Snapshot().ClusterId; actual != expected {
-				http.Error(writer, fmt.Sprintf("the node belongs to cluster %s, expected %q", actual, expected), http.StatusConflict)
+			if err := checkClusterID(inspector.View.Snapshot().ClusterId, expected); err != nil {
+				http.Error(writer, err.Error(), http.StatusConflict)
 				return
 			}
 		}

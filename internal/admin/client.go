@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,9 +18,13 @@ type Client struct {
 	Endpoint string
 	// Token is the cluster's join token.
 	Token string
-	// ClusterID, if not empty, makes a node of any other cluster refuse the requests.
+	// ClusterID, if not empty, makes a node of any other cluster refuse the requests. For older nodes, see CheckCluster.
 	ClusterID string
 }
+
+type httpStatusError int
+
+func (e httpStatusError) Error() string { return fmt.Sprintf("HTTP %d", int(e)) }
 
 // callJSON sends input as JSON and decodes the response.
 func callJSON[Output any](ctx context.Context, client Client, method, path string, input any) (Output, error) {
@@ -55,7 +60,7 @@ func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]
 	defer response.Body.Close()
 	responseBody, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s (HTTP %d)", c.Endpoint, bytes.TrimSpace(responseBody), response.StatusCode)
+		return nil, fmt.Errorf("%s: %s (%w)", c.Endpoint, bytes.TrimSpace(responseBody), httpStatusError(response.StatusCode))
 	}
 	return responseBody, err
 }
@@ -72,12 +77,21 @@ func (c Client) CheckReady(ctx context.Context) error {
 	return err
 }
 
-// CheckCluster returns nil if c.ClusterID is empty, or is that of the node's cluster. It needs no controller.
-func (c Client) CheckCluster(ctx context.Context) (err error) {
-	if c.ClusterID != "" {
-		_, err = c.Fetch(ctx, http.MethodGet, "/v1/cluster", nil)
+// CheckCluster returns nil if c.ClusterID is empty, or is that of the node's cluster. A node of b42705b or earlier
+// ignores clusterIDHeader and lacks the route. Its status has the ID, so only such a node needs the controller.
+func (c Client) CheckCluster(ctx context.Context) error {
+	if c.ClusterID == "" {
+		return nil
 	}
-	return err
+	_, err := c.Fetch(ctx, http.MethodGet, "/v1/cluster", nil)
+	if !errors.Is(err, httpStatusError(http.StatusNotFound)) {
+		return err
+	}
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("cannot verify the cluster ID of a node of an older release: %w", err)
+	}
+	return checkClusterID(status.ClusterID, c.ClusterID)
 }
 
 // GetStatus returns the status of the cluster.

@@ -51,6 +51,9 @@ func (c *adminConnection) connect(ctx context.Context) (admin.Client, error) {
 		return client, err
 	}
 	token, err := readToken(c.tokenFile)
+	if err != nil {
+		return admin.Client{}, err
+	}
 	endpoint := c.endpoint
 	if endpoint == "" {
 		endpoint = defaultAdminAddress
@@ -58,13 +61,14 @@ func (c *adminConnection) connect(ctx context.Context) (admin.Client, error) {
 	if !strings.Contains(endpoint, "://") {
 		endpoint = "http://" + endpoint
 	}
-	return admin.Client{Endpoint: endpoint, Token: token, ClusterID: c.clusterID}, err
+	client := admin.Client{Endpoint: endpoint, Token: token, ClusterID: strings.TrimSpace(c.clusterID)}
+	return client, client.CheckCluster(ctx)
 }
 
 // run returns a RunE function that calls action with a client of the selected cluster.
 func (c *adminConnection) run(action func(command *cobra.Command, client admin.Client, arguments []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		if command.Flags().Changed("cluster-id") && c.clusterID == "" {
+		if command.Flags().Changed("cluster-id") && strings.TrimSpace(c.clusterID) == "" {
 			return errors.New("--cluster-id is empty: expected the ID that 'tyto status' prints")
 		}
 		client, err := c.connect(command.Context())

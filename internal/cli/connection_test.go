@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"fmt"
+	"io"
+	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +45,38 @@ func TestConsoleChecksTheClusterID(t *testing.T) {
 	require.Empty(t, output.String())
 	require.NoError(t, runConsole("actual"))
 	require.Contains(t, output.String(), admin.DeriveConsolePassword(token))
+}
+
+func TestClusterIDIsCheckedOnANodeThatIgnoresTheHeader(t *testing.T) {
+	t.Setenv(tokenVariable, strings.Repeat("token", 10))
+	var keyCount atomic.Int64
+	var hasController atomic.Bool
+	// Release b42705b has these routes, and no /v1/cluster.
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+		if !hasController.Load() {
+			http.Error(writer, "no controller", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprint(writer, `{"cluster_id": "actual"}`)
+	})
+	routes.HandleFunc("POST /v1/keys", func(writer http.ResponseWriter, _ *http.Request) {
+		keyCount.Add(1)
+		fmt.Fprint(writer, "{}")
+	})
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	createKey := func(clusterID string) error {
+		command := newRootCommand()
+		command.SetOut(io.Discard)
+		command.SetArgs([]string{"key", "create", "name", "--admin", server.URL, "--cluster-id", clusterID})
+		return command.Execute()
+	}
+	require.ErrorContains(t, createKey("actual"), "no controller")
+	hasController.Store(true)
+	require.ErrorContains(t, createKey("other"), "the node belongs to cluster actual")
+	require.ErrorContains(t, createKey(" \t"), "--cluster-id is empty")
+	require.Zero(t, keyCount.Load())
+	require.NoError(t, createKey("actual"))
+	require.EqualValues(t, 1, keyCount.Load())
 }

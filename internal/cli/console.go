@@ -15,9 +15,6 @@ func newConsoleCommand() *cobra.Command {
 		Short: "Print the address and the password of the web console",
 		Args:  cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
-			if err := client.CheckCluster(command.Context()); err != nil {
-				return err
-			}
 			_, err := fmt.Fprintf(command.OutOrStdout(), "URL:      %s/\nUser:     %s\nPassword: %s\n",
 				client.Endpoint, admin.ConsoleUserName, admin.DeriveConsolePassword(client.Token))
 			return err

@@ -18,6 +18,9 @@ import (
 // requests do not cancel it.
 const deletionRenewalInterval = 100 * time.Millisecond
 
+// maxDeletionRounds bounds the shards that a deletion visits in sequence, because its deadline does not grow with their number.
+const maxDeletionRounds = 8
+
 // DeleteBucket deletes a bucket that has no objects, whatever uploads it has.
 //
 // An attempt makes the generation odd, closes every shard of the bucket for it, and checks that each
@@ -89,14 +92,17 @@ func (c *Client) startDeletion(ctx context.Context, name string) (*deletionAttem
 // visitBucketSpans runs visit concurrently, with a request for each presumed shard of bucket. Their spans cover the bucket
 // without a gap, whatever the real shards are.
 func (c *Client) visitBucketSpans(ctx context.Context, bucket *metadata.Bucket, query metadata.Query, visit func(context.Context, *metadata.ReadRequest) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelShards)
+	var spans []keys.Span
 	for rest := keys.GetBucketContentSpan(bucket.Id); !rest.IsEmpty(); {
 		span := rest.Intersect(c.router.Find(rest.Start).Route.Span)
+		spans, rest.Start = append(spans, span), span.End
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(maxParallelShards, (len(spans)+maxDeletionRounds-1)/maxDeletionRounds))
+	for _, span := range spans {
 		group.Go(func() error {
 			return visit(ctx, &metadata.ReadRequest{Query: query, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation, Limit: 1})
 		})
-		rest.Start = span.End
 	}
 	return group.Wait()
 }

@@ -49,6 +49,8 @@ type Client struct {
 	leases    *leaseVerifier
 	// listEntries has the capacity maxListEntries.
 	listEntries *semaphore.Weighted
+	// prefetchedEntries has the capacity maxPrefetchedEntries.
+	prefetchedEntries *semaphore.Weighted
 	// sessionFloor is the highest floor that any shard has reported.
 	sessionFloor atomic.Uint64
 }
@@ -62,7 +64,8 @@ func New(config Config) *Client {
 		router:    routing.New(config.Transport, config.View),
 		leases:    newLeaseVerifier(config),
 
-		listEntries: semaphore.NewWeighted(maxListEntries),
+		listEntries:       semaphore.NewWeighted(maxListEntries),
+		prefetchedEntries: semaphore.NewWeighted(maxPrefetchedEntries),
 	}
 	client.lookups = newLookupClient(client, config)
 	return client

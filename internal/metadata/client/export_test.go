@@ -70,3 +70,8 @@ func (c *Client) ForgetSession(bucket *metadata.Bucket, key string) {
 	current, _ := sessions.Begin(0, c.sessionFloor.Load(), nil)
 	sessions.Begin(0, c.sessionFloor.Load(), current)
 }
+
+// ReservePrefetchedEntries leaves capacity for prefetchCount prefetches. It returns false if less than the rest is free.
+func (c *Client) ReservePrefetchedEntries(prefetchCount int64) bool {
+	return c.prefetchedEntries.TryAcquire(maxPrefetchedEntries - prefetchCount*minListCharge)
+}

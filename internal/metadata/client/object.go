@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -279,15 +280,45 @@ func (c *Client) listBucket(ctx context.Context, bucket *metadata.Bucket, kind m
 		Query: kind, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation,
 		Limit: uint32(query.Limit + 1), PrefixSize: uint32(len(query.Prefix)), Delimiter: []byte(query.Delimiter),
 	}
-	page := &metadata.ListPage{}
-	err := c.readPages(ctx, request, func(response *metadata.ReadResponse) (err error) {
-		page.Entries = slices.Grow(page.Entries, int(response.EntryCount))
-		page.Entries, err = metadata.DecodeListEntries(page.Entries, response.Value, kind)
-		request.Limit -= response.EntryCount
-		return err
-	})
-	if len(page.Entries) > query.Limit {
-		page.Entries, page.IsTruncated = page.Entries[:query.Limit], true
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	prefetcher := listPrefetcher{client: c, encodedPrefixSize: len(keys.EncodeObject(bucket.Id, query.Prefix)), prefetchByStart: map[string]*listPrefetch{}}
+	var entries []metadata.ListEntry
+	for {
+		response, err := prefetcher.readPage(ctx, request, getMinStartKey(bucket.Id, entries, request.Key))
+		if err != nil {
+			return nil, err
+		}
+		if entries, err = appendShardEntries(entries, response, kind); err != nil {
+			return nil, err
+		}
+		if len(entries) > query.Limit {
+			return &metadata.ListPage{Entries: entries[:query.Limit], IsTruncated: true}, nil
+		}
+		if len(response.ResumeKey) == 0 {
+			return &metadata.ListPage{Entries: entries}, nil
+		}
+		request.Key, request.Limit = response.ResumeKey, uint32(query.Limit+1-len(entries))
 	}
-	return page, err
+}
+
+// getMinStartKey returns the lowest key from which a read can continue entries. If resumeKey ends their last common
+// prefix, a read from inside that prefix differs only by repeating it.
+func getMinStartKey(bucketID uint64, entries []metadata.ListEntry, resumeKey []byte) []byte {
+	if count := len(entries); count > 0 && entries[count-1].IsPrefix {
+		if span := keys.GetPrefixSpan(keys.EncodeObject(bucketID, entries[count-1].Key)); bytes.Equal(span.End, resumeKey) {
+			return span.Start
+		}
+	}
+	return resumeKey
+}
+
+// appendShardEntries omits a first entry of response that repeats the common prefix at the end of entries.
+func appendShardEntries(entries []metadata.ListEntry, response *metadata.ReadResponse, kind metadata.Query) ([]metadata.ListEntry, error) {
+	count := len(entries)
+	entries, err := metadata.DecodeListEntries(slices.Grow(entries, int(response.EntryCount)), response.Value, kind)
+	if count > 0 && count < len(entries) && entries[count].IsPrefix && entries[count].Key == entries[count-1].Key {
+		entries = slices.Delete(entries, count, count+1)
+	}
+	return entries, err
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// maxParallelShards bounds the concurrent requests of one liveness check or bucket deletion.
+// maxParallelShards bounds the concurrent requests of one liveness check or fence. A bucket deletion uses at least this limit.
 const maxParallelShards = 16
 
 // maxUploadsPerEntry bounds the work of one journal entry: an expiry or a move reads up to 10,000 rows of an upload.

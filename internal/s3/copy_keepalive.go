@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"sync"
@@ -57,10 +58,10 @@ func (c *call) sendKeepalives(ctx context.Context) {
 	}
 }
 
-// finishKeptAliveResponse sends the rest of body. After an error document it aborts the response, so that
-// a client that trusts the status still fails, and does not delete the source of a move.
+// finishKeptAliveResponse sends the rest of body. It aborts the response before the end of an error document, so that
+// a client that trusts the status and reads only the root element still fails, and does not delete the source of a move.
 func (c *call) finishKeptAliveResponse(status int, body document) {
-	body = body[len(xmlDeclaration):]
+	body = bytes.TrimSuffix(body[len(xmlDeclaration):], []byte("</Error>"))
 	c.beginResponse(status, int64(len(body)))
 	if c.exchange.SendChunk(body) == nil && status == http.StatusOK {
 		c.exchange.FinishChunks()

@@ -3,6 +3,7 @@ package s3
 import (
 	"bufio"
 	"context"
+	"encoding/xml"
 	"io"
 	"net"
 	"net/http"
@@ -68,6 +69,7 @@ func TestFailedLongCopyNeverAppearsComplete(t *testing.T) {
 	actual, err := io.ReadAll(body)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.Contains(t, string(actual), "<Code>ServiceUnavailable</Code>")
+	require.Error(t, xml.Unmarshal(actual, &struct{}{}), "a decoder that stops after the root element must fail too")
 }
 
 func TestLongCopyStopsWhenItsClientIsGone(t *testing.T) {

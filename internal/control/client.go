@@ -66,9 +66,11 @@ func callController[Request any, Response interface{ GetOutcome() *Outcome }](
 
 var errNotController = errors.New("this node does not lead the root shard")
 
-var errRevocationUnconfirmed = errors.New("the revocation is stored, and the nodes that are up refuse the key, but no majority of the " +
-	"storage nodes has confirmed it: nodes that are running but cut off may accept the key until they reach the controller; " +
-	"nodes that were decommissioned while no majority was up still count, unless --assume-removed-nodes-stopped is given")
+var errRevocationUnconfirmed = errors.New("the revocation is stored, and the nodes that are up refuse the key, but " + unconfirmedRevocationReason)
+
+const unconfirmedRevocationReason = "no majority of the storage nodes has confirmed it: " +
+	"nodes that are running but cut off may accept the key until they reach the controller; " +
+	"nodes that were decommissioned while no majority was up still count, unless --assume-removed-nodes-stopped is given"
 
 // buildOutcome converts the error of a controller's handler. Any failure but a refusal makes the
 // caller look for the controller again.
@@ -109,6 +111,9 @@ func (c *Client) ChangeMap(ctx context.Context, change *ChangeRequest) error {
 	_, err := callController(ctx, c, operatorTimeout, change, changeMethod.Call)
 	if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal && isKeyKnown {
 		return nil // An earlier attempt, whose reply was lost, has revoked the key.
+	}
+	if errors.Is(err, errRevocationUnconfirmed) && !isKeyKnown {
+		return fmt.Errorf("access key %q does not exist; if it was revoked earlier, %s", change.GetRevokeAccessKey(), unconfirmedRevocationReason)
 	}
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -98,10 +97,10 @@ func (m *interceptedMetadata) MoveFrames(ctx context.Context, id extent.ID, fram
 
 // runInCluster runs test in virtual time, with compaction not started yet.
 func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	metadatatest.RunInModes(t, func(t *testing.T, mode coherence.Mode) {
 		splits := metadata.InitialSplitKeys()
 		f := &fixture{t: t, expected: make(map[string][]byte)}
-		f.shards = metadatatest.Start(t, metadatatest.Config{SplitKeys: [][]byte{splits[0], splits[2]}, Coherence: coherence.ModeLease})
+		f.shards = metadatatest.Start(t, metadatatest.Config{SplitKeys: [][]byte{splits[0], splits[2]}, Coherence: mode})
 		f.extents, f.gateway = extenttest.Start(t), f.shards.AddGateway()
 		f.records = &interceptedMetadata{Client: f.shards.AddGateway().Client, table: f.extents.Table}
 		var err error

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,34 +43,36 @@ type gateway struct {
 }
 
 func runInCluster(t *testing.T, test func(*fixture)) {
-	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t}
-		f.cluster = metadatatest.Start(t, metadatatest.Config{
-			Coherence:       coherence.ModeLease,
-			SplitKeys:       metadata.InitialSplitKeys()[:1],
-			ConfigureClient: func(config *metadataclient.Config) { config.TrustsClocks = f.trustsClocks },
-		})
-		clusterMap := f.cluster.Map.CloneVT()
-		clusterMap.Version++
-		for _, node := range clusterMap.Nodes {
-			node.Disks = []*topology.Disk{{Id: node.Id}}
-		}
-		f.cluster.Map = clusterMap
-		table := f.cluster.AddGateway().Client
-		for _, node := range f.cluster.Nodes {
-			node.View.Update(clusterMap)
-			store := store.New(store.Config{Transport: node.Transport, View: node.View, Table: table, RecentBytes: -1})
-			t.Cleanup(store.Close)
-			f.disks = append(f.disks, disk.NewMemory())
-			require.NoError(t, store.AddDisk(node.ID, f.disks[len(f.disks)-1]))
-		}
-		for _, shard := range clusterMap.Shards {
-			f.cluster.WaitForLeader(shard.Id)
-		}
-		f.writer, f.reader = f.addGateway(), f.addGateway()
-		require.NoError(t, f.writer.CreateBucket(background, testBucket))
-		test(f)
+	metadatatest.RunInModes(t, func(t *testing.T, mode coherence.Mode) { test(newFixture(t, mode)) })
+}
+
+func newFixture(t *testing.T, mode coherence.Mode) *fixture {
+	f := &fixture{T: t}
+	f.cluster = metadatatest.Start(t, metadatatest.Config{
+		Coherence:       mode,
+		SplitKeys:       metadata.InitialSplitKeys()[:1],
+		ConfigureClient: func(config *metadataclient.Config) { config.TrustsClocks = f.trustsClocks },
 	})
+	clusterMap := f.cluster.Map.CloneVT()
+	clusterMap.Version++
+	for _, node := range clusterMap.Nodes {
+		node.Disks = []*topology.Disk{{Id: node.Id}}
+	}
+	f.cluster.Map = clusterMap
+	table := f.cluster.AddGateway().Client
+	for _, node := range f.cluster.Nodes {
+		node.View.Update(clusterMap)
+		store := store.New(store.Config{Transport: node.Transport, View: node.View, Table: table, RecentBytes: -1})
+		t.Cleanup(store.Close)
+		f.disks = append(f.disks, disk.NewMemory())
+		require.NoError(t, store.AddDisk(node.ID, f.disks[len(f.disks)-1]))
+	}
+	for _, shard := range clusterMap.Shards {
+		f.cluster.WaitForLeader(shard.Id)
+	}
+	f.writer, f.reader = f.addGateway(), f.addGateway()
+	require.NoError(t, f.writer.CreateBucket(background, testBucket))
+	return f
 }
 
 func (f *fixture) addGateway() *gateway {

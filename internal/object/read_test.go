@@ -6,11 +6,13 @@ import (
 	"math"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -77,8 +79,9 @@ func (f *fixture) obtainLease(key string, expected []byte) {
 }
 
 func TestCachedGetDoesNotAllocate(t *testing.T) {
-	runInCluster(t, func(f *fixture) {
-		f.trustsClocks = true // A clock probe allocates.
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, coherence.ModeLease) // Any other mode makes an RPC for each read.
+		f.trustsClocks = true                   // A clock probe allocates.
 		f.reader = f.addGateway()
 		data := generateBytes(4096)
 		input := GetInput{Bucket: testBucket, Key: "key", Conditions: Conditions{IfMatch: f.put("key", data).ETag.String()}}

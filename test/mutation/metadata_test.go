@@ -15,7 +15,7 @@ func TestExactlyOnceRules(t *testing.T) {
 // I13
 func TestBucketMarkerRules(t *testing.T) {
 	checkMutants(t, []mutant{
-		{failpoint: "never-prune-markers", directory: "internal/metadata/client"},
+		{failpoint: "never-prune-markers", directory: "internal/metadata/client", run: "AfterMarkersArePruned"},
 		{failpoint: "always-prune-markers", directory: "internal/metadata/state"},
 		{failpoint: "lower-bucket-floor", directory: "internal/metadata/state"},
 		{failpoint: "ignore-bucket-floor", directory: "internal/metadata/state"},

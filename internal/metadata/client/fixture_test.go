@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/md5"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -35,14 +34,14 @@ type fixture struct {
 
 // runInCluster runs test in virtual time. The bucket has a shard boundary at each of splitKeys.
 func runInCluster(t *testing.T, splitKeys []string, test func(f *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	metadatatest.RunInModes(t, func(t *testing.T, mode coherence.Mode) {
 		splits := metadata.InitialSplitKeys()[:3]
 		for _, key := range splitKeys {
 			splits = append(splits, keys.EncodeObject(bucketID, key))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
-		f := &fixture{Cluster: metadatatest.Start(t, metadatatest.Config{SplitKeys: splits, Coherence: coherence.ModeLease}), t: t, ctx: ctx}
+		f := &fixture{Cluster: metadatatest.Start(t, metadatatest.Config{SplitKeys: splits, Coherence: mode}), t: t, ctx: ctx}
 		f.client, f.other = f.AddGateway().Client, f.AddGateway().Client
 		var err error
 		f.bucket, err = f.client.CreateBucketWithID(ctx, bucketName, bucketID)

@@ -1,6 +1,3 @@
-// Under the race detector, this file's seven minutes of virtual time take as long in real time.
-//go:build !race
-
 package node
 
 import (
@@ -70,12 +67,12 @@ func TestFenceFilesOutlastTheEpochOfTheirExtentAndAreThenRemoved(t *testing.T) {
 
 		// The standbys of a writer that has restarted are sealed, and compaction deletes them.
 		isolate("b2")
-		config := cluster.stopNode("b2")
+		config, fencesBeforeRestart := cluster.stopNode("b2"), cluster.listFenceFiles()
 		cluster.network.Heal()
 		cluster.startNode(config)
 		cluster.waitUntilHealthy()
 		fences := cluster.listFenceFilesOfSealedExtents()
-		require.NotEmpty(t, fences)
+		require.Subset(t, fences, fencesBeforeRestart, "every extent that was fenced before the restart must be sealed and keep its fences")
 		time.Sleep(control.DefaultEpochInterval / 2)
 		require.Equal(t, fences, cluster.listFenceFilesOfSealedExtents())
 		for _, name := range nineNodes {

@@ -1,6 +1,3 @@
-// With the race detector, each of these clusters takes a minute or more. node_test.go moves and replaces stores under it.
-//go:build !race
-
 package node
 
 import (

@@ -41,7 +41,13 @@ func readMemoryMiB(t *testing.T, pid int, field string) int {
 }
 
 func TestGibibyteObjectStreamsInBoundedMemory(t *testing.T) {
-	const objectSize, cacheMiB, maxGrowthMiB = 1 << 30, 16, 256
+	for _, cacheMiB := range []int{16, 64} {
+		t.Run(fmt.Sprintf("cache=%dMiB", cacheMiB), func(t *testing.T) { checkStreamingMemory(t, cacheMiB) })
+	}
+}
+
+func checkStreamingMemory(t *testing.T, cacheMiB int) {
+	const objectSize, maxGrowthMiB = 1 << 30, 256
 	cluster := clustertest.Start(t, devcluster.Config{ServerArguments: []string{fmt.Sprintf("--cache-size=%dMiB", cacheMiB)}})
 	writer, reader := newDefaultSDKClient(t, cluster, "a1"), newDefaultSDKClient(t, cluster, "b2")
 	bucket, key := aws.String("large"), aws.String("key")

@@ -31,6 +31,7 @@ func TestPromiseChecks(t *testing.T) {
 		newPromiseMutant("acknowledge-failed-commit", "PROMISE errors without a majority|stale answer"),
 		newPromiseMutant("read-from-one-zone", "PROMISE service with a zone down|PROMISE acknowledged writes survive"),
 		newPromiseMutant("never-copy-replicas", "PROMISE damage is repaired"),
+		newPromiseMutant("rebuild-without-fence", "PROMISE acknowledged writes survive|stale answer", "-episodes=restored voters"),
 	})
 }
 

@@ -34,7 +34,7 @@ type episode struct {
 	run  func()
 }
 
-// drawEpisodes returns the episodes of one round in random order.
+// drawEpisodes returns the episodes of one round, all but the last in random order.
 func (s *scenario) drawEpisodes() []episode {
 	episodes := []episode{
 		{"zone outage", s.runZoneOutage}, {"majority loss", s.runMajorityLoss}, {"slow disks", s.runSlowDisks},
@@ -44,18 +44,19 @@ func (s *scenario) drawEpisodes() []episode {
 	}
 	alternatives := []episode{{"lagging zone", s.runLaggingZone}, {"rebuild", s.runRebuildDuringReturn}}
 	long := episode{"full journals", s.runFullJournals}
+	last := episode{"rebuild of restored voters", s.runRebuildOfRestoredVoters}
 	if *episodesFlag != "" {
 		pattern, err := regexp.Compile(*episodesFlag)
 		require.NoError(s.t, err)
-		episodes = slices.DeleteFunc(append(slices.Concat(episodes, alternatives), long), func(candidate episode) bool { return !pattern.MatchString(candidate.name) })
+		episodes = slices.DeleteFunc(append(slices.Concat(episodes, alternatives), long, last), func(candidate episode) bool { return !pattern.MatchString(candidate.name) })
 		require.NotEmpty(s.t, episodes, "no episode matches -episodes=%q", pattern)
-	} else {
-		episodes = append(episodes, draw(s.random, alternatives))
-		if s.random.IntN(4) == 0 && *durationFlag >= minDurationForLongEpisode {
-			episodes = append(episodes, long)
-		}
+		return shuffle(s.random, episodes)
 	}
-	return shuffle(s.random, episodes)
+	episodes = append(episodes, draw(s.random, alternatives))
+	if s.random.IntN(4) == 0 && *durationFlag >= minDurationForLongEpisode {
+		episodes = append(episodes, long)
+	}
+	return append(shuffle(s.random, episodes), last)
 }
 
 // runZoneOutage takes out a zone and one disk elsewhere, and expects service without errors.

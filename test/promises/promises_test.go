@@ -163,7 +163,8 @@ func (s *scenario) runRound() {
 	for _, load := range s.loads {
 		load.Stop()
 	}
-	// A scrub skips open extents. The restart ends all that hold data, and empties the caches.
+	s.checkRepairWithoutRestart()
+	// The restart empties the caches.
 	s.waitForVoters()
 	s.restartAll()
 	for _, load := range s.loads {
@@ -175,6 +176,16 @@ func (s *scenario) runRound() {
 	s.restoreRedundancy()
 	s.waitFor(promiseFiveCopies, s.checkFiveCopies)
 	s.auditedBodies = nil
+}
+
+// checkRepairWithoutRestart requires the running processes to repair the round's damage and one more corrupt data disk.
+func (s *scenario) checkRepairWithoutRestart() {
+	for _, load := range s.loads {
+		s.checkSurvival(load)
+	}
+	s.injectDiskFault(admin.FaultCorruptDisk, draw(s.random, slices.DeleteFunc(s.listLossDisks(), func(disk diskReference) bool { return disk.disk == admin.JournalDisk })))
+	s.restoreRedundancy()
+	s.waitFor(promiseFiveCopies, s.checkFiveCopies)
 }
 
 func (s *scenario) startLoads() {
@@ -250,7 +261,7 @@ func (s *scenario) restoreRedundancy() {
 	s.waitFor(promiseRepair, func() error {
 		results, err := s.cluster.GetAdminClient(s.nodes[0]).Scrub(s.t.Context(), admin.ScrubRequest{})
 		for _, result := range results {
-			if result.Repaired > 0 || result.Failed > 0 || result.Error != "" || result.JournalError != "" {
+			if result.Repaired > 0 || result.Failed > 0 || result.Skipped > 0 || result.Error != "" || result.JournalError != "" {
 				return fmt.Errorf("expected a scrub that finds nothing, actual %+v", result)
 			}
 		}

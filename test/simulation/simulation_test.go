@@ -22,7 +22,7 @@ import (
 
 // All durations are virtual time.
 const (
-	faultPhaseDuration = 16 * time.Second
+	faultPhaseDuration = 20 * time.Second
 	// progressTimeout is how soon after the last fault every gateway must serve every request.
 	progressTimeout = 30 * time.Second
 	// healthTimeout is how soon after the replacement of hardware full redundancy must be back.

@@ -56,7 +56,7 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 	for _, node := range clusterMap.Nodes {
 		for _, disk := range node.Disks {
 			disk.TotalBytes = cmp.Or(c.diskSpace[disk.Id].GetTotalBytes(), disk.TotalBytes)
-			disk.AvailableBytes = cmp.Or(c.diskSpace[disk.Id].GetAvailableBytes(), disk.AvailableBytes)
+			disk.AvailableBytes = cmp.Or(c.diskSpace[disk.Id].getMappedAvailableBytes(), disk.AvailableBytes)
 		}
 	}
 	if c.epoch > clusterMap.Epoch {

@@ -211,10 +211,15 @@ func findSpaceChanges(snapshot *topology.Snapshot, heartbeats map[topology.NodeI
 	for _, node := range snapshot.Nodes {
 		for _, report := range heartbeats[node.Id].GetRegistration().GetDisks() {
 			disk := findDiskByLabel(node, report.Label)
-			if disk != nil && (hasChanged(disk.AvailableBytes, report.AvailableBytes) || hasChanged(disk.TotalBytes, report.TotalBytes)) {
+			if disk != nil && (hasChanged(disk.AvailableBytes, report.getMappedAvailableBytes()) || hasChanged(disk.TotalBytes, report.TotalBytes)) {
 				changes[disk.Id] = report
 			}
 		}
 	}
 	return changes
+}
+
+// getMappedAvailableBytes returns 1 for a measured disk without available bytes, because 0 means unknown in the map.
+func (r *DiskReport) getMappedAvailableBytes() uint64 {
+	return max(r.GetAvailableBytes(), min(r.GetTotalBytes(), 1))
 }

@@ -31,3 +31,14 @@ func TestMapFollowsOnlyLargeChangesOfAvailableBytes(t *testing.T) {
 	require.NoError(t, observed.collectChanges(topology.NewSnapshot(clusterMap), now, 0, DefaultEpochInterval).apply(clusterMap))
 	require.EqualValues(t, 4000, clusterMap.Nodes[0].Disks[0].TotalBytes)
 }
+
+func TestMapFollowsADiskWithNoAvailableBytes(t *testing.T) {
+	registration, clusterMap := newRegistration("a", 1), &topology.Map{}
+	registration.Disks[0].TotalBytes, registration.Disks[0].AvailableBytes = 2000, 1000
+	applyRegistration(clusterMap, registration)
+	registration.Disks[0].AvailableBytes = 0
+	heartbeats := map[topology.NodeID]*HeartbeatRequest{1: {Registration: registration}}
+	require.NoError(t, mapChanges{diskSpace: findSpaceChanges(topology.NewSnapshot(clusterMap), heartbeats)}.apply(clusterMap))
+	require.EqualValues(t, 1, clusterMap.Nodes[0].Disks[0].AvailableBytes)
+	require.Empty(t, findSpaceChanges(topology.NewSnapshot(clusterMap), heartbeats))
+}

@@ -124,7 +124,7 @@ func applyRegistration(clusterMap *topology.Map, registration *Registration) {
 			disk = &topology.Disk{Id: clusterMap.LastDiskId, Label: report.Label}
 			node.Disks = append(node.Disks, disk)
 		}
-		disk.Path, disk.TotalBytes, disk.AvailableBytes = report.Path, report.TotalBytes, report.AvailableBytes
+		disk.Path, disk.TotalBytes, disk.AvailableBytes = report.Path, report.TotalBytes, report.getMappedAvailableBytes()
 	}
 	// A failed disk that returns keeps its ID, so a transient fault of many disks loses nothing.
 	for _, disk := range node.Disks {

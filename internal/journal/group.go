@@ -92,6 +92,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 		recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
 		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
+	g.recovery.isRolledBack = log.isRolledBack || s.marker.marks[g.id].GetIsRolledBack()
 	s.groups[g.id] = g
 	return g
 }
@@ -157,6 +158,9 @@ func (g *group) tick(pause time.Duration) {
 	}
 	if g.node != nil {
 		g.tickMerge()
+	}
+	if g.node != nil {
+		g.persistRollback()
 	}
 	if g.node != nil && !g.isMarkedRestored && g.isRestored() {
 		g.enqueueMark()

@@ -33,6 +33,8 @@ func (g *group) enqueueRecord(entries []*raftpb.Entry, isReset bool) {
 	for _, entry := range entries {
 		log.appendEntry(entry, queue.location)
 	}
+	log.isRolledBack = g.isRolledBack()
+	record.IsRolledBack = log.isRolledBack
 	queue.records = append(queue.records, record)
 	g.enqueueMark()
 	if !queue.isWriting {
@@ -68,6 +70,7 @@ func (s *Store) runLogWriter(writer *logWriter) error {
 			if len(current.records) > 0 {
 				*current.location = written
 				queue.noteWritten(written)
+				s.marker.markRunSynced()
 				s.latencyMeter.recordSync(syncLatency)
 			}
 			for _, action := range current.actions {

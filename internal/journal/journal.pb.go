@@ -494,8 +494,10 @@ type LogFrame struct {
 	Records []*LogRecord           `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// In the first frame of a segment: the valid length of the previous segment.
 	PreviousSegmentBytes int64 `protobuf:"varint,2,opt,name=previous_segment_bytes,json=previousSegmentBytes,proto3" json:"previous_segment_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// In the first frame of a segment: the Marker.run_id of its writer, or 0 before protocol version 3.
+	RunId         uint64 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogFrame) Reset() {
@@ -542,6 +544,13 @@ func (x *LogFrame) GetPreviousSegmentBytes() int64 {
 	return 0
 }
 
+func (x *LogFrame) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
 // LogRecord changes the log of one shard.
 type LogRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -553,7 +562,9 @@ type LogRecord struct {
 	// Discards all earlier entries.
 	IsReset bool `protobuf:"varint,5,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
 	// They replace every entry from the first one's index upwards.
-	Entries       []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	// A marker has shown that the store lost a promise, and the replica is not restored yet.
+	IsRolledBack  bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -628,6 +639,13 @@ func (x *LogRecord) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *LogRecord) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
 }
 
 // Envelope carries the messages of all shards from one store to another.
@@ -748,7 +766,7 @@ type Message struct {
 	BootIdsDigest uint64 `protobuf:"fixed64,37,opt,name=boot_ids_digest,json=bootIdsDigest,proto3" json:"boot_ids_digest,omitempty"`
 	// In a report: the sender's disk matches its marker.
 	IsIntact bool `protobuf:"varint,38,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
-	// In a report: the sender's marker has shown that its disk lost a promise, and it is not restored yet.
+	// In a report or KIND_MISSING: the sender's marker has shown that its disk lost a promise, and it is not restored yet.
 	IsRolledBack  bool `protobuf:"varint,39,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1027,7 +1045,11 @@ type Marker struct {
 	state    protoimpl.MessageState  `protogen:"open.v1"`
 	Replicas map[uint64]*ReplicaMark `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// No log segment with a higher number exists, unless the store has run without this marker.
-	LastSegment   uint64 `protobuf:"varint,2,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
+	LastSegment uint64 `protobuf:"varint,2,opt,name=last_segment,json=lastSegment,proto3" json:"last_segment,omitempty"`
+	// Identifies one opening of the store, and exceeds the run IDs of the log and of the previous marker.
+	RunId uint64 `protobuf:"fixed64,3,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The run ID of the last synced log segment.
+	SyncedRunId   uint64 `protobuf:"fixed64,4,opt,name=synced_run_id,json=syncedRunId,proto3" json:"synced_run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1076,10 +1098,24 @@ func (x *Marker) GetLastSegment() uint64 {
 	return 0
 }
 
+func (x *Marker) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *Marker) GetSyncedRunId() uint64 {
+	if x != nil {
+		return x.SyncedRunId
+	}
+	return 0
+}
+
 // ReplicaMark is at least what a replica has promised in votes and acknowledgments.
 type ReplicaMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Term 0 means that the replica was removed.
+	// Term 0 means that the replica was removed, or with is_rolled_back that the disk has lost it.
 	Term        uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Vote        uint64 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	LastTerm    uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
@@ -1764,17 +1800,19 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\";\n" +
 	"\fSplitCommand\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
-	"\bshard_id\x18\x02 \x01(\x04R\ashardId\"s\n" +
+	"\bshard_id\x18\x02 \x01(\x04R\ashardId\"\x8a\x01\n" +
 	"\bLogFrame\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.tyto.journal.LogRecordR\arecords\x124\n" +
-	"\x16previous_segment_bytes\x18\x02 \x01(\x03R\x14previousSegmentBytes\"\xb0\x01\n" +
+	"\x16previous_segment_bytes\x18\x02 \x01(\x03R\x14previousSegmentBytes\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xd6\x01\n" +
 	"\tLogRecord\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x19\n" +
 	"\bis_reset\x18\x05 \x01(\bR\aisReset\x12-\n" +
-	"\aentries\x18\x06 \x03(\v2\x13.tyto.journal.EntryR\aentries\"w\n" +
+	"\aentries\x18\x06 \x03(\v2\x13.tyto.journal.EntryR\aentries\x12$\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\"w\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
@@ -1824,10 +1862,12 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18' \x01(\bR\fisRolledBack\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfe\x01\n" +
 	"\x06Marker\x12>\n" +
 	"\breplicas\x18\x01 \x03(\v2\".tyto.journal.Marker.ReplicasEntryR\breplicas\x12!\n" +
-	"\flast_segment\x18\x02 \x01(\x04R\vlastSegment\x1aV\n" +
+	"\flast_segment\x18\x02 \x01(\x04R\vlastSegment\x12\x15\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\x12\"\n" +
+	"\rsynced_run_id\x18\x04 \x01(\x06R\vsyncedRunId\x1aV\n" +
 	"\rReplicasEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.tyto.journal.ReplicaMarkR\x05value:\x028\x01\"\xe5\x03\n" +

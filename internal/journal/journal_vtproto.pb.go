@@ -167,6 +167,7 @@ func (m *LogFrame) CloneVT() *LogFrame {
 	}
 	r := new(LogFrame)
 	r.PreviousSegmentBytes = m.PreviousSegmentBytes
+	r.RunId = m.RunId
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*LogRecord, len(rhs))
 		for k, v := range rhs {
@@ -195,6 +196,7 @@ func (m *LogRecord) CloneVT() *LogRecord {
 	r.Vote = m.Vote
 	r.Commit = m.Commit
 	r.IsReset = m.IsReset
+	r.IsRolledBack = m.IsRolledBack
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -310,6 +312,8 @@ func (m *Marker) CloneVT() *Marker {
 	}
 	r := new(Marker)
 	r.LastSegment = m.LastSegment
+	r.RunId = m.RunId
+	r.SyncedRunId = m.SyncedRunId
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make(map[uint64]*ReplicaMark, len(rhs))
 		for k, v := range rhs {
@@ -774,6 +778,9 @@ func (this *LogFrame) EqualVT(that *LogFrame) bool {
 	if this.PreviousSegmentBytes != that.PreviousSegmentBytes {
 		return false
 	}
+	if this.RunId != that.RunId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -821,6 +828,9 @@ func (this *LogRecord) EqualVT(that *LogRecord) bool {
 				return false
 			}
 		}
+	}
+	if this.IsRolledBack != that.IsRolledBack {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1039,6 +1049,12 @@ func (this *Marker) EqualVT(that *Marker) bool {
 		}
 	}
 	if this.LastSegment != that.LastSegment {
+		return false
+	}
+	if this.RunId != that.RunId {
+		return false
+	}
+	if this.SyncedRunId != that.SyncedRunId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1726,6 +1742,12 @@ func (m *LogFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.PreviousSegmentBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousSegmentBytes))
 		i--
@@ -1775,6 +1797,16 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Entries) > 0 {
 		for iNdEx := len(m.Entries) - 1; iNdEx >= 0; iNdEx-- {
@@ -2229,6 +2261,18 @@ func (m *Marker) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncedRunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncedRunId))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.RunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.LastSegment != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSegment))
@@ -3023,6 +3067,9 @@ func (m *LogFrame) SizeVT() (n int) {
 	if m.PreviousSegmentBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousSegmentBytes))
 	}
+	if m.RunId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3053,6 +3100,9 @@ func (m *LogRecord) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRolledBack {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3225,6 +3275,12 @@ func (m *Marker) SizeVT() (n int) {
 	}
 	if m.LastSegment != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSegment))
+	}
+	if m.RunId != 0 {
+		n += 9
+	}
+	if m.SyncedRunId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4427,6 +4483,16 @@ func (m *LogFrame) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4608,6 +4674,26 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5747,6 +5833,26 @@ func (m *Marker) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncedRunId", wireType)
+			}
+			m.SyncedRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SyncedRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8167,6 +8273,16 @@ func (m *LogFrame) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8348,6 +8464,26 @@ func (m *LogRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9484,6 +9620,26 @@ func (m *Marker) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncedRunId", wireType)
+			}
+			m.SyncedRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SyncedRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,3 +81,33 @@ func TestKnownIssueStoreCannotCloseAfterAFatalErrorOfPebble(t *testing.T) {
 	require.ErrorIs(t, store.Err(), journal.ErrCorrupt)
 	knownissue.ExpectFailure(t, store.Close())
 }
+
+// Eight stores run with other markers and outwait the ninth. Four then return to the disks and markers from before that run.
+func TestKnownIssueFourStoresRestoredWithTheirMarkersHideAWrite(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.put(1, "key", "version 1")
+		time.Sleep(time.Second)
+		c.killEach(c.Nodes)
+		moved, restored := c.Nodes[:8], c.Nodes[:4]
+		copies, markers := cloneNodeDisks(restored), make(map[*node]*disk.Disk)
+		for _, node := range moved {
+			markers[node], node.MarkerDisk = node.MarkerDisk, disk.NewMemory()
+		}
+		c.restartEach(moved)
+		time.Sleep(absenceTimeout)
+		c.put(1, "key", "version 2")
+		c.killEach(moved)
+		for _, node := range restored {
+			node.MarkerDisk = markers[node]
+		}
+		c.Restart(c.Nodes[8])
+		c.restartFromCopies(restored, copies)
+		time.Sleep(absenceTimeout)
+		var violation error
+		if c.FindLeader(1) != nil {
+			c.requireValue(1, "key", "version 1")
+			violation = errors.New("shard 1 serves without an acknowledged write")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}

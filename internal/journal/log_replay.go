@@ -13,26 +13,25 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// replayLog returns the log of each shard in states, and the valid part of each segment. Entries that
-// are already applied stay on disk. Records of other shards belong to removed replicas.
+// replayLog returns the log of each shard in states, the valid part of each segment, and the run ID of the last.
+// Entries that are already applied stay on disk. Records of other shards belong to removed replicas.
 //
 // Only one frame is unsynced at a time, so only the last one can be torn, and damage elsewhere is
 // ErrCorrupt. Damage to the last frame, or a lost last segment, silently shortens the log (I3).
-func replayLog(files logFiles, states map[topology.ShardID]*ShardState) (map[topology.ShardID]*shardLog, []frameLocation, error) {
+func replayLog(files logFiles, states map[topology.ShardID]*ShardState) (logs map[topology.ShardID]*shardLog, segments []frameLocation, runID uint64, err error) {
 	numbers, err := listSegments(files)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, 0, err
 	}
-	logs := make(map[topology.ShardID]*shardLog)
+	logs = make(map[topology.ShardID]*shardLog)
 	for shard := range states {
 		logs[shard] = &shardLog{}
 	}
-	var segments []frameLocation
 	for index, number := range numbers {
 		var previousBytes int64
 		validBytes, err := replaySegment(files, number, func(frame *LogFrame, location frameLocation) {
 			if location.offset == 0 {
-				previousBytes = frame.PreviousSegmentBytes
+				previousBytes, runID = frame.PreviousSegmentBytes, frame.RunId
 			}
 			for _, record := range frame.Records {
 				if log := logs[record.ShardId]; log != nil {
@@ -41,21 +40,21 @@ func replayLog(files logFiles, states map[topology.ShardID]*ShardState) (map[top
 			}
 		})
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, 0, err
 		}
 		if validBytes == 0 && index == len(numbers)-1 {
-			return logs, segments, files.disk.FS().Remove(files.getSegmentPath(number))
+			return logs, segments, runID, files.disk.FS().Remove(files.getSegmentPath(number))
 		}
 		if validBytes == 0 {
-			return nil, nil, fmt.Errorf("%w: log segment %d has no valid frame, and is not the last", ErrCorrupt, number)
+			return nil, nil, 0, fmt.Errorf("%w: log segment %d has no valid frame, and is not the last", ErrCorrupt, number)
 		}
 		if index > 0 && segments[index-1] != (frameLocation{segment: number - 1, length: previousBytes}) {
-			return nil, nil, fmt.Errorf("%w: log segment %d follows %d bytes of segment %d, expected %d bytes of segment %d",
+			return nil, nil, 0, fmt.Errorf("%w: log segment %d follows %d bytes of segment %d, expected %d bytes of segment %d",
 				ErrCorrupt, number, segments[index-1].length, segments[index-1].segment, previousBytes, number-1)
 		}
 		segments = append(segments, frameLocation{segment: number, length: validBytes})
 	}
-	return logs, segments, nil
+	return logs, segments, runID, nil
 }
 
 // listSegments also deletes the other files. After a rollback, their old frames could carry the number
@@ -108,7 +107,7 @@ func (l *shardLog) replayRecord(record *LogRecord, location *frameLocation, appl
 	if record.IsReset {
 		*l = shardLog{}
 	}
-	l.term, l.vote, l.commit = record.Term, record.Vote, record.Commit
+	l.term, l.vote, l.commit, l.isRolledBack = record.Term, record.Vote, record.Commit, record.IsRolledBack
 	for _, entry := range record.Entries {
 		if entry.Index > appliedIndex {
 			entry.Data = bytes.Clone(entry.Data)

@@ -36,6 +36,7 @@ type logWriter struct {
 	// hardStates is the latest record of each replica, without entries.
 	hardStates map[topology.ShardID]*LogRecord
 	spare      *spareSegment
+	runID      uint64
 	// markSegment is called before each segment is created.
 	markSegment func(number uint64)
 }
@@ -63,7 +64,7 @@ func (w *logWriter) noteHardState(record *LogRecord) {
 		state = &LogRecord{ShardId: record.ShardId}
 		w.hardStates[record.ShardId] = state
 	}
-	state.Term, state.Vote, state.Commit = record.Term, record.Vote, record.Commit
+	state.Term, state.Vote, state.Commit, state.IsRolledBack = record.Term, record.Vote, record.Commit, record.IsRolledBack
 }
 
 func (w *logWriter) writeFrame(frame *LogFrame, payloadBytes int) (frameLocation, error) {
@@ -86,7 +87,7 @@ func (w *logWriter) startSegment() error {
 	if err := w.closeFile(); err != nil {
 		return err
 	}
-	header := &LogFrame{PreviousSegmentBytes: w.active.length}
+	header := &LogFrame{PreviousSegmentBytes: w.active.length, RunId: w.runID}
 	for _, state := range w.hardStates {
 		header.Records = append(header.Records, state)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -31,6 +32,8 @@ type marker struct {
 	marks, changed map[topology.ShardID]*ReplicaMark
 	// lastSegment is the number of the log's last segment, or of the one that is being created.
 	lastSegment uint64
+	// runID and syncedRunID are those of Marker. They tell apart copies of the store whose terms and segment numbers overlap.
+	runID, syncedRunID uint64
 	// remainingBytes may be appended before the next rewrite.
 	remainingBytes int
 	// failure is the error of the last write. While it is not nil, no file has this process's boot IDs.
@@ -46,7 +49,7 @@ func GetMarkerSuffix(directory string) string {
 }
 
 // openMarker compares groups with the marker of the previous process, and replaces that marker.
-func (s *Store) openMarker(groups []*group) {
+func (s *Store) openMarker(groups []*group, syncedRunID uint64) {
 	m := &s.marker
 	m.marks, m.changed = make(map[topology.ShardID]*ReplicaMark), make(map[topology.ShardID]*ReplicaMark)
 	if m.disk = s.config.MarkerDisk; m.disk == nil {
@@ -66,14 +69,14 @@ func (s *Store) openMarker(groups []*group) {
 	if segments := s.logQueue.segments; len(segments) > 0 {
 		m.lastSegment = segments[len(segments)-1].segment
 	}
-	// Every version starts a segment before its first promise.
-	if err == nil && m.lastSegment > previous.LastSegment && !failpoint.IsEnabled("marker-ignores-later-segment") {
-		s.config.Logger.Warn("the marker is outdated, because the store has since run without it")
-		previous.Reset()
+	m.syncedRunID = syncedRunID
+	m.runID = max(syncedRunID, previous.RunId, uint64(max(0, s.config.Clock.Wall().UnixMicro()))) + 1 + rand.Uint64N(1<<20)
+	isOutdated, hasLostPromises := false, false
+	if err == nil {
+		isOutdated, hasLostPromises = s.compareWithMarker(previous)
 	}
-	hasLostPromises := false
-	for shard, mark := range previous.Replicas {
-		hasLostPromises = hasLostPromises || !s.keepsPromises(shard, mark)
+	if isOutdated && !hasLostPromises {
+		s.config.Logger.Warn("the marker is outdated, because the store has since run without it")
 	}
 	if hasLostPromises {
 		s.config.Logger.Warn("the journal store is older than what it has acknowledged: its disk was rolled back or damaged")
@@ -81,17 +84,25 @@ func (s *Store) openMarker(groups []*group) {
 	for shard := range s.tombstones {
 		m.setMark(shard, &ReplicaMark{})
 	}
+	for shard, mark := range previous.Replicas {
+		if s.groups[shard] == nil && (mark.IsRolledBack || !s.keepsPromises(shard, mark)) {
+			m.setMark(shard, &ReplicaMark{IsRolledBack: true}) // A split, a snapshot or another restore can create the replica.
+		}
+	}
 	for _, g := range groups {
 		mark := previous.Replicas[g.id]
-		g.recovery.isRolledBack = hasLostPromises || mark.GetIsRolledBack()
-		if !hasLostPromises && (mark.GetIsRestored() || mark != nil && failpoint.IsEnabled("marker-trusts-unrestored-replica")) {
+		g.recovery.isRolledBack = g.recovery.isRolledBack || hasLostPromises || mark.GetIsRolledBack()
+		if !hasLostPromises && !isOutdated && (mark.GetIsRestored() || mark != nil && failpoint.IsEnabled("marker-trusts-unrestored-replica")) {
 			g.recovery.isIntact, g.recovery.floor = true, position{mark.FloorTerm, mark.FloorIndex}
-			g.recovery.isDowngradeRefused = mark.IsDowngradeRefused
+			g.recovery.isDowngradeRefused, g.recovery.isRolledBack = mark.IsDowngradeRefused, mark.IsRolledBack
 			g.boots = bootVector{own: mark.BootId, others: mark.BootIds, digest: computeBootDigest(mark.BootIds)}
 		}
 		// A confirmed floor of the parent that precedes the split proves that this replica has lost nothing either.
 		g.recovery.isFirstReplica = !g.recovery.isIntact && s.tombstones[g.id] == 0
 		m.setMark(g.id, g.makeMark())
+		if g.isRolledBack() {
+			g.persistRollback()
+		}
 	}
 	if err = m.removeLinks(prefix, content); err == nil {
 		err = s.tryWriteMarker()
@@ -105,6 +116,20 @@ func (s *Store) openMarker(groups []*group) {
 		g.recovery.isIntact, g.recovery.floor, g.boots = false, position{}, newBootVector(s.config.Clock.Wall())
 		m.setMark(g.id, g.makeMark())
 	}
+}
+
+// compareWithMarker reports whether the log has a segment that previous does not know, and whether the disk lacks
+// anything that previous records. An outdated marker still proves such a loss.
+func (s *Store) compareWithMarker(previous *Marker) (isOutdated, hasLostPromises bool) {
+	// Every version starts a segment before its first promise.
+	runID, hasLaterSegment := s.marker.syncedRunID, s.marker.lastSegment > previous.LastSegment
+	isOutdated = hasLaterSegment || runID != previous.SyncedRunId && runID != previous.RunId
+	wasDowngraded := runID == 0 && hasLaterSegment
+	hasLostPromises = runID < previous.SyncedRunId && !wasDowngraded && !failpoint.IsEnabled("marker-ignores-rollback")
+	for shard, mark := range previous.Replicas {
+		hasLostPromises = hasLostPromises || !s.keepsPromises(shard, mark)
+	}
+	return isOutdated && !failpoint.IsEnabled("marker-ignores-later-segment"), hasLostPromises
 }
 
 // trimTornAppend removes an incomplete last mark, whose promise was never sent. SIGKILL ends a write only between pages.
@@ -158,7 +183,7 @@ func (s *Store) tickMarker() {
 func (s *Store) keepsPromises(shard topology.ShardID, mark *ReplicaMark) bool {
 	g := s.groups[shard]
 	switch {
-	case failpoint.IsEnabled("marker-ignores-rollback"):
+	case mark.Term == 0 && mark.IsRolledBack, failpoint.IsEnabled("marker-ignores-rollback"):
 		return true
 	case g == nil || mark.Term == 0:
 		return s.tombstones[shard] != 0
@@ -204,6 +229,14 @@ func (s *Store) markSegment(number uint64) {
 		s.marker.lastSegment = number
 		s.marker.closeFile() // The update then rewrites it.
 	})
+}
+
+// markRunSynced follows each sync of the log, in the update that records its promises.
+func (m *marker) markRunSynced() {
+	if m.syncedRunID != m.runID {
+		m.syncedRunID = m.runID
+		m.closeFile() // The update then rewrites it.
+	}
 }
 
 // writeMarker must precede the sending of any message.
@@ -257,7 +290,7 @@ func (m *marker) appendChanges() error {
 
 func (m *marker) rewriteFile() error {
 	m.closeFile()
-	content, err := (&Marker{Replicas: m.marks, LastSegment: m.lastSegment}).MarshalVT()
+	content, err := (&Marker{Replicas: m.marks, LastSegment: m.lastSegment, RunId: m.runID, SyncedRunId: m.syncedRunID}).MarshalVT()
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (g *group) describeReplica(kind Kind, nonce int64) *Message {
 		ShardId: g.id, Kind: kind, Round: nonce, Term: g.log.term, LogTerm: last.term, Index: last.index, State: g.state,
 		IsRestored: g.isRestored(), RelayedTerm: relayed.term, RelayedIndex: relayed.index,
 		BootId: g.boots.own, BootIds: g.boots.others,
-		IsIntact: g.recovery.canConfirmMarkers(), IsRolledBack: g.recovery.isRolledBack && !g.isRestored(),
+		IsIntact: g.recovery.canConfirmMarkers(), IsRolledBack: g.isRolledBack(),
 	}
 }
 
@@ -73,6 +73,7 @@ func (s *Store) describeMissing(request *Message) *Message {
 	missing := &Message{ShardId: request.ShardId, Kind: Kind_KIND_MISSING}
 	if request.Kind == Kind_KIND_POLL && s.groups[request.ShardId] == nil {
 		missing.Round, missing.RemovalGeneration = request.Round, s.tombstones[request.ShardId]
+		missing.IsRolledBack = s.marker.marks[request.ShardId].GetIsRolledBack()
 	}
 	return missing
 }
@@ -167,7 +168,7 @@ func (g *group) recordMissing(from topology.StoreID, missing *Message) {
 		delete(evidence.answers, from) // The store's successor is a silent voter until it polls this replica.
 		return
 	}
-	g.recordAnswer(from, pollAnswer{})
+	g.recordAnswer(from, pollAnswer{isRolledBack: missing.IsRolledBack})
 }
 
 func (g *group) recordAnswer(from topology.StoreID, answer pollAnswer) {

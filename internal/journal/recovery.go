@@ -62,6 +62,16 @@ func (g *group) isRestored() bool {
 	return g.recovery.isComplete && !g.recovery.isProvisional && g.recovery.isCurrentEnough(g.log.getLast())
 }
 
+// isRolledBack is true from the detection of a rollback until the replica is restored.
+func (g *group) isRolledBack() bool { return g.recovery.isRolledBack && !g.isRestored() }
+
+// persistRollback logs a change of isRolledBack, because a reboot deletes the marker.
+func (g *group) persistRollback() {
+	if g.log.isRolledBack != g.isRolledBack() {
+		g.enqueueRecord(nil, false)
+	}
+}
+
 // discardMarker follows the news of a later boot than the marker's: the store has run elsewhere or without the marker.
 func (g *group) discardMarker() {
 	g.logger.Warn("the marker is outdated, because another voter knows a later start of this store")

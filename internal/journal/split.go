@@ -91,6 +91,7 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 		if !wasRemoved {
 			child := store.addGroup(right, &shardLog{})
 			child.recovery.isFirstReplica = true // The parent's recovery may complete later.
+			child.recovery.isRolledBack = child.recovery.isRolledBack || g.recovery.isRolledBack
 			if g.recovery.isCommittedAfterStart(position{entry.GetTerm(), entry.GetIndex()}) {
 				child.skipRecovery()
 			}

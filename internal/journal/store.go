@@ -126,7 +126,7 @@ func (s *Store) start() error {
 	if err != nil {
 		return err
 	}
-	logs, segments, err := replayLog(s.logFiles, states)
+	logs, segments, syncedRunID, err := replayLog(s.logFiles, states)
 	if err != nil {
 		return err
 	}
@@ -144,7 +144,7 @@ func (s *Store) start() error {
 		writer.active = segments[len(segments)-1]
 	}
 	for shard, log := range logs {
-		writer.noteHardState(&LogRecord{ShardId: shard, Term: log.term, Vote: log.vote, Commit: log.commit})
+		writer.noteHardState(&LogRecord{ShardId: shard, Term: log.term, Vote: log.vote, Commit: log.commit, IsRolledBack: log.isRolledBack})
 	}
 	if s.snapshots, err = newSnapshotReceiver(s); err != nil {
 		return err
@@ -159,7 +159,8 @@ func (s *Store) start() error {
 			g.alignLog()
 			groups = append(groups, g)
 		}
-		s.openMarker(groups)
+		s.openMarker(groups, syncedRunID)
+		writer.runID = s.marker.runID
 	})
 	s.startWorker(func() error { return s.runLogWriter(writer) })
 	s.startWorker((&logReclaimer{store: s, spare: writer.spare}).run)

@@ -24,7 +24,7 @@ const (
 // LostShard is a shard with too few reachable voters, or too few restored ones, to elect a leader.
 type LostShard struct {
 	Shard *topology.Shard
-	// Survivors are the reachable voters, the one with the most current log first. A shard without any
+	// Survivors are the stores of listSurvivors, the one with the most current log first. A shard without any
 	// cannot be rebuilt.
 	Survivors []topology.StoreID
 	// LastIndex is the end of the most current log. Later entries are lost.
@@ -153,7 +153,7 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 		finishedNumber = max(finishedNumber, survey.State.getRebuildNumber())
 	}
 	shard = LostShard{Shard: state.Shard, newest: state, lastRebuildNumber: finishedNumber}
-	surveys := slices.DeleteFunc(slices.Clone(c.replicas[state.Shard.Id]), func(survey surveyedReplica) bool { return !state.isVoter(survey.store) })
+	surveys := c.listSurvivors(state)
 	slices.SortStableFunc(surveys, func(first, second surveyedReplica) int {
 		return comparePositions(position{second.LastTerm, second.LastIndex}, position{first.LastTerm, first.LastIndex})
 	})
@@ -204,6 +204,16 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 	shard.outdatedStores = intersectStores(shard.storesToFence, c.outdatedStores)
 	shard.MayLoseWrites = !shard.HasMajority || !isRestored && len(shard.AbsentVoters) > 0
 	return shard, shard.IsInterrupted || (isLost || !isRestored) && !c.hasLeader(state)
+}
+
+// listSurvivors returns the reachable voters, or the diverged replicas if there are none. The other history may
+// have replaced such a replica, which is still a voter in its own.
+func (c *ClusterSurvey) listSurvivors(state *ShardState) []surveyedReplica {
+	replicas := slices.Clone(c.replicas[state.Shard.Id])
+	hasVoter := slices.ContainsFunc(replicas, func(survey surveyedReplica) bool { return state.isVoter(survey.store) })
+	return slices.DeleteFunc(replicas, func(survey surveyedReplica) bool {
+		return !state.isVoter(survey.store) && (hasVoter || !survey.IsDiverged)
+	})
 }
 
 func intersectStores(first, second []topology.StoreID) []topology.StoreID {

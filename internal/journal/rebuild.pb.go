@@ -120,7 +120,9 @@ type ReplicaSurvey struct {
 	// The log holds every committed entry that the replica ever acknowledged (I3). Always false before protocol version 3.
 	IsRestored bool `protobuf:"varint,6,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
 	// The marker has shown that the store lost a promise, and the replica is not restored yet.
-	IsRolledBack  bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	IsRolledBack bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The replica holds committed entries that contradict those of other voters.
+	IsDiverged    bool `protobuf:"varint,8,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *ReplicaSurvey) GetIsRestored() bool {
 func (x *ReplicaSurvey) GetIsRolledBack() bool {
 	if x != nil {
 		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *ReplicaSurvey) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
 	}
 	return false
 }
@@ -457,7 +466,7 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
 	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\x12%\n" +
-	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\"\x8d\x02\n" +
+	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\"\xae\x02\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -467,7 +476,9 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\x16leaderless_nanoseconds\x18\x05 \x01(\x03R\x15leaderlessNanoseconds\x12\x1f\n" +
 	"\vis_restored\x18\x06 \x01(\bR\n" +
 	"isRestored\x12$\n" +
-	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\"\xd6\x01\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12\x1f\n" +
+	"\vis_diverged\x18\b \x01(\bR\n" +
+	"isDiverged\"\xd6\x01\n" +
 	"\x0eRebuildRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +

@@ -66,6 +66,7 @@ func (m *ReplicaSurvey) CloneVT() *ReplicaSurvey {
 	r.LeaderlessNanoseconds = m.LeaderlessNanoseconds
 	r.IsRestored = m.IsRestored
 	r.IsRolledBack = m.IsRolledBack
+	r.IsDiverged = m.IsDiverged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -235,6 +236,9 @@ func (this *ReplicaSurvey) EqualVT(that *ReplicaSurvey) bool {
 		return false
 	}
 	if this.IsRolledBack != that.IsRolledBack {
+		return false
+	}
+	if this.IsDiverged != that.IsDiverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -470,6 +474,16 @@ func (m *ReplicaSurvey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiverged {
+		i--
+		if m.IsDiverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsRolledBack {
 		i--
@@ -814,6 +828,9 @@ func (m *ReplicaSurvey) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsRolledBack {
+		n += 2
+	}
+	if m.IsDiverged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1297,6 +1314,26 @@ func (m *ReplicaSurvey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2319,6 +2356,26 @@ func (m *ReplicaSurvey) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -199,16 +199,25 @@ func (r *Route) isProbeDue() bool {
 }
 
 func (r *Route) probeVoters() {
-	router, voters := r.router, r.shard.Load().Voters
+	voters := r.shard.Load().Voters
 	for range min(probesPerInterval, len(voters)) {
-		voter := voters[r.probeCursor.Add(1)%uint32(len(voters))]
-		address := router.view.GetAddress(topology.GetStoreNode(voter))
-		LocateMethod.Go(router.transport, address, &LocateRequest{Key: r.Span.Start}, probeTimeout, func(hint *Hint, err error) {
-			if err == nil {
-				router.Observe(hint)
-			}
-		})
+		r.probeNode(topology.GetStoreNode(voters[r.probeCursor.Add(1)%uint32(len(voters))]))
 	}
+	// A rebuild from a diverged replica can keep none of the listed voters. Only the root shard cannot then be found in a new map.
+	isRootStalled := len(r.Span.Start) == 0 && r.stalledIntervals.Load() > int64(maxElectionDelay/probeInterval)
+	if nodes := r.router.view.Snapshot().Nodes; isRootStalled && len(nodes) > 0 {
+		if node := nodes[rand.IntN(len(nodes))].Id; !hasVoterOn(r.Shard(), node) {
+			r.probeNode(node)
+		}
+	}
+}
+
+func (r *Route) probeNode(node topology.NodeID) {
+	LocateMethod.Go(r.router.transport, r.router.view.GetAddress(node), &LocateRequest{Key: r.Span.Start}, probeTimeout, func(hint *Hint, err error) {
+		if err == nil {
+			r.router.Observe(hint)
+		}
+	})
 }
 
 // GetAddress returns the leader's RPC address, or "" if the cluster map does not list it yet.

@@ -1,0 +1,21 @@
+# The procedure for the returning history kept the serving one
+
+**Found** by an independent tester (a model). One voter had diverged. After the steps of the manual, GET still returned the serving value.
+
+**Cause.** The steps assumed that a whole zone diverges. The voter's two neighbors stayed, and one of them became the origin of the rebuild.
+
+**Fix.** The [procedure](../docs/operations.md#diverged-replicas) rebuilds while only the named nodes run, and then replaces the other side's stores one at a time.
+
+| attempt | result |
+|---|---|
+| Set aside all other stores at once | Not tried on more than nine nodes, where it leaves no replica of a shard that the named nodes lack. |
+| Rebuild from the named node, on twelve nodes | A spare had replaced its voter, so it was no survivor. A diverged replica now is one, if no voter is reachable. That needs `--accept-data-loss`. |
+| The same, with that change | In one run no node found the root shard's leader. Routers asked only the listed voters, so after a second they now also ask a random node. |
+| Replace the nodes of one `tyto status` | A diverged node is not always named at first. The procedure repeats the command. |
+
+**Cost.** One field in a survey, and five more probes a second from each node while the root shard does not answer. A rebuilt shard can have one voter for some minutes.
+
+**Limit.** In two early runs of the test, the bytes of a lost PUT were gone before the procedure ended, which the manual allows. The test therefore loses a DELETE.
+
+**Tests.** `TestOperatorKeepsTheHistoryOfOneReturningVoter`, `TestOperatorKeepsTheHistoryOfAReturningZone` and `TestCallFindsARootShardWithNoneOfItsListedVoters`.
+With real processes the steps brought back a lost PUT on nine nodes, and on twelve with a replaced voter (one run each).

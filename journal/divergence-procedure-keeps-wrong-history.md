@@ -11,11 +11,12 @@
 | Set aside all other stores at once | Not tried on more than nine nodes, where it leaves no replica of a shard that the named nodes lack. |
 | Rebuild from the named node, on twelve nodes | A spare had replaced its voter, so it was no survivor. A diverged replica now is one, if no voter is reachable. That needs `--accept-data-loss`. |
 | The same, with that change | In one run no node found the root shard's leader. Routers asked only the listed voters, so after a second they now also ask a random node. |
+| The same with real processes | The former voters restarted and led for 0.8 s, until they got the new map. The kept object's extent was then deleted, probably because compaction had asked them. The origin of a rebuild from a minority now polls the former voters, which stops them before their first election. It forgets them if it restarts. |
 | Replace the nodes of one `tyto status` | A diverged node is not always named at first. The procedure repeats the command. |
 
-**Cost.** One field in a survey, and five more probes a second from each node while the root shard does not answer. A rebuilt shard can have one voter for some minutes.
+**Cost.** One field in a survey, and five more probes a second from each node while the root shard does not answer. The origin polls each former voter twice a second until its replica or store is gone. A rebuilt shard can have one voter for some minutes.
 
 **Limit.** In two early runs of the test, the bytes of a lost PUT were gone before the procedure ended, which the manual allows. The test therefore loses a DELETE.
 
-**Tests.** `TestOperatorKeepsTheHistoryOfOneReturningVoter`, `TestOperatorKeepsTheHistoryOfAReturningZone` and `TestCallFindsARootShardWithNoneOfItsListedVoters`.
+**Tests.** `TestOperatorKeepsTheHistoryOfOneReturningVoter`, `TestOperatorKeepsTheHistoryOfAReturningZone`, `TestFormerVotersElectNoLeaderAfterARebuildFromADivergedReplica` and `TestCallFindsARootShardWithNoneOfItsListedVoters`.
 With real processes the steps brought back a lost PUT on nine nodes, and on twelve with a replaced voter (one run each).

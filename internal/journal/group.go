@@ -67,6 +67,9 @@ type group struct {
 	offerAfter clock.Instant
 	// Until supersededUntil the replica is passive, because a rebuild or a merge has excluded it.
 	supersededUntil clock.Instant
+	// formerVoters are the voters that this replica's rebuild from a minority left out, and lastAnnouncement is their last poll.
+	formerVoters     []topology.StoreID
+	lastAnnouncement clock.Instant
 
 	// The worker's tasks.
 	applyQueue      []*raftpb.Entry
@@ -161,6 +164,7 @@ func (g *group) tick(pause time.Duration) {
 	}
 	if g.node != nil {
 		g.persistRollback()
+		g.announceRebuild()
 	}
 	if g.node != nil && !g.isMarkedRestored && g.isRestored() {
 		g.enqueueMark()

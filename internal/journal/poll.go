@@ -160,6 +160,7 @@ func (g *group) recordMissing(from topology.StoreID, missing *Message) {
 	}
 	evidence := &g.recovery.evidence
 	delete(evidence.sightings, from)
+	g.formerVoters = slices.DeleteFunc(g.formerVoters, func(voter topology.StoreID) bool { return voter == from })
 	switch generation := missing.RemovalGeneration; {
 	case failpoint.IsEnabled("recovery-ignores-tombstones"):
 	case generation == math.MaxUint64:

@@ -175,6 +175,21 @@ func (g *group) acceptReportedState(reported *ShardState) bool {
 	return !reported.isTentative() || failpoint.IsEnabled("remove-for-tentative-rebuild")
 }
 
+// announceRebuild polls formerVoters several times in each RecoveryWait, until their replicas or stores are gone.
+// A majority of them that restarts would otherwise serve until it gets a new cluster map.
+func (g *group) announceRebuild() {
+	if len(g.formerVoters) == 0 || g.store.now.Sub(g.lastAnnouncement) < g.getTiming().RecoveryWait/4 || failpoint.IsEnabled("serve-after-rebuild") {
+		return
+	}
+	g.lastAnnouncement = g.store.now
+	g.formerVoters = slices.DeleteFunc(g.formerVoters, func(voter topology.StoreID) bool {
+		return g.store.config.View.Snapshot().FindNode(topology.GetStoreNode(voter)).GetStoreId() != voter || g.state.isVoter(voter)
+	})
+	for _, voter := range g.formerVoters {
+		g.sendPoll(voter)
+	}
+}
+
 // checkDirectoryForRebuild stops a replica of the old membership that reaches no voter of the new one.
 func (g *group) checkDirectoryForRebuild() {
 	if failpoint.IsEnabled("serve-after-rebuild") {

@@ -82,19 +82,40 @@ func (c *testCluster) waitForDivergedNodes(adminNode string) (names []string) {
 	return names
 }
 
+// requireNoFormerLeader fails if a membership from before the rebuild of shards leads. It would tell compaction that the kept bytes are dead.
+func (c *testCluster) requireNoFormerLeader(shards []*topology.Shard) {
+	for name, running := range c.nodes {
+		services := running.services.Load()
+		if services == nil || services.store.Load() == nil {
+			continue
+		}
+		for _, shard := range shards {
+			if replica := services.store.Load().Replica(shard.Id); replica != nil && replica.Status().IsLeader {
+				require.True(c.t, journal.IsRebuiltSince(shard, replica.Shard()), "node %s leads the former shard %d", name, shard.Id)
+			}
+		}
+	}
+}
+
 // keepReturningHistory follows "Diverged replicas" in docs/operations.md.
 func (c *testCluster) keepReturningHistory(holders ...string) {
+	var rebuiltShards []*topology.Shard
 	rebuildShards := func() {
 		acceptDataLoss := func(journal.LostShard) bool { return true }
 		for _, outcome := range journal.RebuildLostShards(c.t.Context(), c.nodes[holders[0]].transport, c.getView(holders[0]), acceptDataLoss) {
 			require.Equal(c.t, len(outcome.Survivors) > 0, outcome.IsRebuilt, "shard %d: %v", outcome.Shard.Id, outcome.Err)
+			if outcome.IsRebuilt {
+				rebuiltShards = append(rebuiltShards, outcome.Shard)
+			}
 		}
 	}
 	others := c.stopNodes(c.listOtherNodes(holders...))
 	time.Sleep(10 * time.Second)
 	rebuildShards()
 	c.startNodes(others)
-	time.Sleep(20 * time.Second)
+	for start := time.Now(); time.Since(start) < 20*time.Second; time.Sleep(50 * time.Millisecond) {
+		c.requireNoFormerLeader(rebuiltShards)
+	}
 	for range len(others) {
 		diverged := c.waitForDivergedNodes(holders[0])
 		if len(diverged) == 0 {

@@ -11,12 +11,14 @@
 | Set aside all other stores at once | Not tried on more than nine nodes, where it leaves no replica of a shard that the named nodes lack. |
 | Rebuild from the named node, on twelve nodes | A spare had replaced its voter, so it was no survivor. A diverged replica now is one, if no voter is reachable. That needs `--accept-data-loss`. |
 | The same, with that change | In one run no node found the root shard's leader. Routers asked only the listed voters, so after a second they now also ask a random node. |
-| The same with real processes | The former voters restarted and led for 0.8 s, until they got the new map. The kept object's extent was then deleted, probably because compaction had asked them. The origin of a rebuild from a minority now polls the former voters, which stops them before their first election. It forgets them if it restarts. |
+| The same with real processes | The former voters restarted and led for 0.8 s, until they got the new map. Compaction could have asked them which bytes are dead. The origin of a rebuild from a minority now polls the former voters, which stops them before their first election. It forgets them if it restarts. |
 | Replace the nodes of one `tyto status` | A diverged node is not always named at first. The procedure repeats the command. |
 
 **Cost.** One field in a survey, and five more probes a second from each node while the root shard does not answer. The origin polls each former voter twice a second until its replica or store is gone. A rebuilt shard can have one voter for some minutes.
 
 **Limit.** In two early runs of the test, the bytes of a lost PUT were gone before the procedure ended, which the manual allows. The test therefore loses a DELETE.
+On twelve real nodes, the PUT was readable after the rebuild, and its extent was deleted within three minutes in two of three runs.
+The likely cause is a reference scan of the abandoned history, whose result stays in the extent's row.
 
 **Tests.** `TestOperatorKeepsTheHistoryOfOneReturningVoter`, `TestOperatorKeepsTheHistoryOfAReturningZone`, `TestFormerVotersElectNoLeaderAfterARebuildFromADivergedReplica` and `TestCallFindsARootShardWithNoneOfItsListedVoters`.
-With real processes the steps brought back a lost PUT on nine nodes, and on twelve with a replaced voter (one run each).
+With real processes the steps brought back a lost PUT on nine nodes (two runs), and its record on twelve with a replaced voter (three runs).

@@ -206,9 +206,12 @@ func (g *group) makeMark() *ReplicaMark {
 // enqueueMark records the replica's current promises once they are synced, before the responses that wait for that sync.
 func (g *group) enqueueMark() {
 	if m := &g.store.marker; m.disk != nil {
-		mark := g.makeMark()
+		mark, bootID := g.makeMark(), g.boots.own
 		g.isMarkedRestored = mark.IsRestored
-		g.store.logQueue.runAfterSync(func() { m.setMark(g.id, mark) })
+		g.store.logQueue.runAfterSync(func() {
+			mark.IsRestored = mark.IsRestored && g.boots.own == bootID // discardMarker does not reach a queued mark.
+			m.setMark(g.id, mark)
+		})
 	}
 }
 

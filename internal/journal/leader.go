@@ -40,6 +40,8 @@ type leadership struct {
 	roster    roster
 	// suspension is the transfer or split in progress, or nil.
 	suspension *suspension
+	// rangeChange is the last split, freeze or merge that this leader proposed, or nil.
+	rangeChange *rangeChangeTimes
 	// readEpoch changes whenever reads are suspended.
 	readEpoch        uint64
 	isChangingVoters bool
@@ -181,7 +183,9 @@ func (g *group) tickLeader() {
 	g.removeAbandonedLearner()
 	g.tickRoster()
 	g.sendRound()
-	if hasLostEntries {
+	if g.isRangeChangeSlow() && g.countHealthySuccessors() > 0 {
+		g.resign(0, "the disk is too slow for a split or a merge") // A transfer would wait for the suspension.
+	} else if hasLostEntries {
 		// The library never lowers a follower's match index within a term.
 		g.startHandover("a follower has lost entries", true)
 	} else if g.store.isDiskStalled {

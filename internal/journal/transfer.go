@@ -161,6 +161,7 @@ func (r *Replica) proposeRangeChange(ctx context.Context, term uint64, entry []b
 	g := r.group
 	err := r.updateLeader(term, func(*leadership) error {
 		g.proposeEntry(entry)
+		g.trackRangeChange()
 		return nil
 	})
 	for err == nil {
@@ -168,6 +169,7 @@ func (r *Replica) proposeRangeChange(ctx context.Context, term uint64, entry []b
 		isDone := false
 		g.store.update(func() {
 			if isDone = isApplied(); g.leadership != nil && g.leadership.term == term {
+				g.recordRangeChangeCommit()
 				changed = g.getChangeSignal()
 			}
 		})

@@ -1,0 +1,66 @@
+package journal_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// runRangeChanges runs body for a split of shard 1 and for a merge into it. Afterwards, owner holds key.
+func runRangeChanges(t *testing.T, body func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string)) {
+	// Pebble holds a mutex across the I/O of its other files, which would stop the virtual time.
+	config := journaltest.Config{Configure: func(node *node, _ *journal.Config) {
+		node.Disk.SetWaitExemption(func(path string) bool { return strings.Contains(path, "/state") && !strings.HasSuffix(path, ".sst") })
+	}}
+	for _, name := range []string{"split", "merge"} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, config, func(t *testing.T, c *testCluster) {
+				c.split(1, "m", 2)
+				c.put(1, "h", "value")
+				c.put(2, "z", "value")
+				time.Sleep(5 * time.Second) // The sync latencies expire.
+				left, right := c.getLeaderReplica(1), c.getLeaderReplica(2)
+				// The outcome of the change is unknown if the leader resigns.
+				if name == "split" {
+					body(t, c, func() { go func() { _ = left.Split(t.Context(), []byte("g"), 3) }() }, 3, "h")
+				} else {
+					body(t, c, func() { go func() { _ = right.Merge(t.Context(), journal.MaxMergeBytes) }() }, 1, "z")
+				}
+			})
+		})
+	}
+}
+
+func TestLeaderWhoseDiskIsSlowDuringARangeChangeResigns(t *testing.T) {
+	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {
+		slow := c.WaitForLeader(1)
+		slow.Disk.SetDelay(700 * time.Millisecond)
+		startChange()
+		time.Sleep(2500 * time.Millisecond)
+		start := time.Now()
+		c.requireValue(owner, key, "value")
+		c.put(1, "a", "value")
+		require.Less(t, time.Since(start), 500*time.Millisecond)
+		require.NotEqual(t, slow.Name, c.WaitForLeader(1).Name)
+	})
+}
+
+func TestLeaderStaysIfAllDisksAreSlowDuringARangeChange(t *testing.T) {
+	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {
+		expectedTerm := c.getLeaderReplica(1).Status().Term
+		for _, slow := range c.Nodes {
+			slow.Disk.SetDelay(200 * time.Millisecond)
+		}
+		c.WaitForLeader(1).Disk.SetDelay(400 * time.Millisecond)
+		startChange()
+		time.Sleep(time.Minute)
+		c.requireValue(owner, key, "value")
+		require.Equal(t, expectedTerm, c.getLeaderReplica(1).Status().Term)
+	})
+}

@@ -138,9 +138,12 @@ func (e *floorEvidence) computeFloor(query floorQuery) (position, floorBasis) {
 		return answer.isRestored || answer.hasReplica && failpoint.IsEnabled("recovery-trusts-five-reports")
 	})
 	floor, basis := e.findHighestReachable(query), basisNone
-	if len(e.listSilentVoters(query)) == 0 {
+	switch {
+	case e.hasUnprovenZoneMajority(query) && floor != getRebuildStart(query.state.getRebuildNumber()):
+		// Only a rebuild accepts that risk, and its result is the floor until it has a leader.
+	case len(e.listSilentVoters(query)) == 0:
 		basis = basisProof
-	} else if e.mayOutwaitSilentVoters(query) && e.hasTimedOut(query) {
+	case e.mayOutwaitSilentVoters(query) && e.hasTimedOut(query):
 		basis = basisTimeout
 	}
 	if isProven && (basis == basisNone || comparePositions(restoredFloor, floor) <= 0) {
@@ -148,6 +151,17 @@ func (e *floorEvidence) computeFloor(query floorQuery) (position, floorBasis) {
 	}
 	return floor, basis
 }
+
+// hasUnprovenZoneMajority reports whether the rollback of one zone may have removed a committed entry from every log.
+// This replica counts as unproven, because confirmsMarker covers an intact one.
+func (e *floorEvidence) hasUnprovenZoneMajority(query floorQuery) bool {
+	return query.state.mayCommitInOneZone() && query.state.hasMajority(func(voter topology.StoreID) bool {
+		return !e.answers[voter].isRestored && !e.answers[voter].isIntact
+	})
+}
+
+// mayCommitInOneZone reports whether a rebuild has left so few voters that one zone can hold a majority.
+func (s *ShardState) mayCommitInOneZone() bool { return len(s.Shard.Voters) < 2*topology.VotersPerZone }
 
 // findQuorumPosition returns the fifth-lowest log among the eligible answers of nine voters. Any five
 // of the others include one of each majority, even if this replica was in that majority.

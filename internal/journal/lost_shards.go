@@ -202,7 +202,7 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 	slices.Sort(shard.storesToFence)
 	shard.storesToFence = slices.Compact(shard.storesToFence)
 	shard.outdatedStores = intersectStores(shard.storesToFence, c.outdatedStores)
-	shard.MayLoseWrites = !shard.HasMajority || !isRestored && len(shard.AbsentVoters) > 0
+	shard.MayLoseWrites = !shard.HasMajority || !isRestored && (len(shard.AbsentVoters) > 0 || state.mayCommitInOneZone())
 	return shard, shard.IsInterrupted || (isLost || !isRestored) && !c.hasLeader(state)
 }
 

@@ -185,8 +185,9 @@ func TestOnlyVoterIsRebuiltAgainAfterItsRestart(t *testing.T) {
 		c.Restart(survivor)
 		lost := c.findLostShards(survivor)
 		require.Len(t, lost, 1)
-		require.False(t, lost[0].MayLoseWrites)
-		c.rebuildWithoutLoss(survivor, 1)
+		require.True(t, lost[0].MayLoseWrites)
+		require.True(t, lost[0].HasMajority)
+		require.NoError(t, lost[0].Rebuild(t.Context(), survivor.Transport, survivor.View))
 		c.requireValue(1, "key", "new")
 	})
 }

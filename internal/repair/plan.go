@@ -161,16 +161,25 @@ func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.D
 		if next := p.planCopy(row, cost); next.kind != stepNone {
 			return next
 		}
-		if !row.NeedsReferenceScan && slices.ContainsFunc(row.UnexaminedDisks, p.isReachable) {
-			return step{kind: stepExamine}
+		examine, drop := p.planExamine(row), p.planDrop(row)
+		if examine.kind != stepNone && (drop.kind == stepNone || p.awaitsFence(row)) {
+			return examine
 		}
-		return p.planDrop(row)
+		return drop
 	}
 	// Without a final length nothing is dropped (I10).
 	if next := p.planCopy(row, cost); next.kind != stepNone || writer == writerAlive && len(row.ExaminedDisks) == 0 {
 		return next
 	}
 	return p.planSeal(row)
+}
+
+// planExamine returns stepExamine if a replica that the seal of row did not reach can be asked for a fence.
+func (p *planner) planExamine(row *extent.Row) step {
+	if !row.NeedsReferenceScan && slices.ContainsFunc(row.UnexaminedDisks, p.isReachable) {
+		return step{kind: stepExamine}
+	}
+	return step{}
 }
 
 // planSeal returns stepSeal if another attempt can make the length of row final.
@@ -198,7 +207,7 @@ func (p *planner) planStepAfterFailures(row *extent.Row, writer writerStatus, co
 	if next := p.planStep(row, writer, cost); next.kind != stepDrop {
 		return next
 	}
-	return step{}
+	return p.planExamine(row)
 }
 
 func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {

@@ -26,11 +26,17 @@ func (p *planner) awaitsUnexaminedDisks(row *extent.Row) bool {
 	return len(row.UnexaminedDisks) > 0 && len(filterDisks(row.UnexaminedDisks, p.mayReturn)) == len(row.UnexaminedDisks)
 }
 
-// awaitsFence reports whether a reachable replica may still lengthen row. A full disk may have no inode for its
-// fence, so a reference scan decides in its place.
+// mayRefuseFence reports whether a disk is full, draining or not, and so may have no inode for a fence.
+func (p *planner) mayRefuseFence(id topology.DiskID) bool {
+	disk, _ := p.snapshot.FindDisk(id)
+	return p.disks[id] == diskFull || p.disks[id] == diskDraining && disk.GetState() == topology.DiskState_DISK_STATE_FULL
+}
+
+// awaitsFence reports whether a reachable replica may still lengthen row. For a disk that may refuse its fence,
+// a reference scan decides instead.
 func (p *planner) awaitsFence(row *extent.Row) bool {
 	return slices.ContainsFunc(row.UnexaminedDisks, func(disk topology.DiskID) bool {
-		return p.isReachable(disk) && (p.disks[disk] != diskFull || !row.IsTailUnreferenced())
+		return p.isReachable(disk) && (!p.mayRefuseFence(disk) || !row.IsTailUnreferenced())
 	})
 }
 
@@ -45,7 +51,8 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 		// The scan fails the uncommitted writes of a live writer, which only a decommission justifies.
 		return slices.ContainsFunc(row.UnexaminedDisks, func(disk topology.DiskID) bool {
 			_, node := p.snapshot.FindDisk(disk)
-			return (!p.mayReturn(disk) || p.disks[disk] == diskFull) && (writer == writerDead || writer == writerAlive && node.GetDraining())
+			blocksDecommission := node.GetDraining() || p.mayRefuseFence(disk) && hasDrainingCopy(p.snapshot, row)
+			return (!p.mayReturn(disk) || p.mayRefuseFence(disk)) && (writer == writerDead || writer == writerAlive && blocksDecommission)
 		})
 	case writer == writerAlive, p.planSeal(row).kind != stepNone:
 		return false
@@ -60,7 +67,7 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 func (p *planner) listNeededDisks(row *extent.Row) []topology.DiskID {
 	needed := row.UnexaminedDisks
 	if row.IsTailUnreferenced() && (row.Length == 0 || p.isFullyReplicated(p.listDurableDisks(row))) {
-		needed = filterDisks(needed, p.isReachable)
+		needed = slices.DeleteFunc(filterDisks(needed, p.isReachable), p.mayRefuseFence)
 	}
 	if row.Length > 0 || !row.HasFinalLength() {
 		return appendMissingDisks(row.Disks, needed)

@@ -2,6 +2,8 @@ package repair
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -174,5 +176,44 @@ func TestSealEndsWithoutAFenceOnAFullDisk(t *testing.T) {
 		f.GetDisk(disks[0]).SetDescriptorShortage(false)
 		require.GreaterOrEqual(t, f.countCopies(id, content), 5)
 		f.WaitUntil(time.Minute, func() bool { return len(f.GetRow(id).UnexaminedDisks) == 0 })
+	})
+}
+
+func TestNodeIsDrainedWithoutAFenceOnAFullDisk(t *testing.T) {
+	for name, drainedIndex := range map[string]int{"full": 0, "other": 3} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				last, id, disks, content := f.writeTwoBatches()
+				f.committedOffsets.Store(last.Segments[0].Offset, nil)
+				f.kill(f.gateway)
+				// A directory at the fence's path fails only the fence.
+				require.NoError(t, f.GetDisk(disks[0]).FS().MkdirAll(f.GetPath(disks[0], id)+".fence", 0o700))
+				f.SetDiskState(topology.DiskState_DISK_STATE_FULL, disks[0])
+				f.restart(f.gateway)
+				f.advance(10 * time.Second)
+				f.drainNodes(f.GetOwner(disks[drainedIndex]))
+				f.advance(maxRetryDelay + 10*time.Second)
+
+				require.Empty(t, f.getSummary().DrainingReplicaCounts)
+				require.True(t, f.isHealthy())
+				require.Equal(t, disks[:1], f.GetRow(id).UnexaminedDisks)
+				require.NotContains(t, f.GetRow(id).Disks, disks[drainedIndex])
+				require.GreaterOrEqual(t, f.countCopies(id, content), 5)
+			})
+		})
+	}
+}
+
+// The unexamined replica may have the only intact copy of the block at which the restore failed.
+func TestFullDiskIsExaminedAfterAFailedRestore(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		row := f.GetRow(f.writeClosed(5000).GetExtent())
+		plan := newPlanner(f.leader.View.Snapshot(), func(topology.NodeID) time.Duration { return 0 }, time.Hour)
+		unlisted := subtractDisks(slices.Sorted(maps.Keys(plan.disks)), row.Disks)
+		plan.disks[unlisted[0]] = diskFull
+		row.Disks = append(row.Disks, unlisted[1])
+		row.IncompleteDisks, row.UnexaminedDisks, row.ReferenceEnd = row.Disks, unlisted[:1], &row.Length
+		next := plan.planStepAfterFailures(row, writerDead, func(*topology.Node, *topology.Disk) int { return 0 }, row.Disks)
+		require.Equal(t, stepExamine, next.kind)
 	})
 }

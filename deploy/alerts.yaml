@@ -37,10 +37,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Disk {{ $labels.path }} of {{ $labels.instance }} has failed."}
       - alert: TytoDiskFilling
-        expr: tyto_node_disk_available_bytes / tyto_node_disk_total_bytes < 0.15
+        expr: tyto_node_disk_available_bytes / tyto_node_disk_total_bytes < 0.15 or tyto_node_disk_available_inodes / tyto_node_disk_total_inodes < 0.15
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Disk {{ $labels.path }} of {{ $labels.instance }} is over 85% full."}
+        annotations: {summary: "Disk {{ $labels.path }} of {{ $labels.instance }} has used over 85% of its bytes or inodes."}
       - alert: TytoUnderReplicated
         expr: sum(tyto_repair_under_replicated_bytes) > 0
         for: 1h

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -33,6 +34,11 @@ func (d *Disk) SetUsage(totalBytes, availableBytes uint64) {
 	memory.mutex.Lock()
 	defer memory.mutex.Unlock()
 	memory.capacity, memory.foreignBytes = totalBytes, totalBytes-availableBytes-memory.root.countBytes()
+}
+
+// SetUsageDelay makes each statfs call on a memory disk block for delay, as on a stalled FUSE or NFS mount.
+func (d *Disk) SetUsageDelay(delay time.Duration) {
+	d.backend.(*memoryFS).usageDelay.Store(int64(delay))
 }
 
 // Clone returns what a new process would find on a memory disk if the current one were killed:
@@ -81,6 +87,8 @@ type memoryFS struct {
 	locks map[string]bool
 
 	failsReads, lacksDescriptors, isReadOnly atomic.Bool
+	// usageDelay is a time.Duration.
+	usageDelay atomic.Int64
 	// capacity replaces memoryCapacity unless it is 0, and foreignBytes count as used. Both are under mutex.
 	capacity, foreignBytes uint64
 }
@@ -286,6 +294,7 @@ func (m *memoryFS) flipBits(name string, offsets []int64) error {
 }
 
 func (m *memoryFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	time.Sleep(time.Duration(m.usageDelay.Load()))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	used, capacity := m.root.countBytes()+m.foreignBytes, cmp.Or(m.capacity, memoryCapacity)

@@ -40,7 +40,7 @@ func (n *Node) buildRegistration() *control.Registration {
 			continue
 		}
 		report := &control.DiskReport{Label: dataDisk.label.Label, Path: dataDisk.Path()}
-		if usage, err := dataDisk.Usage(); err != nil || dataDisk.Err() != nil {
+		if usage, err := dataDisk.getRecentUsage(); err != nil {
 			report.State = topology.DiskState_DISK_STATE_FAILED
 		} else {
 			report.TotalBytes, report.AvailableBytes = usage.TotalBytes, usage.AvailableBytes

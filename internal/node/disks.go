@@ -40,6 +40,8 @@ type nodeDisk struct {
 	// label.Label is empty for a disk that failed before its label was read.
 	label diskLabel
 	lock  io.Closer
+
+	usageCache usageCache
 }
 
 func isDataDirectory(name string) bool {

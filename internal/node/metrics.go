@@ -13,6 +13,8 @@ var (
 	diskFailedMetric    = prometheus.NewDesc("tyto_node_disk_failed", "1 if the disk has failed.", []string{"path"}, nil)
 	diskTotalMetric     = prometheus.NewDesc("tyto_node_disk_total_bytes", "Size of the disk's file system.", []string{"path"}, nil)
 	diskAvailableMetric = prometheus.NewDesc("tyto_node_disk_available_bytes", "Free space of the disk's file system.", []string{"path"}, nil)
+	totalInodesMetric   = prometheus.NewDesc("tyto_node_disk_total_inodes", "Inodes of the disk's file system, or 0 if it has no limit.", []string{"path"}, nil)
+	freeInodesMetric    = prometheus.NewDesc("tyto_node_disk_available_inodes", "Free inodes of the disk's file system.", []string{"path"}, nil)
 	readErrorsMetric    = prometheus.NewDesc("tyto_node_disk_read_errors_total", "Reads that found an unreadable sector.", []string{"path"}, nil)
 	knownShardsMetric   = prometheus.NewDesc("tyto_node_known_shards", "Shards in this node's cluster map.", nil, nil)
 	ledShardsMetric     = prometheus.NewDesc("tyto_node_led_shards", "Shards that this node leads.", nil, nil)
@@ -25,7 +27,39 @@ var (
 		"Bytes that this process caused to be written to block devices. Linux only.", nil, nil)
 )
 
-// healthCollector exports the state of a node's disks and shards, which alerts are based on.
+func sendGauge(metrics chan<- prometheus.Metric, description *prometheus.Desc, value float64, labels ...string) {
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+}
+
+// nodeCollector exports the state of a node's disks and heartbeats, which alerts need even before the node has joined.
+type nodeCollector struct{ node *Node }
+
+// Describe implements prometheus.Collector.
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
+	for _, measured := range c.node.disks {
+		metrics <- prometheus.MustNewConstMetric(readErrorsMetric, prometheus.CounterValue, float64(measured.GetReadErrorCount()), measured.Path())
+		usage, err := measured.getRecentUsage()
+		if err != nil {
+			sendGauge(metrics, diskFailedMetric, 1, measured.Path())
+			continue
+		}
+		sendGauge(metrics, diskFailedMetric, 0, measured.Path())
+		sendGauge(metrics, diskTotalMetric, float64(usage.TotalBytes), measured.Path())
+		sendGauge(metrics, diskAvailableMetric, float64(usage.AvailableBytes), measured.Path())
+		sendGauge(metrics, totalInodesMetric, float64(usage.TotalInodes), measured.Path())
+		sendGauge(metrics, freeInodesMetric, float64(usage.AvailableInodes), measured.Path())
+	}
+	heartbeatCount := 0.0
+	if started := c.node.services.Load(); started != nil {
+		heartbeatCount = float64(started.agent.GetHeartbeatCount())
+	}
+	metrics <- prometheus.MustNewConstMetric(heartbeatsMetric, prometheus.CounterValue, heartbeatCount)
+}
+
+// healthCollector exports the state of a node's shards, which alerts are based on.
 type healthCollector struct{ *services }
 
 // Describe implements prometheus.Collector.
@@ -33,28 +67,13 @@ func (healthCollector) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
-	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
-		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
-	}
-	for _, measured := range c.node.disks {
-		metrics <- prometheus.MustNewConstMetric(readErrorsMetric, prometheus.CounterValue, float64(measured.GetReadErrorCount()), measured.Path())
-		usage, err := measured.Usage()
-		if err != nil || measured.Err() != nil {
-			sendGauge(diskFailedMetric, 1, measured.Path())
-			continue
-		}
-		sendGauge(diskFailedMetric, 0, measured.Path())
-		sendGauge(diskTotalMetric, float64(usage.TotalBytes), measured.Path())
-		sendGauge(diskAvailableMetric, float64(usage.AvailableBytes), measured.Path())
-	}
 	reports, liveVoters := c.agent.ReportShards(), topology.ZoneCount*topology.VotersPerZone
 	for _, report := range reports {
 		liveVoters = min(liveVoters, len(report.LiveVoters))
 	}
-	sendGauge(knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
-	sendGauge(ledShardsMetric, float64(len(reports)))
-	sendGauge(liveVotersMetric, float64(liveVoters))
-	metrics <- prometheus.MustNewConstMetric(heartbeatsMetric, prometheus.CounterValue, float64(c.agent.GetHeartbeatCount()))
+	sendGauge(metrics, knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
+	sendGauge(metrics, ledShardsMetric, float64(len(reports)))
+	sendGauge(metrics, liveVotersMetric, float64(liveVoters))
 }
 
 // costCollector exports the bytes that a node sends across zones and to its devices.

@@ -104,6 +104,9 @@ func (n *Node) start() (err error) {
 	n.transport.SetCallerCheck(func(ctx context.Context, id topology.NodeID, address string) error {
 		return joiner.CheckCaller(ctx, savedMap, id, address)
 	})
+	if n.config.Gatherer != nil {
+		n.config.Registerer.MustRegister(nodeCollector{n})
+	}
 	n.transport.Start()
 	n.startTask(func(context.Context) error { return n.joinAndServe(joiner, savedMap) })
 	return nil

@@ -162,7 +162,7 @@ func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
 	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
 	if device := s.node.config.JournalDisk; device != nil {
-		if _, err := device.Usage(); err != nil || device.Err() != nil {
+		if _, err := s.node.disks[0].getRecentUsage(); err != nil {
 			request.FailedJournalDisk = device.Path()
 		}
 	}

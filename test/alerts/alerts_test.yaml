@@ -31,6 +31,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
         exp_samples: [{labels: '{alertname="TytoServerErrors"}', value: 1}]
+  - name: a disk without free inodes is filling, unless its file system has no inode limit
+    interval: 1m
+    input_series:
+      - {series: 'tyto_node_disk_available_inodes{path="/limited"}', values: 0x15}
+      - {series: 'tyto_node_disk_total_inodes{path="/limited"}', values: 600x15}
+      - {series: 'tyto_node_disk_available_inodes{path="/unlimited"}', values: 0x15}
+      - {series: 'tyto_node_disk_total_inodes{path="/unlimited"}', values: 0x15}
+    promql_expr_test:
+      - expr: count by (alertname, path) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="TytoDiskFilling", path="/limited"}', value: 1}]
   - name: every other alert fires
     interval: 1m
     input_series:

@@ -41,6 +41,9 @@ type coordinator struct {
 	scanSignal, taskSignal chan struct{}
 	// lengthChecks belongs to the goroutine that scans.
 	lengthChecks map[topology.ShardID]map[topology.DiskID]lengthCheck
+	// probeWritersUntil belongs to it too. Until then, a scrub may read the summaries, so scans ask the writers of
+	// open extents whether they run: a crashed writer counts as alive until it misses heartbeats.
+	probeWritersUntil time.Time
 
 	mutex sync.Mutex // Guards the fields below.
 	// queue has the most urgent extents of the last scan that have not been started.
@@ -115,7 +118,7 @@ func (c *coordinator) scanContinuously(ctx context.Context) {
 		c.nextScan, c.mustCheckLengths, c.moves = make(chan struct{}), false, nil
 		c.mutex.Unlock()
 		if mustCheckLengths {
-			c.lengthChecks = nil
+			c.lengthChecks, c.probeWritersUntil = nil, time.Now().Add(writerProbeDuration)
 		}
 		result := c.scanShards(ctx)
 		c.installScan(result)

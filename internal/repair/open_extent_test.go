@@ -166,3 +166,26 @@ func TestWriterConfirmsOnlyALengthThatCoversItsAcknowledgedBytes(t *testing.T) {
 		})
 	}
 }
+
+func TestScrubWaitsForACrashedWriterThatIsNotYetDown(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			last, id, disks, content := f.writeTwoBatches()
+			f.committedOffsets.Store(last.Segments[0].Offset, nil)
+			f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
+			f.stops[f.gateway]()
+			f.gateway.Kill()
+			for _, disk := range disks {
+				if isLost {
+					f.TruncateReplica(disk, id, 0)
+				}
+			}
+			service, result := f.services[f.leader], make(chan error, 1)
+			go func() { result <- service.checkExtentTable(t.Context()) }()
+			f.advance(5 * time.Second)
+			f.restart(f.gateway)
+			err := <-result
+			require.Equal(t, isLost, err != nil, "error: %v", err)
+		})
+	}
+}

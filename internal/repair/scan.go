@@ -34,6 +34,8 @@ type scan struct {
 	writers     *writerChecker
 	shards      []*topology.Shard
 
+	mustProbeWriters bool
+
 	rowCount   int
 	candidates []candidate // Fewest copies first, once the scan has ended.
 	moves      []move
@@ -53,6 +55,7 @@ func (c *coordinator) scanShards(ctx context.Context) *scan {
 		return s
 	}
 	s.plan, s.writers = newPlanner(c.config.View.Snapshot(), c.config.View.GetDowntime, c.config.GracePeriod), c.newWriterChecker()
+	s.mustProbeWriters = time.Now().Before(c.probeWritersUntil)
 	for _, disk := range c.listFailingDestinations() {
 		s.plan.excludeDestination(disk)
 	}
@@ -133,7 +136,8 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if needsReferenceScan || row.IsLengthUnconfirmed() && writer == writerDead {
 		s.rowsAwaitingReferences = append(s.rowsAwaitingReferences, row)
 	}
-	if writer != writerAlive && (row.IsLengthUnconfirmed() || !row.HasFinalLength()) {
+	if writer != writerAlive && (row.IsLengthUnconfirmed() || !row.HasFinalLength()) ||
+		s.mustProbeWriters && !row.HasFinalLength() && !s.writers.isResponding(ctx, row) {
 		summary.UnconfirmedCount++
 	}
 	if s.plan.awaitsFence(row) || needsReferenceScan && row.ReferenceEnd == nil ||

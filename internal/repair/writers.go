@@ -21,6 +21,8 @@ const (
 	// closeTimeout is how long a live writer has to close an extent that has lost a copy or has one on a
 	// draining node. It may have abandoned the extent, if a call that created or closed the row failed.
 	closeTimeout = 45 * time.Second
+	// writerProbeDuration exceeds the longest wait of checkExtentTable.
+	writerProbeDuration = 2*tableCheckTimeout + deadWriterDowntime
 )
 
 // writerChecker finds the status of writers, and asks each node at most once. A wrong answer costs a
@@ -97,15 +99,30 @@ func (w *writerChecker) getProcessStatus(ctx context.Context, row *extent.Row) w
 		return writerAlive
 	}
 	// The row may be newer than the map, so only the node itself can tell.
+	if response := w.requestIncarnation(ctx, node); response == nil || response.Incarnation == row.WriterIncarnation {
+		return writerAlive
+	}
+	return writerDead
+}
+
+// isResponding reports whether the process that created row has answered w.
+func (w *writerChecker) isResponding(ctx context.Context, row *extent.Row) bool {
+	node := w.service.config.View.Snapshot().FindNode(row.WriterNode)
+	if node == nil {
+		return false
+	}
+	response := w.requestIncarnation(ctx, node)
+	return response != nil && response.Incarnation == row.WriterIncarnation
+}
+
+// requestIncarnation returns nil if node does not answer.
+func (w *writerChecker) requestIncarnation(ctx context.Context, node *topology.Node) *IncarnationResponse {
 	response, isKnown := w.incarnations[node.Id]
 	if !isKnown {
 		ctx, cancel := context.WithTimeout(ctx, incarnationTimeout)
 		defer cancel()
-		response, _ = incarnationMethod.CallNode(ctx, config.Transport, node.Id, node.Address, &rpc.Empty{})
+		response, _ = incarnationMethod.CallNode(ctx, w.service.config.Transport, node.Id, node.Address, &rpc.Empty{})
 		w.incarnations[node.Id] = response
 	}
-	if response == nil || response.Incarnation == row.WriterIncarnation {
-		return writerAlive
-	}
-	return writerDead
+	return response
 }

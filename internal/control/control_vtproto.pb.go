@@ -448,6 +448,7 @@ func (m *DiscoveryResponse) CloneVT() *DiscoveryResponse {
 	r.IsController = m.IsController
 	r.MapVersion = m.MapVersion
 	r.MapNonce = m.MapNonce
+	r.MajorityUnixMilliseconds = m.MajorityUnixMilliseconds
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -1300,6 +1301,9 @@ func (this *DiscoveryResponse) EqualVT(that *DiscoveryResponse) bool {
 		return false
 	}
 	if this.MapNonce != that.MapNonce {
+		return false
+	}
+	if this.MajorityUnixMilliseconds != that.MajorityUnixMilliseconds {
 		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
@@ -2937,6 +2941,11 @@ func (m *DiscoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.MajorityUnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityUnixMilliseconds))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MapNonce != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MapNonce))
@@ -4035,6 +4044,9 @@ func (m *DiscoveryResponse) SizeVT() (n int) {
 	}
 	if m.MapNonce != 0 {
 		n += 9
+	}
+	if m.MajorityUnixMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MajorityUnixMilliseconds))
 	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
@@ -7579,6 +7591,25 @@ func (m *DiscoveryResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityUnixMilliseconds", wireType)
+			}
+			m.MajorityUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -12132,6 +12163,25 @@ func (m *DiscoveryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MapNonce = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MajorityUnixMilliseconds", wireType)
+			}
+			m.MajorityUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)

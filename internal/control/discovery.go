@@ -77,6 +77,9 @@ func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *Disc
 	d.received[request.NodeId] = announcement{request.Address, time.Now()}
 	response.Addresses = d.received.getAddresses()
 	d.mutex.Unlock()
+	if wall, isKnown := d.config.CappedClock.majorityTime.Load().extrapolateTo(d.config.CappedClock.Now()); isKnown {
+		response.MajorityUnixMilliseconds = wall.UnixMilli()
+	}
 	response.MapVersion, response.MapNonce = snapshot.Version, snapshot.GetNonce()
 	response.Addresses[d.config.View.SelfID()] = d.config.Transport.Address()
 	if snapshot.Version > request.MapVersion {

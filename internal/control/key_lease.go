@@ -111,7 +111,7 @@ func (d *Discovery) RenewKeyLease(ctx context.Context) {
 		last, now := lease.last.Load(), d.config.Clock.Now()
 		asksAllNodes = asksAllNodes && last.requested <= requested
 		if !last.isWithin(keyRenewalAge, now) {
-			if requested = now; d.confirmMap(ctx, asksAllNodes) {
+			if requested = now; d.confirmMap(ctx, requested, asksAllNodes) {
 				lease.renew(requested)
 			} else {
 				asksAllNodes = true
@@ -124,7 +124,7 @@ func (d *Discovery) RenewKeyLease(ctx context.Context) {
 }
 
 // confirmMap reports whether the view includes the maps of the controller or of a majority, which it installs.
-func (d *Discovery) confirmMap(ctx context.Context, asksAllNodes bool) bool {
+func (d *Discovery) confirmMap(ctx context.Context, requested clock.Instant, asksAllNodes bool) bool {
 	view, request := d.config.View, newDiscoveryRequest(d.config)
 	nodes := listRootVoters(view.Snapshot().Map)
 	for _, node := range view.Snapshot().Nodes {
@@ -155,6 +155,10 @@ func (d *Discovery) confirmMap(ctx context.Context, asksAllNodes bool) bool {
 		response := answer.response
 		if response == nil || !installMap(ctx, d.config, response, !response.IsController && d.config.KeyLease.IsValid()) {
 			continue
+		}
+		// A starting node serves once this returns. Only its first reading is relayed, so that readings still expire.
+		if d.config.CappedClock.majorityTime.Load() == nil {
+			d.config.CappedClock.recordMajorityTime(response.MajorityUnixMilliseconds, requested)
 		}
 		confirmed[answer.node] = !response.IsMapUnconfirmed
 		if response.IsController || canRenewKeyLease(buildMembership(view.Snapshot().Map), isConfirmed) {

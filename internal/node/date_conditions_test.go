@@ -1,12 +1,14 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -47,5 +49,39 @@ func TestWriteThroughAClockFarAheadGetsTheTimeOfTheMajority(t *testing.T) {
 				require.WithinDuration(t, cluster.getClock("b2").Wall(), output.ModificationTime, 2*time.Second, key)
 			}
 		}
+	})
+}
+
+func TestNodeThatStartsWithAClockFarAheadGetsTheTimeOfTheMajority(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		for _, name := range zoneA {
+			restarted := cluster.startNode(cluster.stopNode(name))
+			cluster.getClock(name).StepWall(1000 * time.Hour)
+			require.Eventually(t, func() bool {
+				_, err := restarted.findAccessKey("key")
+				return err == nil
+			}, time.Minute, time.Millisecond)
+			require.WithinDuration(t, cluster.getClock("b2").Wall(), restarted.services.Load().cappedClock.Wall(), 2*time.Second, name)
+			cluster.waitUntilHealthy()
+		}
+	})
+}
+
+func TestKnownIssueClockFarAheadDatesAKeyBeforeTheMajorityHasReported(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		cluster.startNodes(cluster.stopNodes(nineNodes))
+		cluster.getClock("a1").StepWall(1000 * time.Hour)
+		require.Eventually(t, func() bool {
+			_, err := cluster.nodes["a1"].findAccessKey("key")
+			return err == nil && cluster.putObject("a1", "bucket", "key", "") == nil
+		}, time.Minute, time.Millisecond)
+		output, _ := cluster.readObject("b2", "bucket", "key")
+		var violation error
+		if lead := output.ModificationTime.Sub(cluster.getClock("b2").Wall()); lead > time.Hour {
+			violation = fmt.Errorf("the modification time is %v ahead", lead)
+		}
+		knownissue.AllowFailure(t, violation)
 	})
 }

@@ -26,3 +26,21 @@ does not know all of its seeds.
 **Limit.** Copies whose originals are silent are a move of those nodes, and copies that know all the original's seeds are not told from a single duplicate. Another token separates both.
 
 **Test.** `TestPartialCopyThatLeavesItsIsolationCannotUseAnOriginalNode`.
+
+## A copy that connected while its original was silent
+
+An independent tester (a model) connected a copy of two zones, and restarted the original's nodes one at a time. The copy still wrote to the original's third zone 75 s later.
+
+**Cause.** The check ran only in the handshake, and passes while the caller's original is silent.
+
+**Fix.** The transport repeats the check every second for each connection on which it serves calls. Checking only at a new incarnation would miss the end of a pause or a partition.
+
+**Cost.** One search of the node list for each connection and second. Probes are sent only for a peer whose address differs from the map's.
+
+**Limit.** The copy is still admitted while its original is silent.
+
+**Failed attempts.** A first version checked only accepted connections. In a simulation with eight copies and a restart of zone a, the copy then wrote to c3 in 1 of 12 runs, and in 0 of about 16
+with dialed shared connections included. That simulation is not a test: in 2 of those runs a3 stayed down, and 1 of 3 runs without the fix stayed unhealthy too.
+The copy had probably registered as a move of a3; this was not confirmed.
+
+**Tests.** `TestCopyIsDisconnectedWhenItsOriginalReturns`, `TestCallerCheckClosesADialedSharedConnection`.

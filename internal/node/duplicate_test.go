@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -221,4 +222,33 @@ func containsText(source *disk.Disk, path, text string) bool {
 	}
 	content, _ := source.ReadFile(path)
 	return bytes.Contains(content, []byte(text))
+}
+
+func TestCopyIsDisconnectedWhenItsOriginalReturns(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		copied, err := rpc.NewTransport(rpc.Config{Network: cluster.network.Host("copy"), ListenAddress: "copy", Token: "token"})
+		require.NoError(t, err)
+		defer copied.Close()
+		view := cluster.getView("a1")
+		copied.SetIdentity(rpc.Identity{ClusterID: view.Snapshot().ClusterId, NodeID: view.SelfID()})
+		copied.Start()
+		unservedMethod := rpc.NewMethod[control.ProbeRequest, control.ProbeResponse](0x7fff, rpc.ClassData)
+		// The repeated calls keep the connection from becoming idle. ErrNoHandler shows that c3 has received one.
+		isCopyAdmitted := func() bool {
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				_, err = unservedMethod.Call(t.Context(), copied, "c3", &control.ProbeRequest{})
+			}
+			return errors.Is(err, rpc.ErrNoHandler)
+		}
+		config := cluster.stopNode("a1")
+		require.True(t, isCopyAdmitted())
+		cluster.startNode(config)
+		require.False(t, isCopyAdmitted())
+
+		cluster.network.Partition([]string{"a1"}, []string{"c3"})
+		require.True(t, isCopyAdmitted())
+		cluster.network.Heal()
+		require.False(t, isCopyAdmitted())
+	})
 }

@@ -6,9 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 )
+
+// callerCheckInterval is the period at which the check of SetCallerCheck is repeated for open connections.
+const callerCheckInterval = time.Second
 
 var (
 	errOtherCluster    = errors.New("the peer belongs to another cluster")
@@ -49,8 +54,45 @@ func (t *Transport) SetIdentity(identity Identity) {
 
 // SetCallerCheck makes the transport refuse a member's connection, unless it is of ClassJoin, if check returns an error
 // for the member's node ID and advertised address. It must precede Start. check may make calls of ClassJoin.
+// Its result may change, so it is repeated while the connection is open.
 func (t *Transport) SetCallerCheck(check func(ctx context.Context, nodeID uint32, address string) error) {
 	t.checkCaller = check
+	t.goroutines.Go(t.runCallerChecks)
+}
+
+func (t *Transport) runCallerChecks() {
+	for {
+		select {
+		case <-time.After(callerCheckInterval):
+		case <-t.closed:
+			return
+		}
+		var checks sync.WaitGroup
+		for _, open := range t.listConnections() {
+			// The other end can also call on a shared connection that this end has dialed.
+			if open.isEstablished() && (!open.isDialer || open.isShared) {
+				checks.Go(func() {
+					if err := open.checkCaller(*t.identity.Load()); err != nil {
+						open.close(err)
+					}
+				})
+			}
+		}
+		checks.Wait()
+	}
+}
+
+// checkCaller applies the check of SetCallerCheck to the other end, and logs a refusal.
+func (c *connection) checkCaller(local Identity) error {
+	t := c.transport
+	if t.checkCaller == nil || c.class == ClassJoin || local.ClusterID != c.remote.ClusterID {
+		return nil
+	}
+	err := t.checkCaller(c.ctx, c.remote.NodeID, c.remoteAddress)
+	if err != nil {
+		t.refusalLog.Do(func() { t.logger.Warn("refused a connection", "remote", c.remoteAddress, "error", err) })
+	}
+	return err
 }
 
 // GetIdentity returns the identity of the node at address. It fails if the local node belongs to another cluster.
@@ -144,11 +186,8 @@ func (c *connection) exchangeHellosAsListener() error {
 	class := Class(hello.status)
 	c.class, c.isShared = class, hello.method == helloShared && class < sharedClassCount
 	local := *c.transport.identity.Load()
-	if check := c.transport.checkCaller; check != nil && class != ClassJoin && local.ClusterID == c.remote.ClusterID {
-		if err := check(c.ctx, c.remote.NodeID, c.remoteAddress); err != nil {
-			c.transport.refusalLog.Do(func() { c.transport.logger.Warn("refused a connection", "remote", c.remoteAddress, "error", err) })
-			return err
-		}
+	if err := c.checkCaller(local); err != nil {
+		return err
 	}
 	if c.isShared && local.checkPeer(c.remote, class) == nil {
 		c.transport.getPeer(c.remoteAddress).addAccepted(c)

@@ -148,3 +148,21 @@ func TestClusterOfAVersion1PeerIsCheckedInBothDirections(t *testing.T) {
 		require.EqualValues(t, 1, old.deliveryCount.Load())
 	})
 }
+
+func TestCallerCheckClosesADialedSharedConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := NewMemoryNetwork()
+		dialer, err := NewTransport(Config{Network: network.Host("a"), ListenAddress: "a", Token: testToken})
+		require.NoError(t, err)
+		defer dialer.Close()
+		dialer.SetCallerCheck(func(context.Context, uint32, string) error { return errNotMember })
+		deliveryCount := countDeliveries(dialer)
+		dialer.Start()
+		refused := startMemoryTransport(t, network, "b")
+		require.NoError(t, callEcho(t, dialer, "b"))
+		time.Sleep(2 * callerCheckInterval)
+		_, err = customMethod.Call(t.Context(), refused, "a", &blob{})
+		require.ErrorIs(t, err, ErrNotSent)
+		require.Zero(t, deliveryCount.Load())
+	})
+}

@@ -54,6 +54,8 @@ const (
 	// Uses extent_ids, which must all be fenced, end_key and limit. Returns reference_ends and resume_key.
 	// Protocol version 1 refuses it.
 	Query_QUERY_REFERENCE_PAGE Query = 12
+	// Uses end_key and limit. Returns extent_ids and resume_key. It needs protocol version 3.
+	Query_QUERY_REFERENCED_EXTENTS Query = 13
 )
 
 // Enum value maps for Query.
@@ -72,21 +74,23 @@ var (
 		10: "QUERY_LIVENESS",
 		11: "QUERY_UNUSED_LAYOUTS",
 		12: "QUERY_REFERENCE_PAGE",
+		13: "QUERY_REFERENCED_EXTENTS",
 	}
 	Query_value = map[string]int32{
-		"QUERY_UNSPECIFIED":       0,
-		"QUERY_ROW":               1,
-		"QUERY_ROW_PAGE":          2,
-		"QUERY_OBJECT":            3,
-		"QUERY_BUCKET_IS_OPEN":    4,
-		"QUERY_BUCKET_IS_DRAINED": 5,
-		"QUERY_OBJECT_PAGE":       6,
-		"QUERY_UPLOAD_PAGE":       7,
-		"QUERY_PART_PAGE":         8,
-		"QUERY_LAYOUT":            9,
-		"QUERY_LIVENESS":          10,
-		"QUERY_UNUSED_LAYOUTS":    11,
-		"QUERY_REFERENCE_PAGE":    12,
+		"QUERY_UNSPECIFIED":        0,
+		"QUERY_ROW":                1,
+		"QUERY_ROW_PAGE":           2,
+		"QUERY_OBJECT":             3,
+		"QUERY_BUCKET_IS_OPEN":     4,
+		"QUERY_BUCKET_IS_DRAINED":  5,
+		"QUERY_OBJECT_PAGE":        6,
+		"QUERY_UPLOAD_PAGE":        7,
+		"QUERY_PART_PAGE":          8,
+		"QUERY_LAYOUT":             9,
+		"QUERY_LIVENESS":           10,
+		"QUERY_UNUSED_LAYOUTS":     11,
+		"QUERY_REFERENCE_PAGE":     12,
+		"QUERY_REFERENCED_EXTENTS": 13,
 	}
 )
 
@@ -501,7 +505,9 @@ type ReadResponse struct {
 	// For each of extent_ids, the highest offset plus length of a segment in the page, or 0 if it has none.
 	ReferenceEnds []uint64 `protobuf:"varint,11,rep,packed,name=reference_ends,json=referenceEnds,proto3" json:"reference_ends,omitempty"`
 	// An upper bound on the modified_time of deleted versions, in Unix milliseconds.
-	TimeFloor     int64       `protobuf:"varint,12,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	TimeFloor int64 `protobuf:"varint,12,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	// The extents that the page references, in ascending order.
+	ExtentIds     []uint64    `protobuf:"fixed64,13,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
 	Proof         *LeaseProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -621,6 +627,13 @@ func (x *ReadResponse) GetTimeFloor() int64 {
 	return 0
 }
 
+func (x *ReadResponse) GetExtentIds() []uint64 {
+	if x != nil {
+		return x.ExtentIds
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetProof() *LeaseProof {
 	if x != nil {
 		return x.Proof
@@ -720,7 +733,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x90\x04\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xaf\x04\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +
@@ -737,11 +750,13 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"entryCount\x12%\n" +
 	"\x0ereference_ends\x18\v \x03(\x04R\rreferenceEnds\x12\x1d\n" +
 	"\n" +
-	"time_floor\x18\f \x01(\x03R\ttimeFloor\x12/\n" +
+	"time_floor\x18\f \x01(\x03R\ttimeFloor\x12\x1d\n" +
+	"\n" +
+	"extent_ids\x18\r \x03(\x06R\textentIds\x12/\n" +
 	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\xa7\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xc5\x02\n" +
 	"\x05Query\x12\x15\n" +
 	"\x11QUERY_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tQUERY_ROW\x10\x01\x12\x12\n" +
@@ -756,7 +771,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x0eQUERY_LIVENESS\x10\n" +
 	"\x12\x18\n" +
 	"\x14QUERY_UNUSED_LAYOUTS\x10\v\x12\x18\n" +
-	"\x14QUERY_REFERENCE_PAGE\x10\fB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x14QUERY_REFERENCE_PAGE\x10\f\x12\x1c\n" +
+	"\x18QUERY_REFERENCED_EXTENTS\x10\rB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_service_proto_rawDescOnce sync.Once

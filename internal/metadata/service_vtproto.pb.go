@@ -215,6 +215,11 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 		copy(tmpContainer, rhs)
 		r.ReferenceEnds = tmpContainer
 	}
+	if rhs := m.ExtentIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ExtentIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -515,6 +520,15 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 	}
 	if this.TimeFloor != that.TimeFloor {
 		return false
+	}
+	if len(this.ExtentIds) != len(that.ExtentIds) {
+		return false
+	}
+	for i, vx := range this.ExtentIds {
+		vy := that.ExtentIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if !this.Proof.EqualVT(that.Proof) {
 		return false
@@ -951,6 +965,15 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if len(m.ExtentIds) > 0 {
+		for iNdEx := len(m.ExtentIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExtentIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExtentIds)*8))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.TimeFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
 		i--
@@ -1334,6 +1357,9 @@ func (m *ReadResponse) SizeVT() (n int) {
 	}
 	if m.TimeFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
+	}
+	if len(m.ExtentIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ExtentIds)*8)) + len(m.ExtentIds)*8
 	}
 	if m.Proof != nil {
 		l = m.Proof.SizeVT()
@@ -2821,6 +2847,58 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 13:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ExtentIds = append(m.ExtentIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ExtentIds) == 0 {
+					m.ExtentIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ExtentIds = append(m.ExtentIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentIds", wireType)
 			}
 		case 15:
 			if wireType != 2 {
@@ -4432,6 +4510,58 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 13:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ExtentIds = append(m.ExtentIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ExtentIds) == 0 {
+					m.ExtentIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ExtentIds = append(m.ExtentIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentIds", wireType)
 			}
 		case 15:
 			if wireType != 2 {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,9 +104,10 @@ type NodeScrub struct {
 }
 
 // Scrub verifies every replica and journal store of nodes now, and returns when all are done. It also
-// queues the repair of absent replicas, which no node finds in its own inventory. If checkExtentTable fails,
-// its error follows the results of nodes, under clusterResultName.
+// queues the repair of absent replicas, which no node finds in its own inventory. If restoreMissingRows or
+// checkExtentTable fails, its error follows the results of nodes, under clusterResultName.
 func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScrub, error) {
+	shouldScanRecords := s.shouldScanRecords(nodes) // A node can join during the scrub.
 	for _, node := range s.config.View.Snapshot().Nodes {
 		// The extents of a writer that misses this are counted as skipped.
 		_ = rotateMethod.Send(s.config.Transport, node.Address, &rpc.Empty{})
@@ -122,7 +124,11 @@ func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScru
 		})
 	}
 	calls.Wait()
-	if err := s.checkExtentTable(ctx); err != nil {
+	var recordError error
+	if shouldScanRecords {
+		recordError = s.restoreMissingRows(ctx)
+	}
+	if err := cmp.Or(s.checkExtentTable(ctx), recordError); err != nil {
 		results = append(results, NodeScrub{Node: &topology.Node{Name: clusterResultName}, Err: err})
 	}
 	return results, ctx.Err()

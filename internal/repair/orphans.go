@@ -120,7 +120,7 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	case row == nil:
 		if err = o.proveUnreferenced(ctx, replica, unreferencedLength, length); errors.Is(err, errLiveFrame) {
 			report.SkippedCount++
-			return o.restoreRow(ctx, replica, getRequiredLength(err, length))
+			return o.restoreRow(ctx, replica.Extent, []topology.DiskID{replica.Disk}, getRequiredLength(err, length))
 		}
 	case !isListed && !o.hasConfirmedCopies(ctx, row):
 		report.SkippedCount++
@@ -242,20 +242,25 @@ func getRequiredLength(proofError error, replicaLength uint64) uint64 {
 
 // restoreRow creates a sealed row of minLength whose replicas are all unexamined, so that examineLateReplicas
 // fences them and finds the length. A disk that does not answer now is listed later by its own node.
-func (s *Service) restoreRow(ctx context.Context, replica extent.Replica, minLength uint64) error {
-	lengths, _ := s.findCopies(ctx, replica.Extent, s.listWorkingDisks())
-	disks, now := appendMissingDisks([]topology.DiskID{replica.Disk}, listDisksReaching(lengths, 1)), s.config.Clock.Wall().Unix()
+// Without a replica, a reference scan finds how many bytes are lost.
+func (s *Service) restoreRow(ctx context.Context, id extent.ID, knownDisks []topology.DiskID, minLength uint64) error {
+	lengths, _ := s.findCopies(ctx, id, s.listWorkingDisks())
+	disks, now := appendMissingDisks(knownDisks, listDisksReaching(lengths, 1)), s.config.Clock.Wall().Unix()
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
 	row := &extent.Row{
-		FormatVersion: extent.RowFormatVersion, Id: uint64(replica.Extent), State: extent.State_STATE_SEALED, Stopped: true,
+		FormatVersion: extent.RowFormatVersion, Id: uint64(id), State: extent.State_STATE_SEALED, Stopped: true,
 		Disks: disks, UnexaminedDisks: disks, CreatedTime: now, ClosedTime: now,
 	}
 	verifiedPrefix{length: minLength}.record(row)
+	if len(disks) == 0 {
+		// IsLengthFromReplicas keeps compaction from deleting the empty row before that scan.
+		row.NeedsReferenceScan, row.IsLengthFromReplicas = true, true
+	}
 	err := s.config.Table.CreateExtent(ctx, row)
 	if err == nil {
 		s.recoveredReplicas.Add(float64(len(disks)))
-		s.config.Logger.Warn("restored the missing row of a referenced extent", "extent", replica.Extent, "disks", disks)
+		s.config.Logger.Warn("restored the missing row of a referenced extent", "extent", id, "disks", disks)
 	}
 	return err
 }

@@ -56,6 +56,8 @@ type Table interface {
 	// FenceAndFindReferences examines one page of all records, from startKey or, if that is empty, from the first.
 	// It returns the end of the page's last segment in each of ids, and an empty resumeKey after the last page.
 	FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) (referenceEnds []uint64, resumeKey []byte, err error)
+	// ListReferencedExtents returns the extents that such a page references, without a fence.
+	ListReferencedExtents(ctx context.Context, startKey []byte) (ids []uint64, resumeKey []byte, err error)
 }
 
 // Config configures a Service. The fields from GracePeriod on are optional.

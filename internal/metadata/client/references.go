@@ -12,14 +12,23 @@ import (
 // partsPerReferencePage bounds the time for which one request occupies a shard's leader.
 const partsPerReferencePage = 4096
 
+func newReferenceRequest(query metadata.Query, startKey []byte) *metadata.ReadRequest {
+	span := keys.GetObjectSpan().Intersect(keys.Span{Start: startKey})
+	return &metadata.ReadRequest{Query: query, Key: padToBucketPrefix(span.Start), EndKey: span.End, Limit: partsPerReferencePage}
+}
+
+// ListReferencedExtents returns the sorted IDs of the extents that one page of FenceAndFindReferences references.
+// It fences nothing.
+func (c *Client) ListReferencedExtents(ctx context.Context, startKey []byte) (ids []uint64, resumeKey []byte, err error) {
+	response, err := c.read(ctx, newReferenceRequest(metadata.Query_QUERY_REFERENCED_EXTENTS, startKey))
+	return response.GetExtentIds(), response.GetResumeKey(), err
+}
+
 // FenceAndFindReferences examines one page of all objects, layouts and uploaded parts, from startKey or, if that is
 // empty, from the first. For each of ids it returns the highest offset plus length of a segment there, or 0. The
 // page's keys can gain no reference into those extents afterwards (I12). resumeKey is empty after the last page.
 func (c *Client) FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) (referenceEnds []uint64, resumeKey []byte, err error) {
-	span := keys.GetObjectSpan().Intersect(keys.Span{Start: startKey})
-	request := &metadata.ReadRequest{
-		Query: metadata.Query_QUERY_REFERENCE_PAGE, Key: padToBucketPrefix(span.Start), EndKey: span.End, Limit: partsPerReferencePage,
-	}
+	request := newReferenceRequest(metadata.Query_QUERY_REFERENCE_PAGE, startKey)
 	for _, id := range ids {
 		request.ExtentIds = append(request.ExtentIds, uint64(id))
 	}

@@ -28,6 +28,8 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 		return readLiveness(reader, request)
 	case metadata.Query_QUERY_REFERENCE_PAGE:
 		return readReferencePage(reader, request)
+	case metadata.Query_QUERY_REFERENCED_EXTENTS:
+		return readReferencedExtents(reader, request)
 	case metadata.Query_QUERY_UNUSED_LAYOUTS:
 		return readUnusedLayouts(reader, request)
 	case metadata.Query_QUERY_BUCKET_IS_DRAINED:

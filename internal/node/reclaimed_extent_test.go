@@ -1,0 +1,87 @@
+package node
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/knownissue"
+)
+
+// scrubAllNodes returns the errors of the results, which make `tyto scrub` exit with 1.
+func (c *testCluster) scrubAllNodes() (failures error) {
+	results, err := c.nodes["c3"].services.Load().repair.Scrub(c.t.Context(), c.getView("c3").Snapshot().Nodes)
+	require.NoError(c.t, err)
+	for _, result := range results {
+		require.Zero(c.t, result.Report.GetFailedCount())
+		failures = errors.Join(failures, result.Err)
+	}
+	return failures
+}
+
+// reclaimReferencedExtent leaves a record whose extent has no row and no replica, as after the loss of an
+// overwrite. restoreReplicas puts the files back.
+func (c *testCluster) reclaimReferencedExtent() (restoreReplicas func()) {
+	c.addGateway("a9")
+	require.NoError(c.t, c.getObjects("a9").CreateBucket(c.t.Context(), "bucket"))
+	require.NoError(c.t, c.putObject("a9", "bucket", "key", strings.Repeat("x", 20_000)))
+	require.NoError(c.t, c.scrubAllNodes()) // Closes the extent.
+	c.waitUntilHealthy()
+	counts := c.countReplicasByExtent()
+	require.Len(c.t, counts, 1)
+	for id := range counts {
+		client := c.nodes["c3"].services.Load().metadataClient
+		require.NoError(c.t, client.UpdateExtent(c.t.Context(), id, func(*extent.Row) (*extent.Row, error) { return nil, nil }))
+	}
+	renameDirectories := func(oldName, newName string) {
+		configs := c.stopNodes(nineNodes)
+		for _, config := range configs {
+			for _, device := range config.Disks {
+				require.NoError(c.t, device.FS().RemoveAll(device.Join(newName)))
+				require.NoError(c.t, device.FS().Rename(device.Join(oldName), device.Join(newName)))
+			}
+		}
+		c.startNodes(configs)
+	}
+	renameDirectories("extents", "saved-extents")
+	c.waitUntilHealthy()
+	require.Contains(c.t, c.getContentOrError("c3", "bucket", "key"), "error: ")
+	return func() { renameDirectories("saved-extents", "extents") }
+}
+
+func TestScrubReportsARecordWhoseExtentWasReclaimed(t *testing.T) {
+	for _, resolution := range []string{"deletion", "restored replicas"} {
+		t.Run(resolution, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				restoreReplicas := cluster.reclaimReferencedExtent()
+				for range 2 {
+					require.ErrorContains(t, cluster.scrubAllNodes(), "1 extents have lost data")
+					time.Sleep(time.Minute)
+					require.NoError(t, cluster.checkStatusContains(`"unrecoverable_extents":1`))
+					require.Contains(t, cluster.getContentOrError("c3", "bucket", "key"), "error: ")
+				}
+				if resolution == "deletion" {
+					require.NoError(t, cluster.deleteOneObject())
+					cluster.waitUntilHealthy()
+				} else {
+					restoreReplicas()
+					cluster.waitUntilHealthy()
+					require.Equal(t, strings.Repeat("x", 20_000), cluster.getContentOrError("c3", "bucket", "key"))
+				}
+				require.NoError(t, cluster.scrubAllNodes())
+			})
+		})
+	}
+}
+
+func TestKnownIssueStatusMissesAReclaimedExtentUntilAScrub(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.reclaimReferencedExtent()
+		time.Sleep(2 * time.Minute)
+		knownissue.ExpectFailure(t, cluster.checkStatusContains(`"unrecoverable_extents":1`))
+	})
+}

@@ -21,6 +21,7 @@ On twelve real nodes, the PUT was readable after the rebuild, and its extent was
 The likely cause is a reference scan of the abandoned history, whose result stays in the extent's row.
 Compaction now checks readable frames again despite that result (`TestLiveFrameIsMovedAlthoughAnEarlierScanFoundNoReference`), which costs one read of such an extent.
 Of three further runs, one kept the PUT. In two, its extent was already deleted at the first read after the rebuild.
+A scrub [reports that loss](reclaimed-extent-is-not-reported.md).
 
 **Tests.** `TestOperatorKeepsTheHistoryOfOneReturningVoter`, `TestOperatorKeepsTheHistoryOfAReturningZone`, `TestFormerVotersElectNoLeaderAfterARebuildFromADivergedReplica` and `TestCallFindsARootShardWithNoneOfItsListedVoters`.
 With real processes the steps brought back a lost PUT on nine nodes (two runs), and its record on twelve with a replaced voter.

@@ -1,0 +1,27 @@
+# Failures that earlier runs left unexplained, and a long record
+
+An independent tester (a model) tried to reproduce three observations of [the promise test](promise-test.md) on real processes.
+
+| Observation | Attempt | Result |
+|---|---|---|
+| A returning replica lengthened a sealed extent, with no rollback | Delay what one zone sends by 15 s, and PUT through it | Reproduced once. The added bytes held only a PUT that had got 503: its batch had reached only its own zone |
+| Scrubs removed replicas that nobody had traced | List the files before and after a scrub | All were empty fence files: 120 of 120, and 115 of 115. They are no longer counted as orphans |
+| A scrub repaired a replica after a pause | Pause eight nodes for 20 s during a scrub, three times | Not reproduced in two runs |
+
+Not tried again: the 503s of [120 nodes](scale-out.md) during a rolling restart or a voter's move, the single failures of the promise test's rebuild
+episode and of [seed 302447](wider-fault-checks.md#the-long-runs), and the [faults that were fixed on an inferred cause](rare-faults.md).
+
+## A record of 42 minutes
+
+Another independent tester (a model) ran 18 storage nodes and two gateways of commit `f4d51c9`, in mixed coherence modes, through 200 faults. Its checker, which is not in this
+repository, fails on release `b42705b` within 75 s. The machine's load average reached 872 on 32 cores.
+
+| Of 1,094,774 requests on 16,037 keys | Count |
+|---|---|
+| Wrong answers or lost writes found | 0 |
+| Keys whose check for linearizability timed out | 20 |
+| 503s during a tolerated fault | 20 |
+| Self-copies that took about 6.5 s | 2 |
+| Failed or slow requests during stalls of the machine | 3,556 |
+
+So the checker's verdict was a failure. The load of the machine is the likely cause of the 503s, but that was not shown. The record must be repeated on a quiet machine.

@@ -44,3 +44,20 @@ with dialed shared connections included. That simulation is not a test: in 2 of 
 The copy had probably registered as a move of a3; this was not confirmed.
 
 **Tests.** `TestCopyIsDisconnectedWhenItsOriginalReturns`, `TestCallerCheckClosesADialedSharedConnection`.
+
+## A copy that replaces its stopped original (open)
+
+The developers (models) then showed such a registration in memory. Eight nodes were copied and started in isolation. All copies but that of a3 were stopped, the original a3 too,
+and the networks were connected. In some runs the original cluster's map then listed a3 at the copy's address, and the original was refused at its next start:
+"in use by the running node at copy-a3". The cluster thus uses the copy's disks for a3. The effect of what the copy wrote in isolation was not examined.
+
+**Cause** (by reading). `CheckCaller` and `probeRegistered` refuse a copy only if the registered process answers. The comparison of seeds that needs no original
+is in `CheckDuplicate`, which runs only at the start, when the isolated copy reached no original.
+
+**Attempts.** None: it was confirmed too late to test a change.
+
+**Fix to try.** Let `CheckCaller` compare seeds also while the original is silent, by the rule of `CheckDuplicate`: refuse a caller at a new address if this node knows none of its seeds.
+A change of all addresses, at once or node by node, must still work. A copy that shares a seed needs more: refuse a move whose map is not part of the cluster's history
+(`IncludesVersion`), with a way to admit a node that moves after a rollback of the root shard.
+
+**Test.** `TestKnownIssueCopyThatLeavesItsIsolationReplacesAStoppedOriginal`.

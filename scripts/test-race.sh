@@ -17,10 +17,10 @@ run_test() {
   fi
 }
 
-# These cases take over 10 minutes under the race detector. The same test runs with nine nodes.
-export skipped_cases=JournalDisksWereFull/18_nodes
+# These cases take over 10 minutes under the race detector. The same tests run with nine nodes.
+export skipped_cases='JournalDisksWereFull/18_nodes|HistoryOfOneReturningVoter/12_nodes'
 # These tests take minutes, so they start first.
-slow_tests='SeededFaults|RandomFaults|DivergedZoneKeepsItsData|FenceFilesOutlast|DisksWereFull|OnlyFullDisks|ListingEqualsASortedMap'
+slow_tests='KeepsTheHistory|DateConditionsSeeANewer|ReturnsDuringARebuild|SeededFaults|RandomFaults|DivergedZoneKeepsItsData|FenceFilesOutlast|DisksWereFull|OnlyFullDisks|ListingEqualsASortedMap'
 
 binary_directory=$(mktemp -d)
 trap 'rm -rf "$binary_directory"' EXIT

@@ -217,3 +217,18 @@ func TestFullDiskIsExaminedAfterAFailedRestore(t *testing.T) {
 		require.Equal(t, stepExamine, next.kind)
 	})
 }
+
+func TestUnverifiedReplicaOfADownNodeMayBeTheOnlyCopy(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
+		node := f.GetOwner(disks[3])
+		f.kill(node)
+		row := f.GetRow(id)
+		row.IncompleteDisks = row.Disks
+		f.deleteRowAndFiles(id, slices.Delete(slices.Clone(disks), 3, 4))
+		f.replaceRow(id, row)
+		f.drainNodes(node)
+		f.advance(30 * time.Second)
+		require.NotZero(t, f.getSummary().DrainingLastCopyCounts[node.View.SelfID()])
+	})
+}

@@ -117,7 +117,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
 			summary.DrainingReplicaCounts[node.Id]++
 			mayBeLastCopy := row.LacksReferencedBytes() && slices.Contains(row.UnexaminedDisks, disk) ||
-				row.Length > 0 && len(intact) == 0 && !slices.Contains(row.IncompleteDisks, disk)
+				row.Length > 0 && len(intact) == 0
 			if mayBeLastCopy && !s.plan.isReachable(disk) {
 				summary.DrainingLastCopyCounts[node.Id]++
 			}

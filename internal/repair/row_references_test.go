@@ -225,7 +225,9 @@ func TestUnverifiedReplicaOfADownNodeMayBeTheOnlyCopy(t *testing.T) {
 		f.kill(node)
 		row := f.GetRow(id)
 		row.IncompleteDisks = row.Disks
-		f.deleteRowAndFiles(id, slices.Delete(slices.Clone(disks), 3, 4))
+		for _, disk := range removeDisk(slices.Clone(disks), disks[3]) {
+			f.TruncateReplica(disk, id, 0)
+		}
 		f.replaceRow(id, row)
 		f.drainNodes(node)
 		f.advance(30 * time.Second)

@@ -2,7 +2,9 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -94,6 +96,33 @@ func (c *ClusterSurvey) ListForkedShards() (forked []topology.ShardID) {
 		}
 	}
 	return forked
+}
+
+// checkDivergedRanges returns an error if only diverged replicas of a shard are reachable, and the newest states divide
+// its keys differently. correctRange would treat that as a missed split or merge, and delete keys of the diverged history.
+func (c *ClusterSurvey) checkDivergedRanges() error {
+	replicas := slices.Concat(slices.Collect(maps.Values(c.replicas))...)
+	for _, id := range slices.Sorted(maps.Keys(c.replicas)) {
+		shard := slices.MaxFunc(c.replicas[id], func(first, second surveyedReplica) int {
+			return cmp.Compare(first.State.Shard.Generation, second.State.Shard.Generation)
+		}).State.Shard
+		hasServingHistory := func(replica surveyedReplica) bool {
+			return !replica.IsDiverged && replica.State.Shard.Contains(shard.StartKey)
+		}
+		hasConflictingRange := func(state *ShardState) bool {
+			if state.Shard.Id == id {
+				return !bytes.Equal(state.Shard.EndKey, shard.EndKey)
+			}
+			return state.Shard.Contains(shard.StartKey) || shard.Contains(state.Shard.StartKey)
+		}
+		// The first condition avoids the two linear searches for a shard that has not diverged.
+		if !slices.ContainsFunc(c.replicas[id], hasServingHistory) && !slices.ContainsFunc(replicas, hasServingHistory) &&
+			slices.ContainsFunc(c.states, hasConflictingRange) {
+			return fmt.Errorf("journal: the two histories of diverged shard %d have different key ranges, so a rebuild would delete keys: "+
+				"start the other nodes and keep the serving history", id)
+		}
+	}
+	return nil
 }
 
 // hasUnknownShard reports whether some key belongs to no shard of the survey.

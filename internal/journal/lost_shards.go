@@ -51,6 +51,8 @@ type LostShard struct {
 	Err       error
 
 	newest, next *ShardState
+	// rangeConflict, if not nil, forbids the rebuild.
+	rangeConflict error
 	// isLossAccepted is true if an interrupted rebuild was started although it might lose writes.
 	isLossAccepted bool
 	// maxLeaderlessFor is the maximum over the survivors, where LeaderlessFor is the minimum.
@@ -121,6 +123,7 @@ func waitForLostShards(ctx context.Context, transport *rpc.Transport, view *topo
 // to elect one, and those with an interrupted rebuild.
 func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
 	survey := SurveyCluster(ctx, transport, view)
+	rangeConflict := survey.checkDivergedRanges()
 	var lost []LostShard
 	for index, state := range survey.states {
 		shard, isLost := survey.assessShard(state)
@@ -135,6 +138,10 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 			if reduced, _ := fenceable.assessShard(state); reduced.isResumable() {
 				shard, candidates = reduced, fenceable.stores
 			}
+		}
+		// Object rows refer to the extent rows of other shards, so no shard may change its history unless all can.
+		if !shard.HasMajority {
+			shard.rangeConflict = rangeConflict
 		}
 		if index+1 < len(survey.states) {
 			shard.next = survey.states[index+1]

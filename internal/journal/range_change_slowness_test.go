@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -62,5 +63,25 @@ func TestLeaderStaysIfAllDisksAreSlowDuringARangeChange(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.requireValue(owner, key, "value")
 		require.Equal(t, expectedTerm, c.getLeaderReplica(1).Status().Term)
+	})
+}
+
+func TestKnownIssueLeaderWhoseDiskSlowsAfterTheSyncOfARangeChangeStays(t *testing.T) {
+	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {
+		slow, replica := c.WaitForLeader(1), c.getLeaderReplica(1)
+		before := replica.Status()
+		// The leader syncs the entry at once, and commits it a round trip later.
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 20 * time.Millisecond})
+		startChange()
+		for start := time.Now(); replica.Status().LastIndex == before.LastIndex; time.Sleep(time.Millisecond) {
+			require.Less(t, time.Since(start), time.Minute, "the leader has not logged the range change")
+		}
+		time.Sleep(10 * time.Millisecond)
+		slow.Disk.SetDelay(700 * time.Millisecond)
+		time.Sleep(3 * time.Second)
+		require.True(t, replica.Status().IsLeader)
+		require.Equal(t, before.AppliedIndex, replica.Status().AppliedIndex)
+		time.Sleep(time.Minute)
+		c.requireValue(owner, key, "value")
 	})
 }

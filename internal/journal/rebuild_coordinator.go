@@ -24,6 +24,9 @@ const (
 // whose log is the most current once all survivors are fenced. Unless MayLoseWrites is set, that loses no
 // acknowledged write, whatever the other voters and other calls do meanwhile.
 func (l LostShard) Rebuild(ctx context.Context, transport *rpc.Transport, view *topology.View) (err error) {
+	if l.rangeConflict != nil {
+		return l.rangeConflict
+	}
 	if len(l.Survivors) == 0 {
 		return errors.New("journal: no replica of the shard is reachable")
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
 )
 
@@ -31,5 +32,72 @@ func TestFormerVotersElectNoLeaderAfterARebuildFromADivergedReplica(t *testing.T
 			}
 		}
 		c.requireValue(1, "key", "version 2")
+	})
+}
+
+// divergeBeforeRangeChange leaves only the returned node running. Its replica of shard 2, from "m" to "t", has diverged
+// with "right" = "version 2", and its cluster map shows the result of changeRange in the serving history.
+func (c *testCluster) divergeBeforeRangeChange(changeRange func(*testCluster)) *node {
+	c.splitFirstShard("t", 3)
+	c.splitFirstShard("m", 2)
+	c.moveLeaderToNode(1, c.Nodes[0]) // So shards 1 and 3 have no election while zone c is down, and do not diverge.
+	c.moveLeaderToNode(3, c.Nodes[0])
+	c.recoverWithoutZoneB(func() { c.put(2, "right", "version 2"); time.Sleep(time.Second) })
+	returned := c.listZoneNodes('b')[0]
+	time.Sleep(time.Second)
+	changeRange(c)
+	time.Sleep(5 * time.Second)
+	c.publishDirectory()
+	c.requireKeptAndReported(returned)
+	c.killEach(c.listOthers(returned))
+	return returned
+}
+
+func (c *testCluster) splitSecondShard() { c.split(2, "p", 4) }
+
+func (c *testCluster) rebuildAllLostShards(admin *node) []journal.LostShard {
+	time.Sleep(2 * journal.LostShardDelay)
+	return journal.RebuildLostShards(c.test.Context(), admin.Transport, admin.View, func(journal.LostShard) bool { return true })
+}
+
+func TestRebuildIsRefusedIfTheRangeOfADivergedShardHasChanged(t *testing.T) {
+	for name, changeRange := range map[string]func(*testCluster){
+		"split": (*testCluster).splitSecondShard,
+		"merge": func(c *testCluster) {
+			zoneB := c.listZoneNodes('b')
+			for index, replaced := range zoneB[:3] {
+				c.replaceVoter(2, replaced.StoreID, zoneB[3+index].StoreID)
+			}
+			time.Sleep(time.Second)
+			require.NoError(c.test, c.getLeaderReplica(2).Merge(c.test.Context(), journal.MaxMergeBytes))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
+				origin := c.divergeBeforeRangeChange(changeRange)
+				outcomes := c.rebuildAllLostShards(origin)
+				require.NotEmpty(t, outcomes)
+				for _, outcome := range outcomes {
+					require.ErrorContains(t, outcome.Err, "diverged shard 2")
+				}
+				c.restartEach(c.listOthers(origin))
+				c.requireKeptAndReported(origin)
+				c.requireValue(1, "key", "version 1")
+			})
+		})
+	}
+}
+
+// A replica does not persist its divergence, so the split looks like one that it has missed in its own history.
+func TestKnownIssueRebuildAfterARestartShrinksADivergedShard(t *testing.T) {
+	runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
+		origin := c.divergeBeforeRangeChange((*testCluster).splitSecondShard)
+		clusterMap := origin.View.Snapshot().CloneVT()
+		c.Restart(origin)
+		origin.View.Update(clusterMap)
+		time.Sleep(2 * recoveryWait) // The replica applies its log.
+		require.Contains(t, c.dump(origin.Store.Replica(2)), "right")
+		c.rebuildAllLostShards(origin)
+		require.NotContains(t, c.dump(origin.Store.Replica(2)), "right")
 	})
 }

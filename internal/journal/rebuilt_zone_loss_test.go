@@ -10,6 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // commitInOneZone rebuilds shard 1 on b2, b3 and zone c, commits "version 2" in zone c alone, and leaves only
@@ -72,5 +73,34 @@ func TestRebuiltShardServesAfterItsMajorityZoneRestartsWithMarkers(t *testing.T)
 		c.commitInOneZone()
 		c.restartZones("c")
 		c.requirePromptValue(1, "key", "version 2")
+	})
+}
+
+// After the rollback no log has an entry after the rebuild, as if the shard had never elected a leader.
+func TestKnownIssueZoneRolledBackToARebuildHidesAWrite(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.put(1, "key", "version 1")
+		c.requireConvergence(1)
+		c.crashEach(c.Nodes)
+		zone, minority := c.listZoneNodes('b'), c.listZoneNodes('c')[1:]
+		voters := slices.Concat(zone, minority)
+		c.restartEach(voters)
+		time.Sleep(2 * journal.LostShardDelay)
+		// The delay lets minority stop between the election and the arrival of the leader's first entry.
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 20 * time.Millisecond})
+		c.rebuildOnlyLostShard()
+		copies := c.cloneZoneDisks('b')
+		isLeader := func(voter *node) bool { return voter.Store.Replica(1).Status().IsLeader }
+		isCopyLate := slices.ContainsFunc(voters, isLeader)
+		c.WaitUntil("a voter is elected", func() bool { return slices.ContainsFunc(voters, isLeader) })
+		if isCopyLate || slices.ContainsFunc(minority, isLeader) {
+			t.Log("the race did not occur: a disk keeps the leader's first entry")
+			return
+		}
+		c.killEach(minority)
+		c.put(1, "key", "version 2")
+		c.restoreDisks(copies)
+		c.restartEach(voters)
+		c.requireValue(1, "key", "version 1")
 	})
 }

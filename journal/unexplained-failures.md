@@ -25,3 +25,8 @@ repository, fails on release `b42705b` within 75 s. The machine's load average r
 | Failed or slow requests during stalls of the machine | 3,556 |
 
 So the checker's verdict was a failure. The load of the machine is the likely cause of the 503s, but that was not shown. The record must be repeated on a quiet machine.
+
+## 2,000 new seeds
+
+Seeds 500000 to 501999 of the simulation ran on commit `3ce7e83`, with a fault phase of 16 s. 1,998 passed, and none reported a loss or a stale read.
+Seeds 500634 and 501008 stopped early, because the simulation requires every start to succeed and a node refused with "no disk is usable". The simulation was not changed for that.

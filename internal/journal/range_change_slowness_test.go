@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -79,8 +81,11 @@ func TestKnownIssueLeaderWhoseDiskSlowsAfterTheSyncOfARangeChangeStays(t *testin
 		time.Sleep(10 * time.Millisecond)
 		slow.Disk.SetDelay(700 * time.Millisecond)
 		time.Sleep(3 * time.Second)
-		require.True(t, replica.Status().IsLeader)
-		require.Equal(t, before.AppliedIndex, replica.Status().AppliedIndex)
+		var violation error
+		if after := replica.Status(); after.Term == before.Term && after.AppliedIndex == before.AppliedIndex {
+			violation = errors.New("after 3 s, the leader has neither applied the range change nor been replaced")
+		}
+		knownissue.AllowFailure(t, violation)
 		time.Sleep(time.Minute)
 		c.requireValue(owner, key, "value")
 	})

@@ -1,0 +1,17 @@
+# Keeping the returning history deleted it, if the serving history had split the shard
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After all steps of the manual, an acknowledged PUT gave 404 and a deleted object was back, with a healthy status.
+
+**Cause.** The cluster map listed the other history's new shard. The rebuild took that for a split that its origin had missed, and deleted the origin's rows from the split key on.
+
+**Fix.** `tyto recover` rebuilds no shard from a minority while the ranges of the two histories conflict. With the tester's script it now refuses, and the node stays diverged.
+
+**Cost.** The returning history cannot be kept in that case.
+
+**Left.** A replica does not store its divergence, so a restart before the rebuild defeats the check (`TestKnownIssueRebuildAfterARestartShrinksADivergedShard`). No fix was attempted.
+
+**A second find.** If only the returning history had split, step 4 waited for a shard that only step 5 can complete. The manual now exempts that shard. The changed step was not run.
+
+**Test.** `TestRebuildIsRefusedIfTheRangeOfADivergedShardHasChanged`.

@@ -99,6 +99,8 @@ type machine struct {
 	markerDisk *disk.Disk
 	// hasRebooted is true if the machine has lost its marker since the last call of clearReboots.
 	hasRebooted bool
+	// hasRefusedStart is true if the last start failed because all of disks had failed.
+	hasRefusedStart bool
 	// process is nil while the machine is down.
 	process atomic.Pointer[process]
 	// pauseCount and clockStopCount are the numbers of active faults that pause the machine and that stop its clock.
@@ -187,8 +189,14 @@ func (c *cluster) start(target *machine) {
 	if c.settings.HasJournalDisk && len(target.disks) > 0 {
 		config.JournalDisk, config.Disks = config.Disks[0], config.Disks[1:]
 	}
+	target.hasRefusedStart = len(target.disks) > 0 && !slices.ContainsFunc(target.disks, func(installed *disk.Disk) bool { return installed.Err() == nil })
 	var err error
 	started.node, err = node.Start(config)
+	if target.hasRefusedStart {
+		require.ErrorContains(c.t, err, "no disk is usable", "start of %s", target.name)
+		started.host.Crash()
+		return
+	}
 	require.NoError(c.t, err, "start of %s", target.name)
 	for _, installed := range target.disks {
 		installed.SetDelay(c.settings.DiskDelay)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -141,4 +142,19 @@ func (s *simulation) replaceHardware() {
 		}
 		s.cluster.start(target)
 	}
+}
+
+func TestNodeWithoutAUsableDiskStaysDownUntilItsDisksAreReplaced(t *testing.T) {
+	runOnBalancedCluster(t, func(s *simulation, zone string) {
+		target := s.cluster.listZone(zone)[0]
+		for diskIndex := range target.disks {
+			s.failDisk(target, diskIndex)
+		}
+		s.kill([]*machine{target})()
+		require.Equal(s.t, s.cluster.listOthers([]*machine{target}), s.listGateways())
+		s.checkProgress(progressTimeout)
+		s.waitUntilHealthy()
+		require.Equal(s.t, s.cluster.machines, s.listGateways())
+		s.readEverything()
+	})
 }

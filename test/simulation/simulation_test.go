@@ -136,7 +136,7 @@ func (s *simulation) formCluster() {
 
 func (s *simulation) waitForStatus(description string, isExpected func(*admin.Status) bool) {
 	s.waitUntil(description, healthTimeout, func() error {
-		status, err := s.cluster.listOthers(s.lostMachines)[0].getStatus(s.t.Context())
+		status, err := s.listGateways()[0].getStatus(s.t.Context())
 		if err != nil {
 			return err
 		}
@@ -162,10 +162,15 @@ func (s *simulation) clearReboots() {
 	}
 }
 
+// listGateways returns the machines that must serve once the faults have stopped.
+func (s *simulation) listGateways() []*machine {
+	return slices.DeleteFunc(s.cluster.listOthers(s.lostMachines), func(candidate *machine) bool { return candidate.hasRefusedStart })
+}
+
 // checkProgress requires every gateway that is up to write to, read from and list every bucket.
 func (s *simulation) checkProgress(timeout time.Duration) {
 	ctx := s.t.Context()
-	gateways := s.cluster.listOthers(s.lostMachines)
+	gateways := s.listGateways()
 	s.waitUntil("every gateway serves requests", timeout, func() error {
 		var group errgroup.Group
 		for _, gateway := range gateways {
@@ -190,7 +195,7 @@ func (s *simulation) checkProgress(timeout time.Duration) {
 func (s *simulation) readEverything() {
 	keys := s.workload.listWrittenKeys()
 	require.NotEmpty(s.t, keys)
-	gateways := s.cluster.listOthers(s.lostMachines)
+	gateways := s.listGateways()
 	s.waitUntil("every key is readable", progressTimeout, func() error {
 		var group errgroup.Group
 		for _, key := range keys {

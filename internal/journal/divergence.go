@@ -32,7 +32,13 @@ type divergence struct {
 	absorber *topology.Shard
 	// isReported is true while the replica counts as diverged.
 	isReported bool
+	// wasReportedBeforeStart is true if the log recorded a divergence at the store's start, until the replica
+	// has an entry of a current leader. The stores of the other history may be unreachable after the start.
+	wasReportedBeforeStart bool
 }
+
+// isKnown reports whether a rebuild must treat the replica as diverged. The log stores that value.
+func (d *divergence) isKnown() bool { return d.isReported || d.wasReportedBeforeStart }
 
 // drawTermGap keeps a new history from reusing a term of one that only silent voters know. Raft takes
 // two entries with the same term and index to be equal.
@@ -195,7 +201,10 @@ func (g *group) tickDivergence() {
 		g.logger.Error("the replica has diverged: its committed entries contradict those of other voters, so it keeps its data and takes no part",
 			"committed_term", committed.term, "committed_index", committed.index, "stores", slices.Sorted(maps.Keys(d.peers)))
 	}
-	d.isReported = isDiverged
+	d.isReported, d.wasReportedBeforeStart = isDiverged, d.wasReportedBeforeStart && !g.isCurrent()
+	if g.node != nil && g.log.isDiverged != d.isKnown() {
+		g.enqueueRecord(nil, false)
+	}
 }
 
 // logReplacedEntries must precede the addition of entries to the log.

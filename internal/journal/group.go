@@ -96,6 +96,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
 	g.recovery.isRolledBack = log.isRolledBack || s.marker.marks[g.id].GetIsRolledBack()
+	g.divergence.wasReportedBeforeStart = log.isDiverged
 	s.groups[g.id] = g
 	return g
 }

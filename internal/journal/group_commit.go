@@ -33,8 +33,8 @@ func (g *group) enqueueRecord(entries []*raftpb.Entry, isReset bool) {
 	for _, entry := range entries {
 		log.appendEntry(entry, queue.location)
 	}
-	log.isRolledBack = g.isRolledBack()
-	record.IsRolledBack = log.isRolledBack
+	log.isRolledBack, log.isDiverged = g.isRolledBack(), g.divergence.isKnown()
+	record.IsRolledBack, record.IsDiverged = log.isRolledBack, log.isDiverged
 	queue.records = append(queue.records, record)
 	g.enqueueMark()
 	if !queue.isWriting {

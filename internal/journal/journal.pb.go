@@ -564,7 +564,9 @@ type LogRecord struct {
 	// They replace every entry from the first one's index upwards.
 	Entries []*Entry `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// A marker has shown that the store lost a promise, and the replica is not restored yet.
-	IsRolledBack  bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	IsRolledBack bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The replica holds committed entries that contradict those of other voters.
+	IsDiverged    bool `protobuf:"varint,8,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -644,6 +646,13 @@ func (x *LogRecord) GetEntries() []*Entry {
 func (x *LogRecord) GetIsRolledBack() bool {
 	if x != nil {
 		return x.IsRolledBack
+	}
+	return false
+}
+
+func (x *LogRecord) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
 	}
 	return false
 }
@@ -1804,7 +1813,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\bLogFrame\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.tyto.journal.LogRecordR\arecords\x124\n" +
 	"\x16previous_segment_bytes\x18\x02 \x01(\x03R\x14previousSegmentBytes\x12\x15\n" +
-	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xd6\x01\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xf7\x01\n" +
 	"\tLogRecord\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1812,7 +1821,9 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x19\n" +
 	"\bis_reset\x18\x05 \x01(\bR\aisReset\x12-\n" +
 	"\aentries\x18\x06 \x03(\v2\x13.tyto.journal.EntryR\aentries\x12$\n" +
-	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\"w\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12\x1f\n" +
+	"\vis_diverged\x18\b \x01(\bR\n" +
+	"isDiverged\"w\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +

@@ -197,6 +197,7 @@ func (m *LogRecord) CloneVT() *LogRecord {
 	r.Commit = m.Commit
 	r.IsReset = m.IsReset
 	r.IsRolledBack = m.IsRolledBack
+	r.IsDiverged = m.IsDiverged
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -830,6 +831,9 @@ func (this *LogRecord) EqualVT(that *LogRecord) bool {
 		}
 	}
 	if this.IsRolledBack != that.IsRolledBack {
+		return false
+	}
+	if this.IsDiverged != that.IsDiverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1797,6 +1801,16 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiverged {
+		i--
+		if m.IsDiverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsRolledBack {
 		i--
@@ -3102,6 +3116,9 @@ func (m *LogRecord) SizeVT() (n int) {
 		}
 	}
 	if m.IsRolledBack {
+		n += 2
+	}
+	if m.IsDiverged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4694,6 +4711,26 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8484,6 +8521,26 @@ func (m *LogRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,7 +107,8 @@ func (l *shardLog) replayRecord(record *LogRecord, location *frameLocation, appl
 	if record.IsReset {
 		*l = shardLog{}
 	}
-	l.term, l.vote, l.commit, l.isRolledBack = record.Term, record.Vote, record.Commit, record.IsRolledBack
+	l.term, l.vote, l.commit = record.Term, record.Vote, record.Commit
+	l.isRolledBack, l.isDiverged = record.IsRolledBack, record.IsDiverged
 	for _, entry := range record.Entries {
 		if entry.Index > appliedIndex {
 			entry.Data = bytes.Clone(entry.Data)

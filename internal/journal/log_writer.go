@@ -64,7 +64,8 @@ func (w *logWriter) noteHardState(record *LogRecord) {
 		state = &LogRecord{ShardId: record.ShardId}
 		w.hardStates[record.ShardId] = state
 	}
-	state.Term, state.Vote, state.Commit, state.IsRolledBack = record.Term, record.Vote, record.Commit, record.IsRolledBack
+	state.Term, state.Vote, state.Commit = record.Term, record.Vote, record.Commit
+	state.IsRolledBack, state.IsDiverged = record.IsRolledBack, record.IsDiverged
 }
 
 func (w *logWriter) writeFrame(frame *LogFrame, payloadBytes int) (frameLocation, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // The former voters get no new cluster map, and do not poll the origin, which they have replaced.
@@ -88,16 +89,40 @@ func TestRebuildIsRefusedIfTheRangeOfADivergedShardHasChanged(t *testing.T) {
 	}
 }
 
-// A replica does not persist its divergence, so the split looks like one that it has missed in its own history.
-func TestKnownIssueRebuildAfterARestartShrinksADivergedShard(t *testing.T) {
+// The restarted replica reaches no voter of the other history, so only its log shows the divergence.
+func TestRebuildAfterARestartKeepsTheRangeOfADivergedShard(t *testing.T) {
 	runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
 		origin := c.divergeBeforeRangeChange((*testCluster).splitSecondShard)
 		clusterMap := origin.View.Snapshot().CloneVT()
-		c.Restart(origin)
-		origin.View.Update(clusterMap)
-		time.Sleep(2 * recoveryWait) // The replica applies its log.
-		require.Contains(t, c.dump(origin.Store.Replica(2)), "right")
-		c.rebuildAllLostShards(origin)
-		require.NotContains(t, c.dump(origin.Store.Replica(2)), "right")
+		for range 3 {
+			c.Restart(origin)
+			origin.View.Update(clusterMap)
+			outcomes := c.rebuildAllLostShards(origin)
+			require.Contains(t, c.dump(origin.Store.Replica(2)), "right")
+			require.NotEmpty(t, outcomes)
+			for _, outcome := range outcomes {
+				require.ErrorContains(t, outcome.Err, "diverged shard 2")
+			}
+		}
+	})
+}
+
+func TestLoggedDivergenceEndsOnceTheReplicaHasALeader(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.recoverWithoutZoneB(c.putSecondVersion)
+		c.requireDivergedZoneB(1)
+		c.crashZones("ac")
+		origin := c.listZoneNodes('b')[0]
+		isDivergedAfterRestart := func() bool {
+			c.restartZones("b")
+			time.Sleep(2 * recoveryWait)
+			nodes := []*topology.Node{origin.View.Snapshot().FindNode(origin.ID)}
+			return journal.SurveyNodes(t.Context(), origin.Transport, origin.View, nodes)[0].Replicas[0].IsDiverged
+		}
+		require.True(t, isDivergedAfterRestart())
+		c.rebuildAll(origin)
+		c.requireValue(1, "key", "version 2")
+		time.Sleep(time.Second)
+		require.False(t, isDivergedAfterRestart())
 	})
 }

@@ -31,8 +31,8 @@ type shardLog struct {
 	term, vote, commit uint64
 	// storedCommit is the highest commit index in a log record or a commit hint of this process.
 	storedCommit uint64
-	// isRolledBack is that of the last log record.
-	isRolledBack bool
+	// isRolledBack and isDiverged are those of the last log record.
+	isRolledBack, isDiverged bool
 	// base precedes the first slot.
 	base  position
 	slots []logSlot

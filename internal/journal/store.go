@@ -144,7 +144,9 @@ func (s *Store) start() error {
 		writer.active = segments[len(segments)-1]
 	}
 	for shard, log := range logs {
-		writer.noteHardState(&LogRecord{ShardId: shard, Term: log.term, Vote: log.vote, Commit: log.commit, IsRolledBack: log.isRolledBack})
+		writer.noteHardState(&LogRecord{
+			ShardId: shard, Term: log.term, Vote: log.vote, Commit: log.commit, IsRolledBack: log.isRolledBack, IsDiverged: log.isDiverged,
+		})
 	}
 	if s.snapshots, err = newSnapshotReceiver(s); err != nil {
 		return err

@@ -51,7 +51,7 @@ func (g *group) addToSurvey(response *SurveyResponse) {
 		return
 	}
 	last := g.log.getLast()
-	survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index, IsDiverged: g.divergence.isReported}
+	survey := &ReplicaSurvey{State: g.state, Term: g.log.term, LastTerm: last.term, LastIndex: last.index, IsDiverged: g.divergence.isKnown()}
 	// A fenced replica ignores the reports that would confirm its marker.
 	survey.IsRestored = g.isRestored() || g.recovery.canConfirmMarkers() && g.store.isFenced(g.state)
 	survey.IsRolledBack = g.recovery.isRolledBack && !survey.IsRestored

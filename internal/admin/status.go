@@ -110,7 +110,7 @@ func coversAllKeys(shards []*topology.Shard) bool {
 // addShardProblems names the nodes that are down first, since they are the usual cause.
 func (s *Status) addShardProblems() {
 	const expectedVoters = topology.ZoneCount * topology.VotersPerZone
-	var leaderless []topology.ShardID
+	var leaderless, singleZone []topology.ShardID
 	var shardCounts [expectedVoters]int // By the number of live voters.
 	var votingNodes, downNodes []string
 	for _, shard := range s.Shards {
@@ -118,6 +118,9 @@ func (s *Status) addShardProblems() {
 			leaderless = append(leaderless, shard.ID)
 		} else if shard.LiveVoters < expectedVoters {
 			shardCounts[shard.LiveVoters]++
+		}
+		if s.hasVotersInOneZone(shard.Voters) {
+			singleZone = append(singleZone, shard.ID)
 		}
 		votingNodes = append(votingNodes, shard.Voters...)
 	}
@@ -132,11 +135,28 @@ func (s *Status) addShardProblems() {
 	if len(leaderless) > 0 {
 		s.addProblem("shards without a leader: %v (%s)", leaderless, recoverHint)
 	}
+	if len(singleZone) > 0 {
+		s.addProblem("shards %v refuse writes until they have a voter in a second zone: start or add nodes there", singleZone)
+	}
 	for liveVoters, shardCount := range shardCounts {
 		if shardCount > 0 {
 			s.addProblem("%d of %d shards have %d of %d live voters", shardCount, len(s.Shards), liveVoters, expectedVoters)
 		}
 	}
+}
+
+// hasVotersInOneZone reports whether the nodes named in voters are all in one zone.
+func (s *Status) hasVotersInOneZone(voters []string) bool {
+	if len(voters) > topology.VotersPerZone {
+		return false
+	}
+	zones := make(map[string]bool)
+	for _, node := range s.Nodes {
+		if slices.Contains(voters, node.Name) {
+			zones[node.Zone] = true
+		}
+	}
+	return len(zones) == 1
 }
 
 // confirmVoters asks the voters' stores directly. The reports still list a voter as live for about a

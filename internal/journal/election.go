@@ -26,6 +26,8 @@ type election struct {
 	campaignDeadline clock.Instant
 	failedCount      int
 
+	// hasMinorityPreVote is true once the current campaign needs no further pre-vote of a second zone.
+	hasMinorityPreVote bool
 	// candidateSince is when the current candidacy began.
 	candidateSince clock.Instant
 	// supporters have voted for it, and hasVoidVote is true once one of them has restarted (I3).
@@ -83,6 +85,8 @@ func (g *group) advanceElection() {
 	// A replica with a stalled disk leaves the election to the others for as long as they may need.
 	isYielding := g.store.isDiskStalled && g.store.now.Sub(g.election.lastContact) < 2*g.getTiming().RecoveryWait
 	if g.mayCampaign() && !isYielding {
+		g.election.hasMinorityPreVote = false
+		clear(g.deferredResponses)
 		_ = g.node.Campaign()
 	}
 	g.processReady(nil)

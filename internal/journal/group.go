@@ -47,6 +47,8 @@ type group struct {
 	election   election
 	boots      bootVector
 	divergence divergence
+	// deferredResponses wait for the response of a second zone, by sender.
+	deferredResponses map[topology.StoreID]*Message
 	// isMarkedRestored is IsRestored of the last mark that was enqueued.
 	isMarkedRestored bool
 
@@ -91,7 +93,7 @@ type group struct {
 func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	g := &group{
 		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
-		state: state, log: log, leaseNonce: newLeaseNonce(),
+		state: state, log: log, leaseNonce: newLeaseNonce(), deferredResponses: make(map[topology.StoreID]*Message),
 		recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
 		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
@@ -281,6 +283,9 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	if !isAccepted {
 		return
 	}
+	if message = g.limitResponse(from, message); message == nil {
+		return
+	}
 	converted := message.convertToRaft(from, g.store.ID())
 	if message.isRaft(raftpb.MsgHeartbeat) {
 		converted.Commit = new(min(message.Commit, g.recovery.getVerifiedIndex(message.Term))) // I3
@@ -290,6 +295,7 @@ func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	}
 	_ = g.node.Step(converted) // It refuses only responses from stores that are not members.
 	g.processReady(message)
+	g.replayDeferredResponses(from)
 	if g.leadership != nil {
 		g.proposeQueued()
 	}

@@ -266,7 +266,7 @@ func (g *group) sendVerification(to topology.StoreID) {
 
 func (g *group) confirmRounds() {
 	l := g.leadership
-	confirmed := min(g.findMajorityRound(g.state.Shard.Voters), g.findMajorityRound(g.state.OutgoingVoters))
+	confirmed := min(g.findMajorityRound(g.state.Shard.Voters), g.findMajorityRound(g.state.OutgoingVoters), g.findMinorityRound())
 	if confirmed <= l.confirmedRound {
 		return
 	}

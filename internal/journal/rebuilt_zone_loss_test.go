@@ -13,21 +13,28 @@ import (
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// commitInOneZone rebuilds shard 1 on b2, b3 and zone c, commits "version 2" in zone c alone, and leaves only
-// b2 and b3 running. rollBack restores the disks of zone c to "version 1".
-func (c *testCluster) commitInOneZone() (rollBack func(isRebooted bool)) {
+// rebuildOnFiveVoters rebuilds shard 1 on zone c, b2 and b3, and commits "version 1".
+func (c *testCluster) rebuildOnFiveVoters() (zone, minority []*node) {
 	c.crashEach(c.Nodes)
-	zone, minority := c.listZoneNodes('c'), c.listZoneNodes('b')[1:]
+	zone, minority = c.listZoneNodes('c'), c.listZoneNodes('b')[1:]
 	c.restartEach(slices.Concat(zone, minority))
 	time.Sleep(2 * journal.LostShardDelay)
 	c.rebuildOnlyLostShard()
 	c.put(1, "key", "version 1")
 	c.requireConvergence(1)
 	time.Sleep(time.Second)
+	return zone, minority
+}
+
+// commitInOneZone rebuilds shard 1 on b2, b3 and zone c, commits "version 2" in zone c alone, and leaves only
+// b2 and b3 running. rollBack restores the disks of zone c to "version 1".
+func (c *testCluster) commitInOneZone() (rollBack func(isRebooted bool)) {
+	zone, minority := c.rebuildOnFiveVoters()
 	var copies []*disk.Disk
 	for _, voter := range zone {
 		copies = append(copies, voter.Disk.Clone())
 	}
+	c.hideZones(zone)
 	c.killEach(minority)
 	c.put(1, "key", "version 2")
 	c.killEach(zone)
@@ -38,6 +45,18 @@ func (c *testCluster) commitInOneZone() (rollBack func(isRebooted bool)) {
 				voter.MarkerDisk = disk.NewMemory()
 			}
 		}
+	}
+}
+
+// hideZones makes nodes count only a majority until their restart, as protocol version 2 does.
+func (c *testCluster) hideZones(nodes []*node) {
+	for _, node := range nodes {
+		clusterMap := node.View.Snapshot().CloneVT()
+		clusterMap.Version++
+		for _, listed := range clusterMap.Nodes {
+			listed.Zone = "c"
+		}
+		node.View.Update(clusterMap)
 	}
 }
 
@@ -76,8 +95,41 @@ func TestRebuiltShardServesAfterItsMajorityZoneRestartsWithMarkers(t *testing.T)
 	})
 }
 
+func TestRebuiltShardHasNoLeaderWithoutItsSecondZone(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		zone, minority := c.rebuildOnFiveVoters()
+		c.moveLeaderToNode(1, zone[0])
+		c.killEach([]*node{zone[1], minority[0]})
+		c.putMany(1, "fill", 1000, 10)
+		c.restartEach(zone[1:2])
+		time.Sleep(2 * recoveryWait)
+		c.killEach(minority[1:])
+		_, err := propose(zone[0].Store.Replica(1), "other=value")
+		require.ErrorIs(t, err, journal.ErrOutcomeUnknown)
+
+		lost := c.findLostShards(zone[0])
+		require.Len(t, lost, 1)
+		require.False(t, lost[0].MayLoseWrites)
+		c.restartEach(minority[:1])
+		c.put(1, "key", "version 2")
+	})
+}
+
+func TestRebuiltShardCommitsOnlyAfterItsSecondZoneHasAnswered(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		const outage = 300 * time.Millisecond // Shorter than the leader's lease.
+		zone, minority := c.rebuildOnFiveVoters()
+		c.moveLeaderToNode(1, zone[0])
+		c.isolate(minority...)
+		start := time.Now()
+		time.AfterFunc(outage, c.Network.Heal)
+		c.put(1, "key", "version 2")
+		require.GreaterOrEqual(t, time.Since(start), outage)
+	})
+}
+
 // After the rollback no log has an entry after the rebuild, as if the shard had never elected a leader.
-func TestKnownIssueZoneRolledBackToARebuildHidesAWrite(t *testing.T) {
+func TestZoneRolledBackToARebuildLosesNoAcknowledgedWrite(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
 		c.put(1, "key", "version 1")
 		c.requireConvergence(1)
@@ -98,7 +150,8 @@ func TestKnownIssueZoneRolledBackToARebuildHidesAWrite(t *testing.T) {
 			return
 		}
 		c.killEach(minority)
-		c.put(1, "key", "version 2")
+		_, err := propose(voters[slices.IndexFunc(zone, isLeader)].Store.Replica(1), "key=version 2")
+		require.Error(t, err, "zone b alone acknowledged a write")
 		c.restoreDisks(copies)
 		c.restartEach(voters)
 		c.requireValue(1, "key", "version 1")

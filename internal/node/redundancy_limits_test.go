@@ -44,27 +44,6 @@ func TestKnownIssueZoneAndTwoJournalDisksStopTheShards(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRebuiltShardOfFiveVotersCommitsInOneZone(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.createOneObject()
-		survivors := cluster.stopNodes(nineNodes)[4:]
-		for index := range survivors {
-			survivors[index].MarkerDisk = disk.NewMemory()
-		}
-		cluster.startNodes(survivors)
-		time.Sleep(20 * time.Second)
-		cluster.rebuildWithDataLoss("c3")
-		cluster.waitUntil(func() error { return cluster.putObject("c3", "bucket", "key", "new") })
-		cluster.stopNodes(zoneB[1:])
-		time.Sleep(20 * time.Second)
-		var violation error
-		if cluster.deleteOneObject() == nil {
-			violation = errors.New("zone c alone acknowledged a DELETE")
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
-
 func TestKnownIssueDirectoriesOfOneFileSystemCountAsSeparateDisks(t *testing.T) {
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		for _, name := range nineNodes {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
@@ -20,6 +21,15 @@ func inspectBatch(encoded []byte) (firstKey []byte, keyHashes []uint64, commandC
 		}
 	})
 	return firstKey, keyHashes, commandCount, err
+}
+
+// hasClientWrite reports whether a valid CommandBatch changes an object or a bucket. The other rows are the cluster
+// map and the extents, which a cluster with one zone needs to admit nodes and to repair.
+func hasClientWrite(encoded []byte) (found bool) {
+	_ = metadata.VisitCommands(encoded, func(command *metadata.Command) {
+		found = found || keys.IsBucket(command.Key) || keys.GetObjectSpan().Contains(command.Key)
+	})
+	return found
 }
 
 // serveCommit decodes the batch before it proposes the same bytes, because a batch that Apply
@@ -45,6 +55,11 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 	shard := s.findShard(firstKey)
 	if shard == nil {
 		finish(nil, &journal.NotLeaderError{})
+		return
+	}
+	if !shard.replica.HasSecondZone() && hasClientWrite(request.Batch) {
+		// Gateways of every version treat this error as final. NotLeaderError would make them refuse reads too.
+		finish(nil, journal.ErrOverloaded)
 		return
 	}
 	s.gate.propose(shard.replica, keyHashes, request.Batch, finish)

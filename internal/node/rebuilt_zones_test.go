@@ -1,0 +1,42 @@
+package node
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+func TestOneZoneOfARebuiltShardAcknowledgesNoWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createOneObject()
+		survivors := cluster.stopNodes(nineNodes)[4:]
+		for index := range survivors {
+			survivors[index].MarkerDisk = disk.NewMemory()
+		}
+		cluster.startNodes(survivors)
+		time.Sleep(20 * time.Second)
+		cluster.rebuildWithDataLoss("c3")
+		cluster.waitUntil(func() error { return cluster.putObject("c3", "bucket", "other", "new") })
+		stopped := cluster.stopNodes(zoneB[1:])
+		time.Sleep(20 * time.Second)
+		require.Error(t, cluster.deleteOneObject(), "three of five voters, all in zone c, acknowledged a DELETE")
+
+		// A second rebuild leaves voters only in zone c.
+		cluster.rebuildWithDataLoss("c3")
+		time.Sleep(20 * time.Second)
+		require.Error(t, cluster.deleteOneObject(), "a shard with all voters in zone c acknowledged a DELETE")
+		require.Error(t, cluster.getObjects("c3").CreateBucket(t.Context(), "second"))
+		require.Equal(t, "new", cluster.getContentOrError("c3", "bucket", "other"))
+		status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"])
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(status.Problems, "\n"), "refuse writes")
+
+		cluster.startNodes(stopped)
+		cluster.waitUntil(cluster.deleteOneObject)
+	})
+}

@@ -67,11 +67,26 @@ func isInTermGap(entry position, gaps []*TermGap) bool {
 	})
 }
 
-// haveConflictingGaps reports whether one history has skipped the entry that follows a gap of the other. Their
-// later entries can have the same terms. No entry need follow the gap of a rebuild.
+// haveConflictingGaps reports whether a gap that only first has conflicts with one that only second has. The
+// later entries of the two histories can have the same terms.
 func haveConflictingGaps(first, second []*TermGap) bool {
-	gaps := slices.DeleteFunc(slices.Concat(first, second), (*TermGap).isFromRebuild)
-	return slices.ContainsFunc(gaps, func(gap *TermGap) bool { return isInTermGap(position{gap.NextTerm, gap.LastIndex + 1}, gaps) })
+	return slices.ContainsFunc(first, func(gap *TermGap) bool {
+		return !slices.ContainsFunc(second, gap.hasSameNextEntry) && slices.ContainsFunc(second, func(other *TermGap) bool {
+			return gap.conflictsWith(other) && !slices.ContainsFunc(first, other.hasSameNextEntry)
+		})
+	})
+}
+
+func (g *TermGap) getNextEntry() position { return position{g.NextTerm, g.LastIndex + 1} }
+
+func (g *TermGap) hasSameNextEntry(other *TermGap) bool {
+	return g.getNextEntry() == other.getNextEntry() && g.HistoryId == other.HistoryId
+}
+
+// conflictsWith reports whether no log can have both gaps. No entry need follow the gap of a rebuild.
+func (g *TermGap) conflictsWith(other *TermGap) bool {
+	return !g.isFromRebuild() && !other.isFromRebuild() && (g.NextTerm == other.NextTerm && !g.hasSameNextEntry(other) ||
+		isInTermGap(g.getNextEntry(), []*TermGap{other}) || isInTermGap(other.getNextEntry(), []*TermGap{g}))
 }
 
 // getCommitted returns the last entry that the replica knows to be committed.
@@ -96,7 +111,8 @@ func (g *group) contradictsEntry(entry position) bool {
 
 func (g *group) contradictsState(other *ShardState) bool {
 	return !failpoint.IsEnabled("ignore-divergence") && (g.contradictsEntry(other.getApplied()) || haveConflictingGaps(g.state.TermGaps, other.TermGaps) ||
-		isInTermGap(g.getCommitted(), other.TermGaps) || isInTermGap(other.getApplied(), g.state.TermGaps))
+		isInTermGap(g.getCommitted(), other.TermGaps) || isInTermGap(other.getApplied(), g.state.TermGaps) ||
+		g.isCollidingState(other))
 }
 
 // compareHistory records and returns whether the applied state of another store belongs to this replica's history.
@@ -124,6 +140,13 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 		!failpoint.IsEnabled("ignore-divergence")
 	if isBelowCommit && (g.contradictsEntry(position{message.LogTerm, message.Index}) ||
 		slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return g.contradictsEntry(position{entry.Term, entry.Index}) })) {
+		g.addDivergedPeer(from)
+	}
+	if message.isRaft(raftpb.MsgApp) && message.Term >= g.log.term && !failpoint.IsEnabled("ignore-divergence") && g.isCollidingAppend(message) {
+		if message.Index > g.log.commit {
+			g.rejectUncommittedEntries(from, message)
+			return false
+		}
 		g.addDivergedPeer(from)
 	}
 	if g.divergence.peers[from] {

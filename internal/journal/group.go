@@ -320,6 +320,9 @@ func (g *group) processReady(cause *Message) {
 		if isVoteChanged || ready.SoftState != nil {
 			g.dropReadLease()
 		}
+		if ready.SoftState != nil && ready.RaftState == raft.StateLeader && g.role != raft.StateLeader {
+			g.assignHistoryID(ready.Entries[0])
+		}
 		g.noteReceived(ready.Entries)
 		// A new commit index alone is not worth an fsync. It is stored with the next entries.
 		if isVoteChanged || len(ready.Entries) > 0 {
@@ -376,6 +379,7 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 	converted := convertMessageFromRaft(g.id, message)
 	switch message.GetType() {
 	case raftpb.MsgApp:
+		converted.HistoryId = g.findHistoryID(converted.LogTerm)
 		converted.Commit = g.getAnnouncedCommit(message.GetTo(), converted.Commit)
 	case raftpb.MsgHeartbeat:
 		converted.Commit = g.getAnnouncedCommit(message.GetTo(), converted.Commit)

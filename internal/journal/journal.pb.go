@@ -119,7 +119,7 @@ type ShardState struct {
 	Origin *SplitOrigin `protobuf:"bytes,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The origins of the parent, of its parent and so on, up to a fixed number.
 	AncestorOrigins []*SplitOrigin `protobuf:"bytes,9,rep,name=ancestor_origins,json=ancestorOrigins,proto3" json:"ancestor_origins,omitempty"`
-	// The large steps between the terms of consecutive entries, oldest first.
+	// The large steps between the terms of consecutive entries, and the step to the first leader after a rebuild, oldest first.
 	TermGaps []*TermGap `protobuf:"bytes,15,rep,name=term_gaps,json=termGaps,proto3" json:"term_gaps,omitempty"`
 	// The term gaps of the other shards that owned this one's keys, oldest first.
 	InheritedTermGaps []*TermGap `protobuf:"bytes,16,rep,name=inherited_term_gaps,json=inheritedTermGaps,proto3" json:"inherited_term_gaps,omitempty"`
@@ -241,7 +241,9 @@ type TermGap struct {
 	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	NextTerm  uint64                 `protobuf:"varint,3,opt,name=next_term,json=nextTerm,proto3" json:"next_term,omitempty"`
 	// Set only in an inherited gap.
-	ShardId       uint64 `protobuf:"varint,4,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardId uint64 `protobuf:"varint,4,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The random number in the entry that follows the gap, or 0 if it has none.
+	HistoryId     uint64 `protobuf:"fixed64,5,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *TermGap) GetNextTerm() uint64 {
 func (x *TermGap) GetShardId() uint64 {
 	if x != nil {
 		return x.ShardId
+	}
+	return 0
+}
+
+func (x *TermGap) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -776,7 +785,9 @@ type Message struct {
 	// In a report: the sender's disk matches its marker.
 	IsIntact bool `protobuf:"varint,38,opt,name=is_intact,json=isIntact,proto3" json:"is_intact,omitempty"`
 	// In a report or KIND_MISSING: the sender's marker has shown that its disk lost a promise, and it is not restored yet.
-	IsRolledBack  bool `protobuf:"varint,39,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	IsRolledBack bool `protobuf:"varint,39,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// In an append: the history ID of the entry at log_term and index, or 0.
+	HistoryId     uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1058,13 @@ func (x *Message) GetIsRolledBack() bool {
 		return x.IsRolledBack
 	}
 	return false
+}
+
+func (x *Message) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
 }
 
 // Marker is a store's record of its promises in the machine's memory.
@@ -1791,13 +1809,15 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x06origin\x18\b \x01(\v2\x19.tyto.journal.SplitOriginR\x06origin\x12D\n" +
 	"\x10ancestor_origins\x18\t \x03(\v2\x19.tyto.journal.SplitOriginR\x0fancestorOrigins\x122\n" +
 	"\tterm_gaps\x18\x0f \x03(\v2\x15.tyto.journal.TermGapR\btermGaps\x12E\n" +
-	"\x13inherited_term_gaps\x18\x10 \x03(\v2\x15.tyto.journal.TermGapR\x11inheritedTermGaps\"}\n" +
+	"\x13inherited_term_gaps\x18\x10 \x03(\v2\x15.tyto.journal.TermGapR\x11inheritedTermGaps\"\x9c\x01\n" +
 	"\aTermGap\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tnext_term\x18\x03 \x01(\x04R\bnextTerm\x12\x19\n" +
-	"\bshard_id\x18\x04 \x01(\x04R\ashardId\"T\n" +
+	"\bshard_id\x18\x04 \x01(\x04R\ashardId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x05 \x01(\x06R\thistoryId\"T\n" +
 	"\vSplitOrigin\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1828,7 +1848,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\x99\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xb8\n" +
 	"\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
@@ -1870,7 +1890,9 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\bboot_ids\x18$ \x03(\v2\".tyto.journal.Message.BootIdsEntryR\abootIds\x12&\n" +
 	"\x0fboot_ids_digest\x18% \x01(\x06R\rbootIdsDigest\x12\x1b\n" +
 	"\tis_intact\x18& \x01(\bR\bisIntact\x12$\n" +
-	"\x0eis_rolled_back\x18' \x01(\bR\fisRolledBack\x1a:\n" +
+	"\x0eis_rolled_back\x18' \x01(\bR\fisRolledBack\x12\x1d\n" +
+	"\n" +
+	"history_id\x18( \x01(\x06R\thistoryId\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfe\x01\n" +

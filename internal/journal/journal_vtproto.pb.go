@@ -85,6 +85,7 @@ func (m *TermGap) CloneVT() *TermGap {
 	r.LastIndex = m.LastIndex
 	r.NextTerm = m.NextTerm
 	r.ShardId = m.ShardId
+	r.HistoryId = m.HistoryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -277,6 +278,7 @@ func (m *Message) CloneVT() *Message {
 	r.BootIdsDigest = m.BootIdsDigest
 	r.IsIntact = m.IsIntact
 	r.IsRolledBack = m.IsRolledBack
+	r.HistoryId = m.HistoryId
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -668,6 +670,9 @@ func (this *TermGap) EqualVT(that *TermGap) bool {
 	if this.ShardId != that.ShardId {
 		return false
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1014,6 +1019,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.IsRolledBack != that.IsRolledBack {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1545,6 +1553,12 @@ func (m *TermGap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.ShardId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardId))
 		i--
@@ -1951,6 +1965,14 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.IsRolledBack {
 		i--
@@ -3003,6 +3025,9 @@ func (m *TermGap) SizeVT() (n int) {
 	if m.ShardId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardId))
 	}
+	if m.HistoryId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3266,6 +3291,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.IsRolledBack {
 		n += 3
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4042,6 +4070,16 @@ func (m *TermGap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5685,6 +5723,16 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7858,6 +7906,16 @@ func (m *TermGap) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9492,6 +9550,16 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 40:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -259,7 +259,7 @@ func (g *group) sendVerification(to topology.StoreID) {
 	if term, err := (raftStorage{g}).Term(match); err == nil {
 		g.store.send(to, &Message{
 			ShardId: g.id, RaftType: int32(raftpb.MsgApp), Term: g.log.term, Index: match, LogTerm: term,
-			Commit: g.getAnnouncedCommit(to, g.log.commit),
+			Commit: g.getAnnouncedCommit(to, g.log.commit), HistoryId: g.findHistoryID(term),
 		})
 	}
 }

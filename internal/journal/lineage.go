@@ -54,7 +54,9 @@ func (s *ShardState) lacksTermGapOf(other *ShardState) bool {
 		return false
 	}
 	last := other.TermGaps[len(other.TermGaps)-1]
-	return !slices.ContainsFunc(s.listTermGaps(other.Shard.Id), func(gap *TermGap) bool { return gap.NextTerm == last.NextTerm })
+	return !slices.ContainsFunc(s.listTermGaps(other.Shard.Id), func(gap *TermGap) bool {
+		return gap.NextTerm == last.NextTerm && gap.HistoryId == last.HistoryId
+	})
 }
 
 // getCommittedState returns a copy of the applied state, positioned at the last committed entry.

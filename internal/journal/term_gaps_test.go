@@ -45,3 +45,11 @@ func TestLineagesWithDifferentGapsBeforeOneTermExcludeEachOther(t *testing.T) {
 		require.False(t, makeStateWithTerms(1, 5000, 5001, 9000).excludesLineage(state))
 	}
 }
+
+// Release b42705b compared no gaps before a merge, so one inherited list can hold those of two histories.
+func TestListOfTermGapsDoesNotConflictWithItselfOrItsSuffix(t *testing.T) {
+	gaps := append(makeStateWithTerms(1, 5000).TermGaps, makeStateWithTerms(1, 7000, 9000).TermGaps...)
+	for index := range len(gaps) + 1 {
+		require.False(t, haveConflictingGaps(gaps, gaps[index:]), "suffix from gap %d", index)
+	}
+}

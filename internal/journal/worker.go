@@ -158,7 +158,7 @@ func (g *group) takeReleasedEntries() []*raftpb.Entry {
 	return entries
 }
 
-// holdsCommands is false for an entry that changes the shard's range or members.
+// holdsCommands is false for an entry that changes the shard's range, members or history ID.
 func holdsCommands(entry *raftpb.Entry) bool {
 	return entry.GetType() == raftpb.EntryNormal && (len(entry.Data) == 0 || entry.Data[0] == commandsEntry)
 }
@@ -180,6 +180,8 @@ func (w *worker) applyPrefix(entries []*raftpb.Entry) (int, error) {
 		return 1, w.applySplit(first)
 	case first.GetType() == raftpb.EntryNormal && first.Data[0] == mergeEntry:
 		return 1, w.applyMerge(first)
+	case decodeHistoryID(first) != 0:
+		return 1, w.applyHistoryID(first)
 	}
 	return 0, fmt.Errorf("unknown format of an entry of type %v", entries[0].GetType())
 }
@@ -190,7 +192,7 @@ func (w *worker) advanceState(entry *raftpb.Entry) *ShardState {
 	return &ShardState{
 		Shard: state.Shard, OutgoingVoters: state.OutgoingVoters, AppliedIndex: entry.GetIndex(), AppliedTerm: entry.GetTerm(),
 		StartBoundary: state.StartBoundary, EndBoundary: state.EndBoundary, IsFrozen: state.IsFrozen,
-		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins, TermGaps: state.extendTermGaps(entry.GetTerm()),
+		Origin: state.Origin, AncestorOrigins: state.AncestorOrigins, TermGaps: state.listTermGapsAfter(entry),
 		InheritedTermGaps: state.InheritedTermGaps,
 	}
 }

@@ -10,7 +10,7 @@
 
 **Cost.** The returning history cannot be kept in that case.
 
-**Left.** A replica does not store its divergence, so a restart before the rebuild defeats the check (`TestKnownIssueRebuildAfterARestartShrinksADivergedShard`). No fix was attempted.
+**Left.** A restart before the rebuild defeated the check, until [replicas stored their divergence](divergence-forgotten-at-restart.md).
 
 **A second find.** If only the returning history had split, step 4 waited for a shard that only step 5 can complete. The manual now exempts that shard. The changed step was not run.
 

@@ -25,7 +25,7 @@ The log stores a commit index only with the next entries, so after a crash an id
 A log frame for the commit alone would put an fsync before the next append. A separate file is rewritten at most twice a second
 instead. Its effect on latency was not measured.
 
-The verdict is not stored. Polls derive it again after each start.
+Polls derive the verdict again after each start. It is [stored only for rebuilds](divergence-forgotten-at-restart.md).
 
 ## What failed
 

@@ -27,4 +27,4 @@ a minute later, since the controller fills each zone. It and `checkReplacement` 
 is chosen after the voters are fixed in the fences, so it may be the one left out. The change was dropped.
 
 Holding back acknowledgments until a second zone has the entry was not built: after that zone's loss the shard would keep a leader that cannot write,
-which `tyto recover` does not rebuild.
+which `tyto recover` does not rebuild. [A later fix](rebuilt-shard-commits-in-one-zone.md) does that, and makes the leader resign.

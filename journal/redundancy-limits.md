@@ -7,7 +7,7 @@
 | A zone and two journal disks leave four voters | `TestKnownIssueZoneAndTwoJournalDisksStopTheShards` | The five lost voters may be the only ones with a write. It takes 15 voters to tolerate that, and so five nodes in each zone |
 | A zone and two data disks before the fifth copy exists | `TestKnownIssueZoneAndTwoDisksBeforeTheFifthCopyLoseAnObject` | Beyond a zone and a disk. The acknowledgment would have to wait for the third zone, which may be down |
 | Five of nine voters can lie in two zones | No bug | Writes must continue with a zone down, and a zone plus a disk hold at most four of the five |
-| After `tyto recover` with five voters or fewer, one zone can be a majority | `TestKnownIssueRebuiltShardOfFiveVotersCommitsInOneZone` | The rebuild and the controller would both have to leave a survivor out, or commits need a rule for zones beside Raft's majority. A rebuild from one zone must still serve. See [the later attempt](rebuilt-zone-rollback.md) |
+| After `tyto recover` with five voters or fewer, one zone can be a majority | [Fixed later](rebuilt-shard-commits-in-one-zone.md) | The rebuild and the controller would both have to leave a survivor out, or commits need a rule for zones beside Raft's majority. A rebuild from one zone must still serve. See [the later attempt](rebuilt-zone-rollback.md) |
 | Unread damage waits for the scrub, and a down zone's copies for 2 h | No bug: `TestObjectWithUnnoticedDamageSurvivesTheLossOfAZoneAndADisk` | Five copies cover one damaged replica besides a zone and a disk, and a third copy is made at once |
 | Two directories on one disk count as two disks | `TestKnownIssueDirectoriesOfOneFileSystemCountAsSeparateDisks` | A write uses both only if fewer than two zones have two writable nodes. A refusal would stop `tyto dev`, and miss partitions of one device |
 | A dishonest fsync; `--fault-injection` | No bug | A process cannot detect the first, and the second is off by default |

@@ -15,12 +15,14 @@
 
 **Tests.** `term_gaps_test.go` and `TestHistoriesWithDifferentGapsBeforeOneTermStayApart`.
 
-## What remains
+## What remained
 
-Two recoveries from the same entry can draw the same gap, out of 32,768 (`TestKnownIssueHistoriesWithTheSameTermGapPassAsOne`). By reading, an append that matches
+The last option below was [built later](histories-with-equal-terms.md).
+
+Two recoveries from the same entry can draw the same gap, out of 32,768. By reading, an append that matches
 in term and index is also accepted before any state is compared. The second recovery must know no term of the first: that takes four rolled-back disks, or protocol version 2.
 
-| option, none built | verdict |
+| option | verdict |
 |---|---|
 | A wider range | A rebuild must start above every term that a lost voter can have, and leaves only 2^19 terms for that. Its step is part of the stored format. |
 | Derive the gap from the silent voter | That voter can have joined the first history later, and be silent again in the second. |

@@ -201,7 +201,8 @@ func (g *group) isCurrent() bool { return g.leader != 0 && g.log.getLast().term 
 // hasUnreplicatedTermGap reports whether a voter of the leader's shard may still turn out to have diverged.
 // After a merge it would have nothing to compare its replica with, and would delete it.
 func (g *group) hasUnreplicatedTermGap() bool {
-	gaps := g.state.TermGaps
+	// A smaller gap only holds the history ID that follows a rebuild.
+	gaps := slices.DeleteFunc(slices.Clone(g.state.TermGaps), func(gap *TermGap) bool { return gap.NextTerm < gap.LastTerm+minTermGap })
 	return len(gaps) > 0 && g.replicatedIndex <= gaps[len(gaps)-1].LastIndex && !gaps[len(gaps)-1].isFromRebuild()
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -26,7 +27,7 @@ const (
 func (g *group) assignHistoryID(first *raftpb.Entry) {
 	previous := g.log.getLast()
 	isNewHistory := first.GetTerm() >= previous.term+minTermGap || previous == getRebuildStart(g.state.getRebuildNumber())
-	if isNewHistory && g.store.config.View.Snapshot().HasProtocolVersion(3) {
+	if isNewHistory && g.store.config.View.Snapshot().HasProtocolVersion(3) && !failpoint.IsEnabled("rebuild-without-fence") {
 		first.Data = binary.BigEndian.AppendUint64([]byte{historyEntry}, max(1, rand.Uint64()))
 	}
 }

@@ -23,11 +23,12 @@ func inspectBatch(encoded []byte) (firstKey []byte, keyHashes []uint64, commandC
 	return firstKey, keyHashes, commandCount, err
 }
 
-// hasClientWrite reports whether a valid CommandBatch changes an object or a bucket. The other rows are the cluster
+// hasClientWrite reports whether a valid CommandBatch changes an object or a bucket. The other commands concern the cluster
 // map and the extents, which a cluster with one zone needs to admit nodes and to repair.
 func hasClientWrite(encoded []byte) (found bool) {
 	_ = metadata.VisitCommands(encoded, func(command *metadata.Command) {
-		found = found || keys.IsBucket(command.Key) || keys.GetObjectSpan().Contains(command.Key)
+		isFence := command.Operation == metadata.Operation_OPERATION_FENCE_EXTENTS
+		found = found || !isFence && (keys.IsBucket(command.Key) || keys.GetObjectSpan().Contains(command.Key))
 	})
 	return found
 }

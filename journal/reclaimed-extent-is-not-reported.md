@@ -14,11 +14,25 @@ A replica that returns lengthens the row.
 |---|---|
 | An empty row with `needs_reference_scan` alone | The scrub still passed. Compaction may delete an empty row, unless it has `is_length_from_replicas`. |
 | Restore the row when a GET fails | Not built. It misses the objects that nobody reads. |
-| Scan in the background, or after each rebuild | Not built. It reads every record, so it needs an owner and saved progress, and its cost to clients is unmeasured. |
 
 **Cost.** A new query in protocol version 3. A full scrub reads all records, with one lookup for each extent of a page, and is idle for half of that time.
 While data is lost, the reference scan repeats after each 30 s, as for any such row. Neither was measured on a large cluster.
 
-**Limit.** The status is healthy until that scrub: `TestKnownIssueStatusMissesAReclaimedExtentUntilAScrub`. A scrub during the upgrade omits the check.
+**Limit.** A scrub during the upgrade omits the check.
 
 **Tests.** `TestScrubReportsARecordWhoseExtentWasReclaimed`, which removes the row and the files itself, and `TestMissingRowIsRestoredOnlyIfItsExtentIsStillReferenced`.
+
+## Without a scrub
+
+After that fix the status was still healthy until someone ran a scrub. The leader of the extent table's first shard now makes the same pass after each rebuild, and routinely.
+A rebuild shows in the map as a jump of the shard's generation, so a hash of those jumps names the rebuilds that a pass has covered. The status reports a problem while the map has another hash.
+Each storage node copies the checked hash from the leader and saves it. Kept in memory alone, it would have made every later change of leader unhealthy for a whole pass.
+
+Reading this code showed a second route to the loss: compaction deleted an extent on the strength of moves that a rebuild had lost meanwhile. It now evacuates again if the hash has changed.
+
+**Left.** A deletion that starts before its leader's map shows the rebuild is not stopped. If it also ends after the pass, the next routine pass or scrub reports it. A new leader starts an unfinished pass again.
+
+**Cost.** The status is unhealthy for one pass after each rebuild. Each process that leads that shard reads all records once in each scrub period, idle for half of that time. Neither was measured on a large cluster.
+
+**Tests.** `TestStatusReportsAReclaimedExtentWithoutAScrub`, `TestStatusIsNeverHealthyAfterARebuildWithAReclaimedExtent`, `TestRebuildIsUncheckedUntilAWholePassHasFollowedIt`,
+`TestCheckedRebuildStaysCheckedUnderARestartedNewLeader`, `TestEvacuationBeforeARebuildDoesNotJustifyADeletion`.

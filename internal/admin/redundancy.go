@@ -90,6 +90,9 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 	if summary.UnsealedCount > 0 {
 		s.addProblem("%d open extents have lost their writer or a copy", summary.UnsealedCount)
 	}
+	if summary.HasUncheckedRebuild {
+		s.addProblem("the records have not been compared with the extents since 'tyto recover'")
+	}
 	if summary.UncheckedDiskCount > 0 {
 		s.addProblem("%d disks have not been checked since their node started", summary.UncheckedDiskCount)
 	}

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // The row has the result of a reference scan in a history that an operator has since abandoned.
@@ -25,5 +27,25 @@ func TestLiveFrameIsMovedAlthoughAnEarlierScanFoundNoReference(t *testing.T) {
 		f.startCompaction()
 		f.waitUntilReclaimed(id)
 		f.requireContent()
+	})
+}
+
+func TestEvacuationBeforeARebuildDoesNotJustifyADeletion(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.putObject("key", 100)
+		f.waitUntilClosed(id)
+		service, result := f.newReclaimer(), make(chan error, 1)
+		waitForPause, resume := f.pauseAt("after move")
+		next := candidate{row: f.extents.GetRow(id)}
+		go func() { result <- service.reclaimExtent(next, func() {}) }()
+		waitForPause()
+		f.extents.UpdateMap(func(snapshot *topology.Snapshot) {
+			snapshot.Shards = []*topology.Shard{{Id: 1, Generation: journal.RebuildGenerationStep + 1}}
+		})
+		resume()
+		require.ErrorIs(t, <-result, errShardRebuilt)
+		require.True(t, f.hasRow(id))
+		require.NoError(t, service.reclaimExtent(next, func() {}))
+		require.False(t, f.hasRow(id))
 	})
 }

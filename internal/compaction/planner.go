@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -32,7 +33,10 @@ const (
 	failedDiskWait = 7 * 24 * time.Hour
 )
 
-var errRowChanged = errors.New("the extent's length, state or disks changed during its evacuation")
+var (
+	errRowChanged   = errors.New("the extent's length, state or disks changed during its evacuation")
+	errShardRebuilt = errors.New("a shard was rebuilt during the evacuation, and may have lost its fence or its moves")
+)
 
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
 func (s *Service) runPass() {
@@ -173,7 +177,7 @@ func (s *Service) estimateDeadShare(row *extent.Row) (float64, error) {
 
 // reclaimExtent calls onEvacuationEnd once, when the worker has succeeded or failed.
 func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
-	row := next.row
+	row, rebuildHash := next.row, journal.HashRebuilds(s.config.View.Snapshot().Shards)
 	err := s.requestEvacuation(row, next.isExclusive)
 	onEvacuationEnd()
 	if err != nil {
@@ -187,6 +191,9 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 	}
 	if err := s.pins.waitUntilUnpinned(s.ctx, row.Id); err != nil {
 		return err
+	}
+	if journal.HashRebuilds(s.config.View.Snapshot().Shards) != rebuildHash {
+		return errShardRebuilt
 	}
 	return s.deleteExtent(row)
 }

@@ -2,14 +2,15 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 // scrubAllNodes returns the errors of the results, which make `tyto scrub` exit with 1.
@@ -78,10 +79,29 @@ func TestScrubReportsARecordWhoseExtentWasReclaimed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueStatusMissesAReclaimedExtentUntilAScrub(t *testing.T) {
+func TestStatusReportsAReclaimedExtentWithoutAScrub(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.reclaimReferencedExtent()
 		time.Sleep(2 * time.Minute)
-		knownissue.ExpectFailure(t, cluster.checkStatusContains(`"unrecoverable_extents":1`))
+		require.NoError(t, cluster.checkStatusContains(`"unrecoverable_extents":1`))
+	})
+}
+
+func TestStatusIsNeverHealthyAfterARebuildWithAReclaimedExtent(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.reclaimReferencedExtent()
+		lostNodes := cluster.stopNodes(slices.Concat(zoneA, zoneB))
+		time.Sleep(10 * time.Second)
+		cluster.rebuildWithDataLoss("c3")
+		cluster.startNodes(setJournalStoresAside(t, lostNodes))
+		for range 60 {
+			time.Sleep(time.Second)
+			if status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"]); err == nil {
+				require.False(t, status.Healthy)
+			}
+		}
+		cluster.waitUntil(func() error { return cluster.checkStatusContains(`"unrecoverable_extents":1`) })
+		cluster.waitUntil(cluster.deleteOneObject)
+		cluster.waitUntilHealthy()
 	})
 }

@@ -92,6 +92,7 @@ func (s *Summary) add(other *Summary) {
 	s.UnsealedCount += other.UnsealedCount
 	s.UnconfirmedCount += other.UnconfirmedCount
 	s.UnrecoverableCount += other.UnrecoverableCount
+	s.HasUncheckedRebuild = s.HasUncheckedRebuild || other.HasUncheckedRebuild
 	s.BytesPerSecond += other.BytesPerSecond
 	s.UncheckedDiskCount = max(s.UncheckedDiskCount, other.UncheckedDiskCount)
 }

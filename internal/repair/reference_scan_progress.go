@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent/store"
 )
 
 const (
@@ -18,8 +19,8 @@ const (
 )
 
 // findProgressDisk returns the working data disk with the lowest ID, or nil.
-func (r *referenceScanner) findProgressDisk() *disk.Disk {
-	disks := r.config.Store.ListDisks()
+func findProgressDisk(extentStore *store.Store) *disk.Disk {
+	disks := extentStore.ListDisks()
 	for _, id := range slices.Sorted(maps.Keys(disks)) {
 		if disks[id].Err() == nil {
 			return disks[id]
@@ -28,22 +29,31 @@ func (r *referenceScanner) findProgressDisk() *disk.Disk {
 	return nil
 }
 
+// loadProgress returns a zero value if the file name is absent or damaged.
+func loadProgress[Progress any](extentStore *store.Store, name string) *Progress {
+	if device := findProgressDisk(extentStore); device != nil {
+		var progress Progress
+		if content, err := device.ReadChecksummedFile(device.Join(name)); err == nil && json.Unmarshal(content, &progress) == nil {
+			return &progress
+		}
+	}
+	return new(Progress)
+}
+
+// saveProgress ignores errors, because the loss of the file only repeats work.
+func saveProgress(extentStore *store.Store, name string, progress any) {
+	content, err := json.Marshal(progress)
+	if device := findProgressDisk(extentStore); err == nil && device != nil {
+		_ = device.WriteChecksummedFile(device.Join(name), content)
+	}
+}
+
 // loadScan returns a scan without replicas if none is saved. An outdated scan is safe to resume, because the
 // keys that it has passed are fenced (I12).
 func (r *referenceScanner) loadScan() *referenceScan {
-	if device := r.findProgressDisk(); device != nil {
-		var scan referenceScan
-		if content, err := device.ReadChecksummedFile(device.Join(r.progressName)); err == nil && json.Unmarshal(content, &scan) == nil {
-			return &scan
-		}
-	}
-	return &referenceScan{}
+	return loadProgress[referenceScan](r.config.Store, r.progressName)
 }
 
-// saveScan ignores errors, because the loss of the file only repeats work.
 func (r *referenceScanner) saveScan(scan *referenceScan) {
-	content, err := json.Marshal(scan)
-	if device := r.findProgressDisk(); err == nil && device != nil {
-		_ = device.WriteChecksummedFile(device.Join(r.progressName), content)
-	}
+	saveProgress(r.config.Store, r.progressName, scan)
 }

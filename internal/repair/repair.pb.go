@@ -49,8 +49,10 @@ type Summary struct {
 	DrainingLastCopyCounts map[uint32]uint64 `protobuf:"bytes,11,rep,name=draining_last_copy_counts,json=drainingLastCopyCounts,proto3" json:"draining_last_copy_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Extents of dead or unreachable writers whose lengths have not been compared with the records.
 	UnconfirmedCount uint64 `protobuf:"varint,12,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A shard has been rebuilt since the records were last compared with the extent table.
+	HasUncheckedRebuild bool `protobuf:"varint,13,opt,name=has_unchecked_rebuild,json=hasUncheckedRebuild,proto3" json:"has_unchecked_rebuild,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -167,6 +169,13 @@ func (x *Summary) GetUnconfirmedCount() uint64 {
 	return 0
 }
 
+func (x *Summary) GetHasUncheckedRebuild() bool {
+	if x != nil {
+		return x.HasUncheckedRebuild
+	}
+	return false
+}
+
 type SummaryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Compare the length of every replica with the table first.
@@ -258,10 +267,12 @@ func (x *SummaryResponse) GetShards() map[uint64]*Summary {
 }
 
 type IncarnationResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The journal.HashRebuilds with which the records were last compared with the extent table, as far as the node knows.
+	CheckedRebuildHash uint64 `protobuf:"fixed64,2,opt,name=checked_rebuild_hash,json=checkedRebuildHash,proto3" json:"checked_rebuild_hash,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *IncarnationResponse) Reset() {
@@ -297,6 +308,13 @@ func (*IncarnationResponse) Descriptor() ([]byte, []int) {
 func (x *IncarnationResponse) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *IncarnationResponse) GetCheckedRebuildHash() uint64 {
+	if x != nil {
+		return x.CheckedRebuildHash
 	}
 	return 0
 }
@@ -403,7 +421,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xa9\x06\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xdd\x06\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -418,7 +436,8 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x0frebalance_bytes\x18\n" +
 	" \x01(\x04R\x0erebalanceBytes\x12k\n" +
 	"\x19draining_last_copy_counts\x18\v \x03(\v20.tyto.repair.Summary.DrainingLastCopyCountsEntryR\x16drainingLastCopyCounts\x12+\n" +
-	"\x11unconfirmed_count\x18\f \x01(\x04R\x10unconfirmedCount\x1aH\n" +
+	"\x11unconfirmed_count\x18\f \x01(\x04R\x10unconfirmedCount\x122\n" +
+	"\x15has_unchecked_rebuild\x18\r \x01(\bR\x13hasUncheckedRebuild\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
@@ -431,9 +450,10 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2(.tyto.repair.SummaryResponse.ShardsEntryR\x06shards\x1aO\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.tyto.repair.SummaryR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.tyto.repair.SummaryR\x05value:\x028\x01\"i\n" +
 	"\x13IncarnationResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\x90\x02\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
+	"\x14checked_rebuild_hash\x18\x02 \x01(\x06R\x12checkedRebuildHash\"\x90\x02\n" +
 	"\vScrubReport\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\x04R\freplicaCount\x12%\n" +
 	"\x0everified_bytes\x18\x02 \x01(\x04R\rverifiedBytes\x12%\n" +

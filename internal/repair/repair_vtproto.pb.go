@@ -36,6 +36,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.MapVersion = m.MapVersion
 	r.RebalanceBytes = m.RebalanceBytes
 	r.UnconfirmedCount = m.UnconfirmedCount
+	r.HasUncheckedRebuild = m.HasUncheckedRebuild
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -112,6 +113,7 @@ func (m *IncarnationResponse) CloneVT() *IncarnationResponse {
 	}
 	r := new(IncarnationResponse)
 	r.Incarnation = m.Incarnation
+	r.CheckedRebuildHash = m.CheckedRebuildHash
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -212,6 +214,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.UnconfirmedCount != that.UnconfirmedCount {
 		return false
 	}
+	if this.HasUncheckedRebuild != that.HasUncheckedRebuild {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -284,6 +289,9 @@ func (this *IncarnationResponse) EqualVT(that *IncarnationResponse) bool {
 		return false
 	}
 	if this.Incarnation != that.Incarnation {
+		return false
+	}
+	if this.CheckedRebuildHash != that.CheckedRebuildHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -362,6 +370,16 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUncheckedRebuild {
+		i--
+		if m.HasUncheckedRebuild {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.UnconfirmedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnconfirmedCount))
@@ -588,6 +606,12 @@ func (m *IncarnationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckedRebuildHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedRebuildHash))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
@@ -722,6 +746,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.UnconfirmedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnconfirmedCount))
 	}
+	if m.HasUncheckedRebuild {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -770,6 +797,9 @@ func (m *IncarnationResponse) SizeVT() (n int) {
 	_ = l
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.CheckedRebuildHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1273,6 +1303,26 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRebuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRebuild = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1580,6 +1630,16 @@ func (m *IncarnationResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedRebuildHash", wireType)
+			}
+			m.CheckedRebuildHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2265,6 +2325,26 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRebuild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRebuild = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2572,6 +2652,16 @@ func (m *IncarnationResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedRebuildHash", wireType)
+			}
+			m.CheckedRebuildHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

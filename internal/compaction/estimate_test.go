@@ -1,9 +1,11 @@
 package compaction
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +74,57 @@ func TestExtentIsMeasuredFirstWhenItsSampleApproachesTheThreshold(t *testing.T) 
 	requireChoice(2, false)
 	table.dropEntriesBefore(time.Now().Add(time.Hour))
 	requireChoice(0, true)
+}
+
+func TestNewExtentsDoNotPostponeTheNextMeasurementOfAnOldOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		table := garbageTable{entries: make(map[extent.ID]garbageEntry)}
+		table.recordEstimate(1, 0)
+		table.recordMeasurement(1, 0, 0)
+		time.Sleep(time.Second)
+		table.keepEntry(1)
+		table.dropEntriesBefore(time.Now())
+		table.recordEstimate(2, 0)
+		id, _, _ := table.chooseExtent(minDeadShare)
+		require.EqualValues(t, 1, id)
+	})
+}
+
+// runMeasurements returns the extents that measureContinuously tries within duration. Each attempt fails.
+// The extents have the IDs 1 to len(estimates), and are queued in that order.
+func (f *fixture) runMeasurements(duration time.Duration, estimates ...float64) []extent.ID {
+	config, table := f.getConfig(0), &unavailableTable{}
+	config.Metadata = table
+	service := NewService(config)
+	for index, estimate := range estimates {
+		service.garbage.dropEntriesBefore(time.Unix(int64(index), 0))
+		service.garbage.recordEstimate(extent.ID(index+1), estimate)
+	}
+	time.AfterFunc(duration+testInterval/2, service.cancel)
+	service.measureContinuously()
+	return table.requestedIDs
+}
+
+type unavailableTable struct {
+	Metadata
+	requestedIDs []extent.ID
+}
+
+func (u *unavailableTable) GetExtent(_ context.Context, id extent.ID) (*extent.Row, error) {
+	u.requestedIDs = append(u.requestedIDs, id)
+	return nil, extent.ErrUnavailable
+}
+
+func TestRoutineMeasurementsAlternateWithPrioritizedOnes(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		ids := f.runMeasurements(2*testInterval, 0, 0.3, 0.4, 0.5)
+		require.Equal(t, []extent.ID{4, 1}, ids)
+	})
+}
+
+func TestExtentKeepsItsPriorityAfterAFailedMeasurement(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		ids := f.runMeasurements(4*testInterval, 0, 0, 0, 0.5)
+		require.Equal(t, []extent.ID{4, 1, 2, 4}, ids)
+	})
 }

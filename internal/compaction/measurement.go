@@ -3,6 +3,7 @@ package compaction
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	routineBytesPerSecond = 1 << 20
 	// minRoutineIntervals is the least time between two such measurements of an extent, as a multiple of Config.Interval.
 	minRoutineIntervals = 3
+
+	maxMeasurementRetryDelay = 24 * time.Hour
 )
 
 // garbageEntry is what the leader knows about the dead share of one extent.
@@ -27,6 +30,10 @@ type garbageEntry struct {
 	// measuredShare is the result of the last measurement, and estimateAtMeasurement the estimate before it.
 	measuredShare, estimateAtMeasurement float64
 	measuredAt                           time.Time
+	// queuedAt orders the routine measurements.
+	queuedAt time.Time
+	// retryDelay is the time after a failed measurement in which the extent has no priority.
+	retryDelay time.Duration
 }
 
 // getSampledProgress returns the fraction of the bytes that had to die since the last measurement, for the extent to
@@ -39,48 +46,76 @@ func (e garbageEntry) getSampledProgress(threshold float64) float64 {
 type garbageTable struct {
 	mutex   sync.Mutex
 	entries map[extent.ID]garbageEntry
+	// lastPassStart is the queuedAt of new entries. Equal values give each new leader another, random order.
+	lastPassStart time.Time
 }
 
 // recordEstimate returns the dead share to act on. A measurement is a lower bound, because dead bytes stay dead.
 func (g *garbageTable) recordEstimate(id extent.ID, estimate float64) float64 {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	entry := g.entries[id]
+	entry, found := g.entries[id]
+	if !found {
+		entry.queuedAt = g.lastPassStart
+	}
 	entry.estimate, entry.estimatedAt = estimate, time.Now()
 	g.entries[id] = entry
 	return max(estimate, entry.measuredShare)
 }
 
-func (g *garbageTable) recordMeasurement(id extent.ID, previousEstimate, deadShare float64) {
+func (g *garbageTable) updateEntry(id extent.ID, update func(*garbageEntry)) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if entry, found := g.entries[id]; found {
-		entry.measuredShare, entry.estimateAtMeasurement, entry.measuredAt = max(entry.measuredShare, deadShare), previousEstimate, time.Now()
+		update(&entry)
 		g.entries[id] = entry
 	}
+}
+
+// keepEntry retains the position of an extent whose estimate has failed in this pass.
+func (g *garbageTable) keepEntry(id extent.ID) {
+	g.updateEntry(id, func(entry *garbageEntry) { entry.estimatedAt = time.Now() })
+}
+
+func (g *garbageTable) recordMeasurement(id extent.ID, previousEstimate, deadShare float64) {
+	g.updateEntry(id, func(entry *garbageEntry) {
+		entry.measuredShare, entry.estimateAtMeasurement = max(entry.measuredShare, deadShare), previousEstimate
+		entry.measuredAt, entry.queuedAt, entry.retryDelay = time.Now(), time.Now(), 0
+	})
+}
+
+// recordFailure doubles the retry delay, or unreadable extents would be chosen every time.
+func (g *garbageTable) recordFailure(id extent.ID, minRetryDelay time.Duration) {
+	g.updateEntry(id, func(entry *garbageEntry) {
+		entry.measuredAt, entry.queuedAt, entry.retryDelay = time.Now(), time.Now(), min(max(2*entry.retryDelay, minRetryDelay), maxMeasurementRetryDelay)
+	})
 }
 
 func (g *garbageTable) dropEntriesBefore(passStart time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.lastPassStart = passStart
 	maps.DeleteFunc(g.entries, func(_ extent.ID, entry garbageEntry) bool { return entry.estimatedAt.Before(passStart) })
 }
 
 // chooseExtent returns the extent below threshold with the most sampled progress, or else, with isRoutine, the one
-// whose measurement is the oldest. It returns the ID 0 if there is none.
+// that has waited longest. It returns the ID 0 if there is none.
 func (g *garbageTable) chooseExtent(threshold float64) (id extent.ID, entry garbageEntry, isRoutine bool) {
+	return g.chooseExtentByProgress(threshold, minSampledProgress)
+}
+
+func (g *garbageTable) chooseExtentByProgress(threshold, minProgress float64) (id extent.ID, entry garbageEntry, isRoutine bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	var oldestID extent.ID
 	var oldest garbageEntry
-	maxProgress := minSampledProgress
 	for nextID, next := range g.entries {
 		if max(next.estimate, next.measuredShare) >= threshold {
 			continue
 		}
-		if progress := next.getSampledProgress(threshold); progress >= maxProgress {
-			id, entry, maxProgress = nextID, next, progress
-		} else if oldestID == 0 || next.measuredAt.Before(oldest.measuredAt) {
+		if progress := next.getSampledProgress(threshold); progress >= minProgress && time.Since(next.measuredAt) >= next.retryDelay {
+			id, entry, minProgress = nextID, next, progress
+		} else if oldestID == 0 || next.queuedAt.Before(oldest.queuedAt) {
 			oldestID, oldest = nextID, next
 		}
 	}
@@ -90,25 +125,32 @@ func (g *garbageTable) chooseExtent(threshold float64) (id extent.ID, entry garb
 	return id, entry, false
 }
 
-// measureContinuously measures one extent at a time, for at most half of the time.
+// measureContinuously measures one extent at a time, for at most half of the time. While both kinds of
+// measurement are due they alternate, so that the routine ones are not postponed without bound.
 func (s *Service) measureContinuously() {
 	var routineDebt time.Duration
-	for delay := s.config.Interval; clock.Sleep(s.ctx, delay); {
+	isRoutineDue := func(entry garbageEntry) bool {
+		return routineDebt < s.config.Interval && time.Since(entry.measuredAt) >= minRoutineIntervals*s.config.Interval
+	}
+	for delay, wasRoutine := s.config.Interval, true; clock.Sleep(s.ctx, delay); {
 		routineDebt, delay = max(0, routineDebt-delay), s.config.Interval
-		id, entry, isRoutine := s.garbage.chooseExtent(s.getThreshold())
-		if id == 0 || isRoutine && (routineDebt >= s.config.Interval || time.Since(entry.measuredAt) < minRoutineIntervals*s.config.Interval) {
+		id, entry, isRoutine := s.garbage.chooseExtentByProgress(s.getThreshold(), math.Inf(1))
+		if wasRoutine || !isRoutineDue(entry) {
+			id, entry, isRoutine = s.garbage.chooseExtent(s.getThreshold())
+		}
+		if id == 0 || isRoutine && !isRoutineDue(entry) {
 			continue
 		}
 		startTime := time.Now()
 		deadShare, costBytes, err := s.measureDeadShare(id)
 		if err != nil {
 			s.config.Logger.Debug("cannot measure the garbage of an extent", "extent", id, "error", err)
+			s.garbage.recordFailure(id, retryIntervals*s.config.Interval)
 		} else {
 			delay = time.Since(startTime)
+			s.garbage.recordMeasurement(id, entry.estimate, deadShare)
 		}
-		// A failure is recorded too, or one unreadable extent would be chosen every time.
-		s.garbage.recordMeasurement(id, entry.estimate, deadShare)
-		if isRoutine {
+		if wasRoutine = isRoutine; isRoutine {
 			routineDebt += time.Duration(max(costBytes, extent.BlockSize)) * time.Second / routineBytesPerSecond
 		}
 	}

@@ -40,7 +40,7 @@ var (
 
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
 func (s *Service) runPass() {
-	defer s.garbage.dropEntriesBefore(time.Now())
+	startTime, isComplete := time.Now(), true
 	var deferred []candidate
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
 		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
@@ -57,6 +57,10 @@ func (s *Service) runPass() {
 			return err
 		})
 		s.logFailure("cannot scan the extent table", err, "shard", shard.Id)
+		isComplete = isComplete && err == nil
+	}
+	if isComplete {
+		s.garbage.dropEntriesBefore(startTime)
 	}
 	s.logFailure("cannot start an evacuation", s.startDeferred(deferred))
 }
@@ -72,6 +76,8 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 	deadShare, err := s.estimateDeadShare(row)
 	if err == nil {
 		deadShare = s.garbage.recordEstimate(extent.ID(row.Id), deadShare)
+	} else {
+		s.garbage.keepEntry(extent.ID(row.Id))
 	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
 	if err != nil || deadShare < s.getThreshold() && !s.lacksIntactReplica(row) {

@@ -207,7 +207,7 @@ func runWithResult[T any](d *Disk, kind operationKind, operation func() (T, erro
 var harmlessErrors = []error{
 	ErrUnmounted, io.EOF, fs.ErrNotExist, fs.ErrExist, fs.ErrClosed, fs.ErrInvalid, errors.ErrUnsupported,
 	syscall.EAGAIN, syscall.EBADF, syscall.EINTR, syscall.EINVAL, syscall.EISDIR, syscall.EMFILE,
-	syscall.ENAMETOOLONG, syscall.ENFILE, syscall.ENOMEM, syscall.ENOTDIR,
+	syscall.EMLINK, syscall.ENAMETOOLONG, syscall.ENFILE, syscall.ENOMEM, syscall.ENOTDIR, syscall.EXDEV,
 }
 
 // mediaErrors are what drivers and checksumming file systems return for a bad sector.

@@ -143,6 +143,9 @@ func (d *Disk) SetDescriptorShortage(isShort bool) {
 	d.backend.(*memoryFS).lacksDescriptors.Store(isShort)
 }
 
+// SetInodeShortage makes the creation of a file fail with ENOSPC, or ends that. It needs a memory disk.
+func (d *Disk) SetInodeShortage(isShort bool) { d.backend.(*memoryFS).lacksInodes.Store(isShort) }
+
 // MakeReadOnly makes Remove and opening a file for writing fail with EROFS. It needs a memory disk.
 func (d *Disk) MakeReadOnly() { d.backend.(*memoryFS).isReadOnly.Store(true) }
 

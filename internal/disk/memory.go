@@ -86,7 +86,7 @@ type memoryFS struct {
 	root  *inode
 	locks map[string]bool
 
-	failsReads, lacksDescriptors, isReadOnly atomic.Bool
+	failsReads, lacksDescriptors, lacksInodes, isReadOnly atomic.Bool
 	// usageDelay is a time.Duration.
 	usageDelay atomic.Int64
 	// capacity replaces memoryCapacity unless it is 0, and foreignBytes count as used. Both are under mutex.
@@ -143,6 +143,9 @@ func (m *memoryFS) open(name string, mode OpenMode) (opened vfs.File, err error)
 			return syscall.EISDIR
 		}
 		if found.node == nil || mode == Create {
+			if m.lacksInodes.Load() {
+				return syscall.ENOSPC
+			}
 			found.node = &inode{}
 			found.directory.children[found.name] = found.node
 		}

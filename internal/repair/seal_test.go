@@ -221,3 +221,24 @@ func TestSealFinishesAfterWriteReplicasWereExaminedInSeparatePasses(t *testing.T
 		require.True(t, f.GetRow(id).HasFinalLength(), "UnsealedCount %d; row %v", f.getSummary().UnsealedCount, f.GetRow(id))
 	})
 }
+
+// The writer's standby extents, which have no replica file, are sealed too.
+func TestExtentsAreSealedWhileNoDiskHasAFreeInode(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, id, disks, content := f.writeTwoBatches()
+		f.kill(f.gateway)
+		for _, node := range f.Nodes {
+			for _, device := range node.Disks {
+				device.SetInodeShortage(true)
+			}
+		}
+		f.advance(10 * time.Second)
+		for _, row := range f.Table.ListRows() {
+			require.True(t, row.HasFinalLength(), "row: %v", row)
+		}
+		require.Len(t, content, int(f.GetRow(id).Length))
+		request := &extent.AppendRequest{Disk: disks[0], ExtentId: uint64(id), Offset: uint64(len(content)), Data: make([]byte, extent.Alignment)}
+		_, err := extent.CallDisk(t.Context(), f.leader.Client, extent.AppendMethod, disks[0], request, time.Second)
+		require.True(t, extent.HasStatus(err, extent.Status_STATUS_FENCED), "error: %v", err)
+	})
+}

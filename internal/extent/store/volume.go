@@ -25,6 +25,8 @@ const (
 	// ID.String.
 	DirectoryName = "extents"
 	fenceSuffix   = ".fence"
+	// spareFenceName is an empty file beside DirectoryName. On a disk without a free inode, a fence is a hard link to it.
+	spareFenceName = "spare-fence"
 
 	// maxStall is the age of a pending operation at which a disk refuses further requests.
 	maxStall = 5 * time.Second
@@ -84,6 +86,9 @@ func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
 	v := &volume{
 		device: device, directory: device.Join(DirectoryName), space: spaceGuard{device: device}, busy: make(map[extent.ID]chan struct{}),
 		writeQueue: newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
+	}
+	if spare, err := device.OpenFile(device.Join(spareFenceName), disk.ReadWrite); err == nil {
+		_ = spare.Close() // The disk is usable without the file.
 	}
 	return v, device.MakeDirectory(v.directory)
 }
@@ -253,7 +258,11 @@ func readBySector(file disk.File, buffer []byte, offset int64) (total int, err e
 
 // fence durably creates the marker that appendBatch checks, and returns the replica's length.
 func (v *volume) fence(id extent.ID) (uint64, error) {
-	marker, err := v.device.OpenFile(v.getPath(id)+fenceSuffix, disk.ReadWrite)
+	path := v.getPath(id) + fenceSuffix
+	marker, err := v.device.OpenFile(path, disk.ReadWrite)
+	if errors.Is(err, disk.ErrFull) && v.device.FS().Link(v.device.Join(spareFenceName), path) == nil {
+		marker, err = v.device.OpenFile(path, disk.ReadWrite)
+	}
 	if err != nil {
 		return 0, err
 	}

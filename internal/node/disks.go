@@ -136,6 +136,11 @@ func (n *Node) checkLabel(checked *nodeDisk) error {
 			return fmt.Errorf("is the same directory as disk %s: it is given twice", other.Path())
 		}
 	}
+	for _, other := range n.listWorkingDisks() {
+		if isInStoreDirectory(checked.Path(), other.Path()) {
+			return fmt.Errorf("is in a journal store directory of disk %s, which the node may delete: move it elsewhere", other.Path())
+		}
+	}
 	label := checked.label
 	if label.Label == "" {
 		return nil

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -56,6 +58,19 @@ func (n *Node) removePartialStores() {
 			n.logger.Warn("cannot delete a partial journal store", "disk", target.Path(), "error", err)
 		}
 	}
+}
+
+// isInStoreDirectory reports whether the removal of a store on the disk at diskPath could remove path.
+func isInStoreDirectory(path, diskPath string) bool {
+	path, pathError := filepath.EvalSymlinks(path)
+	diskPath, diskError := filepath.EvalSymlinks(diskPath)
+	relativePath, isNested := strings.CutPrefix(path, diskPath+"/")
+	if pathError != nil || diskError != nil || !isNested {
+		return false
+	}
+	name, _, _ := strings.Cut(relativePath, "/")
+	_, err := fmt.Sscanf(name, storeDirectoryFormat, new(uint64), new(uint64))
+	return err == nil || name == incomingStoreName || name == obsoleteStoreName
 }
 
 // listStoreDirectories returns the stores on the working disks, newest first.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -59,4 +60,32 @@ func TestNewNodesDoNotOutvoteAMajorityOfAnEarlierMap(t *testing.T) {
 			}))
 		}
 	}
+}
+
+func TestGatewaysThatGainDisksDoNotOutvoteAMajorityOfAnEarlierMap(t *testing.T) {
+	clusterMap := &topology.Map{}
+	registerNode := func(index int, hasDisk bool) {
+		registration := &Registration{Name: fmt.Sprint("node", index), Zone: string("abcaaaabbbbcccc"[index])}
+		if hasDisk {
+			registration.Disks = []*DiskReport{{Label: registration.Name}}
+		}
+		applyRegistration(clusterMap, registration)
+	}
+	for index := range 15 {
+		registerNode(index, index >= 3)
+	}
+	for index := range 3 {
+		require.NoError(t, applyAndRecordMembership(clusterMap, func(*topology.Map) error {
+			registerNode(index, true)
+			return nil
+		}))
+		clusterMap.AdvanceVersion()
+	}
+	observed := &observations{nodes: map[topology.NodeID]observedNode{}}
+	for _, id := range []topology.NodeID{1, 2, 3, 4, 5, 8, 9, 12} {
+		observed.nodes[id] = observedNode{heartbeat: &HeartbeatRequest{MapVersion: clusterMap.Version}}
+	}
+	require.False(t, observed.hasOutdatedMajority(buildMembership(clusterMap), clusterMap.Version-1))
+	earliest := clusterMap.EarlierMemberships[0]
+	require.True(t, observed.hasOutdatedMajority(earliest, earliest.LastVersion))
 }

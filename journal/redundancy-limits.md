@@ -13,5 +13,8 @@
 | A dishonest fsync; `--fault-injection` | No bug | A process cannot detect the first, and the second is off by default |
 | A journal without a free byte refuses DELETE | `TestKnownIssueJournalsWithoutFreeSpaceRefuseDeletions` | A deletion must be logged. Replicas leave the journal its reserve, but its own growth and other programs do not |
 | Nothing names the objects of a lost block, or the writes of a divergence | `TestKnownIssueStatusDoesNotNameLostObjects` | It needs a new command |
-| A scrub does not count damage behind a read that timed out | `TestKnownIssueScrubDoesNotCountDamageBehindAReadTimeout` | The unit is rewritten unread, so it is intact afterwards. Counting every timeout reported damage after each pause |
+| A scrub does not count damage behind a read that timed out | [Fixed later](scrub-misses-damage-behind-timeout.md) | The unit is rewritten unread, so it is intact afterwards. Counting every timeout reported damage after each pause |
 | `healthy` with a failed disk that has been repaired around | No bug | It means nine voters and five copies, and the status lists the disk |
+
+A second look at the fifth copy found no small fix, and built none. Sending it at once only narrows the window. Waiting for it while its zone is reachable
+puts every write behind a fifth disk, needs a timeout for a slow one, and leaves the window open after that timeout.

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -42,16 +41,12 @@ func TestKnownIssueZoneAndTwoDisksBeforeTheFifthCopyLoseAnObject(t *testing.T) {
 	})
 }
 
-func TestKnownIssueScrubDoesNotCountDamageBehindAReadTimeout(t *testing.T) {
+func TestScrubCountsDamageBehindAReadTimeout(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeClosed(5000))
 		require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 10))
 		report, _ := f.scrubWithReadTimeout(id, disks[0])
 		require.Equal(t, 5, f.countCopies(id, content))
-		var violation error
-		if report.RepairedCount == 0 {
-			violation = fmt.Errorf("a replica was repaired, and the report is %v", report)
-		}
-		knownissue.ExpectFailure(t, violation)
+		require.EqualValues(t, 1, report.RepairedCount)
 	})
 }

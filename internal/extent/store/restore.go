@@ -26,6 +26,7 @@ const (
 type restorer struct {
 	target *volume
 	id     extent.ID
+	local  *extent.ScanSource
 	// localLength is the length of the file before the step. Writes below it need no space.
 	localLength uint64
 	// isFenced lets the file grow into the reserve: a seal must equalize the write replicas before compaction can free them.
@@ -67,7 +68,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	}
 	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
 	sources := append([]*extent.ScanSource{local}, s.client.OpenSources(id, remoteDisks)...)
-	r := &restorer{target: target, id: id, localLength: localLength, isFenced: isFenced, offset: request.Offset}
+	r := &restorer{target: target, id: id, local: local, localLength: localLength, isFenced: isFenced, offset: request.Offset}
 	frames := &extent.Scanner{ID: id, Sources: sources, Offset: request.Offset, Limit: request.Length, SkipBelow: request.SkipBelow, OnUnit: func(unit []byte, sourceIndex int) error {
 		return r.addUnit(ctx, unit, sourceIndex > 0)
 	}}
@@ -101,7 +102,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 			}
 		}
 	}
-	response.HasDamage = local.HasDamage
+	defer func() { response.HasDamage = local.HasDamage }()
 	if intactLength > request.Offset {
 		// Bytes that were already there may never have been synced, so this syncs in any case.
 		if err := r.flush(ctx, syncLevel{data: true, name: true}); err != nil {
@@ -148,6 +149,7 @@ func (r *restorer) flush(ctx context.Context, level syncLevel) error {
 	if len(data) > 0 || level.data {
 		addedBytes := max(r.offset+uint64(len(data)), r.localLength) - max(r.offset, r.localLength)
 		if err := r.target.backgroundQueue.run(ctx, func() error {
+			r.detectDamage(data)
 			return r.target.space.runWrite(addedBytes, r.isFenced, func() error { return r.target.write(r.id, int64(r.offset), data, level) })
 		}); err != nil {
 			return err
@@ -156,4 +158,18 @@ func (r *restorer) flush(ctx context.Context, level syncLevel) error {
 	r.offset += uint64(size)
 	r.buffer = append(r.buffer[:0], r.buffer[size:]...)
 	return nil
+}
+
+// detectDamage compares verified with the local bytes that it replaces, which the scan has not read if its read timed out.
+func (r *restorer) detectDamage(verified []byte) {
+	if len(verified) == 0 || r.local.HasDamage {
+		return
+	}
+	err := r.target.read(r.id, int64(r.offset), len(verified), true, func(data []byte, _ bool) error {
+		if !bytes.Equal(data, verified) {
+			return extent.ErrCorrupt
+		}
+		return nil
+	})
+	r.local.HasDamage = err != nil
 }

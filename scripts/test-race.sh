@@ -17,8 +17,8 @@ run_test() {
   fi
 }
 
-# These cases take over 10 minutes under the race detector. The same tests run with nine nodes.
-export skipped_cases='JournalDisksWereFull/18_nodes|HistoryOfOneReturningVoter/12_nodes'
+# These cases add over 5 minutes each under the race detector. The same tests run with nine nodes.
+export skipped_cases='JournalDisksWereFull/18_nodes|HistoryOfOneReturningVoter/12_nodes$'
 # These tests take minutes, so they start first.
 slow_tests='KeepsTheHistory|DateConditionsSeeANewer|ReturnsDuringARebuild|SeededFaults|RandomFaults|DivergedZoneKeepsItsData|FenceFilesOutlast|DisksWereFull|OnlyFullDisks|ListingEqualsASortedMap'
 

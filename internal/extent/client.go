@@ -48,6 +48,11 @@ func HasStatus(err error, status Status) bool {
 	return errors.As(err, &statusError) && statusError.Status == status
 }
 
+// IsQueueFull reports whether a queue of the disk or of the transport refused the call that returned err.
+func IsQueueFull(err error) bool {
+	return HasStatus(err, Status_STATUS_OVERLOADED) || errors.Is(err, rpc.ErrOverloaded)
+}
+
 // CheckStatus folds the status of a response into the error of its call.
 func CheckStatus(disk topology.DiskID, status Status, err error) error {
 	if err == nil && status != Status_STATUS_OK {

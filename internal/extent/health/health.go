@@ -2,12 +2,10 @@
 package health
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -144,7 +142,7 @@ func (h *Tracker) RecordError(disk topology.DiskID, err error) {
 		h.MarkDisk(disk, Full, errorPenalty)
 	case extent.HasStatus(err, extent.Status_STATUS_FENCED), extent.HasStatus(err, extent.Status_STATUS_MISSING):
 		// These concern one extent only.
-	case extent.HasStatus(err, extent.Status_STATUS_OVERLOADED), errors.Is(err, rpc.ErrOverloaded):
+	case extent.IsQueueFull(err):
 		h.MarkDisk(disk, Slow, errorPenalty)
 	default:
 		// One lost message does not show that the node is down; the transport decides that.

@@ -302,7 +302,7 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		case result.err == nil:
 		case extent.HasStatus(result.err, extent.Status_STATUS_MISSING):
 			missing = append(missing, result.disk)
-		case extent.HasStatus(result.err, extent.Status_STATUS_OVERLOADED), errors.Is(result.err, rpc.ErrOverloaded):
+		case extent.IsQueueFull(result.err):
 			failure = extent.ErrOverloaded
 		default:
 			r.health.RecordError(result.disk, result.err)

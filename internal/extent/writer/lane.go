@@ -221,7 +221,11 @@ func (l *lane) replicateBatch() error {
 			if extent.HasStatus(lastError, extent.Status_STATUS_DISK_FULL) {
 				return extent.ErrClusterFull
 			}
-			return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", len(l.batch), attemptCount, extent.ErrUnavailable), lastError)
+			failure := extent.ErrUnavailable
+			if extent.IsQueueFull(lastError) {
+				failure = extent.ErrOverloaded
+			}
+			return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", len(l.batch), attemptCount, failure), lastError)
 		}
 		l.timer.Reset(delay)
 		select {

@@ -10,11 +10,7 @@ import (
 	"sync/atomic"
 )
 
-const (
-	// One key access in sampleInterval is offered to the sample.
-	sampleInterval = 32
-	sampleSize     = 128
-)
+const sampleSize = 128
 
 // Load is the use of a leader's state during a period.
 type Load struct {
@@ -30,17 +26,17 @@ type loadMeter struct {
 	keys                [][]byte
 }
 
-// noteKey does reservoir sampling.
+// noteKey does reservoir sampling. At a high load, few calls take the mutex.
 func (m *loadMeter) noteKey(key []byte) {
-	count := m.keyCount.Add(1)
-	if count%sampleInterval != 0 {
+	index := rand.Uint64N(m.keyCount.Add(1))
+	if index >= sampleSize {
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.keys) < sampleSize {
 		m.keys = append(m.keys, bytes.Clone(key))
-	} else if index := rand.Uint64N(count / sampleInterval); index < sampleSize {
+	} else {
 		m.keys[index] = append(m.keys[index][:0], key...)
 	}
 }

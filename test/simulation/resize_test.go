@@ -9,6 +9,9 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+// minSplitKeyCount is the number of key accesses that counts as recent load.
+const minSplitKeyCount = 32
+
 // resizeShards splits or merges one of each set of leaders, whatever faults are active. It splits only
 // shards that have recent load, at a key of that load.
 func (s *simulation) resizeShards(ctx context.Context, random *rand.Rand, replicas <-chan []*journal.Replica) {
@@ -17,10 +20,10 @@ func (s *simulation) resizeShards(ctx context.Context, random *rand.Rand, replic
 		isMerge := random.IntN(2) == 0
 		for _, replica := range shuffle(random, leaders) {
 			var err error
-			if sample := replica.TakeLoad().Keys; isMerge {
+			if load := replica.TakeLoad(); isMerge {
 				err = replica.Merge(operationContext, journal.MaxMergeBytes)
-			} else if len(sample) > 0 {
-				err = replica.Split(operationContext, pick(random, sample...), 100+random.Uint64N(1<<40))
+			} else if load.KeyCount >= minSplitKeyCount && len(load.Keys) > 0 {
+				err = replica.Split(operationContext, pick(random, load.Keys...), 100+random.Uint64N(1<<40))
 			} else {
 				continue
 			}

@@ -12,7 +12,7 @@ as long as the commit, plus 100 ms. If all disks are slow, so is the commit, and
 
 **Failed attempt.** Comparing the leader's applied index with those of its followers: they learn of a commit only after the leader has applied it.
 
-**Limit.** A disk that becomes slow only after that sync is not noticed, unless it stalls.
+**Limit.** A disk that becomes slow only after that sync was not noticed, unless it stalled. That was [fixed later](leader-slows-after-range-change-sync.md).
 
 **Cost.** One election in that case. The protocol is unchanged.
 

@@ -98,7 +98,7 @@ func (s *Store) readRows(shard *topology.Shard, maxBytes int) (*MergeCommand, er
 	return command, err
 }
 
-// applyFreeze also applies the entries that follow a freeze, which are the empty ones of new leaders.
+// applyFreeze also applies the entries that follow a freeze, which are all empty.
 func (w *worker) applyFreeze(entry *raftpb.Entry) error {
 	g := w.group
 	state := w.advanceState(entry)

@@ -24,7 +24,7 @@ const (
 	delayPerCommand = 2 * time.Millisecond
 )
 
-// The first byte of a normal entry's data. Empty data is a new leader's first entry.
+// The first byte of a normal entry's data. Empty data is a new leader's first entry, or that of probeDiskDuringRangeChange.
 const (
 	// commandsEntry is followed by commands, each with its length as a uvarint.
 	commandsEntry = 1

@@ -1,7 +1,6 @@
 package journal_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -68,7 +66,7 @@ func TestLeaderStaysIfAllDisksAreSlowDuringARangeChange(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLeaderWhoseDiskSlowsAfterTheSyncOfARangeChangeStays(t *testing.T) {
+func TestLeaderWhoseDiskSlowsAfterTheSyncOfARangeChangeResigns(t *testing.T) {
 	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {
 		slow, replica := c.WaitForLeader(1), c.getLeaderReplica(1)
 		before := replica.Status()
@@ -81,11 +79,11 @@ func TestKnownIssueLeaderWhoseDiskSlowsAfterTheSyncOfARangeChangeStays(t *testin
 		time.Sleep(10 * time.Millisecond)
 		slow.Disk.SetDelay(700 * time.Millisecond)
 		time.Sleep(3 * time.Second)
-		var violation error
-		if after := replica.Status(); after.Term == before.Term && after.AppliedIndex == before.AppliedIndex {
-			violation = errors.New("after 3 s, the leader has neither applied the range change nor been replaced")
-		}
-		knownissue.AllowFailure(t, violation)
+		require.Greater(t, replica.Status().Term, before.Term)
+		start := time.Now()
+		c.requireValue(owner, key, "value")
+		c.put(1, "a", "value")
+		require.Less(t, time.Since(start), 500*time.Millisecond)
 		time.Sleep(time.Minute)
 		c.requireValue(owner, key, "value")
 	})

@@ -170,6 +170,7 @@ func (r *Replica) proposeRangeChange(ctx context.Context, term uint64, entry []b
 		g.store.update(func() {
 			if isDone = isApplied(); g.leadership != nil && g.leadership.term == term {
 				g.recordRangeChangeCommit()
+				g.probeDiskDuringRangeChange()
 				changed = g.getChangeSignal()
 			}
 		})

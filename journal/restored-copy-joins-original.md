@@ -45,7 +45,7 @@ The copy had probably registered as a move of a3; this was not confirmed.
 
 **Tests.** `TestCopyIsDisconnectedWhenItsOriginalReturns`, `TestCallerCheckClosesADialedSharedConnection`.
 
-## A copy that replaces its stopped original (open)
+## A copy that replaces its stopped original
 
 The developers (models) then showed such a registration in memory. Eight nodes were copied and started in isolation. All copies but that of a3 were stopped, the original a3 too,
 and the networks were connected. In some runs the original cluster's map then listed a3 at the copy's address, and the original was refused at its next start:
@@ -54,10 +54,18 @@ and the networks were connected. In some runs the original cluster's map then li
 **Cause** (by reading). `CheckCaller` and `probeRegistered` refuse a copy only if the registered process answers. The comparison of seeds that needs no original
 is in `CheckDuplicate`, which runs only at the start, when the isolated copy reached no original.
 
-**Attempts.** None: it was confirmed too late to test a change.
+A node that joined the copy was not checked at all, since the original's map lacks its ID.
 
-**Fix to try.** Let `CheckCaller` compare seeds also while the original is silent, by the rule of `CheckDuplicate`: refuse a caller at a new address if this node knows none of its seeds.
-A change of all addresses, at once or node by node, must still work. A copy that shares a seed needs more: refuse a move whose map is not part of the cluster's history
-(`IncludesVersion`), with a way to admit a node that moves after a rollback of the root shard.
+**Fix.** A node asks every caller that its map does not list at that address for its seeds, whether or not an original answers. A seed is known if it is in the
+receiver's `join` list or map, or leads to one of their processes. A caller that has just moved needs one known seed. A caller whose own map already lists its address
+was registered by some controller, and needs all: a copy of one zone may keep the other zones' seeds. A caller that does not answer is refused.
 
-**Test.** `TestKnownIssueCopyThatLeavesItsIsolationReplacesAStoppedOriginal`.
+**Rejected.** Comparing the histories of the two maps. They cover 16 versions, and a node that moves after a rollback of the root shard has a foreign history too.
+
+**Cost.** One probe for each new or moved node that calls before the map lists it. If such a node has a seed that the receiver does not know, it is refused until that map arrives.
+
+**Limit.** A copy whose `join` list names only nodes of the original presents exactly what a node presents that was restored onto a new machine, which must be admitted.
+It counts as a move with a rollback (`TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove`). A caller of an older release cannot be asked, and is admitted.
+
+**Tests.** `TestCopyThatLeavesItsIsolationDoesNotReplaceAStoppedOriginal` and `TestNodeThatJoinedAnIsolatedCopyCannotCallTheOriginal` failed in 3 of 3 runs without the fix.
+`TestAllAddressesChangeWithJoinListsThatShareOneNode` and `TestSeedIsKnownByItsProcessUnderAnotherAddress` cover real moves.

@@ -1103,7 +1103,9 @@ type ProbeResponse struct {
 	// Those of the seeds that are in the receiver's join addresses or map.
 	KnownSeeds []string `protobuf:"bytes,2,rep,name=known_seeds,json=knownSeeds,proto3" json:"known_seeds,omitempty"`
 	// The address of node_id in the receiver's map, or empty.
-	NodeAddress   string `protobuf:"bytes,3,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	NodeAddress string `protobuf:"bytes,3,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	// The receiver's join addresses.
+	Seeds         []string `protobuf:"bytes,4,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1157,6 +1159,13 @@ func (x *ProbeResponse) GetNodeAddress() string {
 		return x.NodeAddress
 	}
 	return ""
+}
+
+func (x *ProbeResponse) GetSeeds() []string {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
 }
 
 // DiscoveryRequest asks another member for what it knows, and announces the sender's address.
@@ -1935,12 +1944,13 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x14\n" +
 	"\x05seeds\x18\x01 \x03(\tR\x05seeds\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12#\n" +
-	"\ris_invitation\x18\x03 \x01(\bR\fisInvitation\"u\n" +
+	"\ris_invitation\x18\x03 \x01(\bR\fisInvitation\"\x8b\x01\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1f\n" +
 	"\vknown_seeds\x18\x02 \x03(\tR\n" +
 	"knownSeeds\x12!\n" +
-	"\fnode_address\x18\x03 \x01(\tR\vnodeAddress\"\xaa\x01\n" +
+	"\fnode_address\x18\x03 \x01(\tR\vnodeAddress\x12\x14\n" +
+	"\x05seeds\x18\x04 \x03(\tR\x05seeds\"\xaa\x01\n" +
 	"\x10DiscoveryRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +

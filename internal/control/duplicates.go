@@ -39,7 +39,7 @@ func (j *Joiner) handleProbe(_ context.Context, peer rpc.Peer, request *ProbeReq
 		j.invitation = announcement{peer.Address, time.Now()}
 	}
 	j.mutex.Unlock()
-	response, addresses := &ProbeResponse{Incarnation: j.incarnation}, slices.Clone(j.seeds)
+	response, addresses := &ProbeResponse{Incarnation: j.incarnation, Seeds: j.seeds}, slices.Clone(j.seeds)
 	if view != nil {
 		response.NodeAddress = view.Snapshot().FindNode(request.NodeId).GetAddress()
 		for _, node := range view.Snapshot().Nodes {
@@ -163,8 +163,8 @@ func (c *Controller) probeRegistered(ctx context.Context, node *topology.Node, r
 }
 
 // CheckCaller refuses a caller from a restored copy of the cluster, whose map lists this node if it was not copied too.
-// Such a caller has the ID of a node that runs at another address, and does not know this node's seeds. Any other
-// duplicate may connect, so that the controller can stop it. savedMap, which may be nil, applies until SetMembership.
+// Such a caller fails checkCallerSeeds, or has the ID of a node that runs at another address and does not know this node's seeds.
+// Any other duplicate may connect, so that the controller can stop it. savedMap, which may be nil, applies until SetMembership.
 func (j *Joiner) CheckCaller(ctx context.Context, savedMap *topology.Map, id topology.NodeID, address string) error {
 	nodes := savedMap.GetNodes()
 	j.mutex.Lock()
@@ -172,12 +172,15 @@ func (j *Joiner) CheckCaller(ctx context.Context, savedMap *topology.Map, id top
 		nodes = j.view.Snapshot().Nodes
 	}
 	j.mutex.Unlock()
-	index := slices.IndexFunc(nodes, func(node *topology.Node) bool { return node.Id == id && node.Address != address })
-	if index < 0 {
+	index := slices.IndexFunc(nodes, func(node *topology.Node) bool { return node.Id == id })
+	if id == 0 || len(nodes) == 0 || index >= 0 && nodes[index].Address == address {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callerProbeTimeout)
 	defer cancel()
+	if err := j.checkCallerSeeds(ctx, nodes, id, address); err != nil || index < 0 {
+		return err
+	}
 	listed := nodes[index]
 	// Both responses are nil after a failure.
 	if original, _ := probeMethod.CallNode(ctx, j.transport, id, listed.Address, &ProbeRequest{}); original == nil || original.Incarnation != listed.Incarnation {

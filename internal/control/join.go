@@ -49,12 +49,15 @@ type Joiner struct {
 	client     *Client
 	// invitation is the address of the last controller that has called this node as one of its seeds.
 	invitation announcement
+	// verifiedAddresses has the last address at which each node passed checkCallerSeeds.
+	verifiedAddresses map[topology.NodeID]string
 }
 
 // NewJoiner starts to answer join requests for the node with the given name. clusterID is that of
 // the node's disks, or empty if they have never been in a cluster.
 func NewJoiner(transport *rpc.Transport, name, clusterID string, incarnation uint64, seeds []string) *Joiner {
 	joiner := &Joiner{transport: transport, name: name, incarnation: incarnation, seeds: slices.Compact(slices.Sorted(slices.Values(seeds)))}
+	joiner.verifiedAddresses = map[topology.NodeID]string{}
 	if clusterID == "" {
 		joiner.candidates = map[string]candidate{}
 	}

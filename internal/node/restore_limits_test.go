@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/object"
@@ -62,37 +61,5 @@ func TestKnownIssueRolledBackSplitStaysInTheMap(t *testing.T) {
 		cluster.waitUntil(func() error { return readKey("below") })
 		time.Sleep(30 * time.Second)
 		knownissue.AllowFailure(t, readKey("key"))
-	})
-}
-
-func TestKnownIssueCopyThatLeavesItsIsolationReplacesAStoppedOriginal(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		configs := cluster.stopNodes(nineNodes)
-		var otherCopies []string
-		for _, config := range configs[:8] {
-			config.ListenAddress, config.Join = "copy-"+config.Name, []string{"copy-a1", "copy-b1", "copy-c1"}
-			config.MarkerDisk = disk.NewMemory()
-			cluster.network.Partition([]string{config.ListenAddress}, nineNodes)
-			cluster.startNode(cloneDisks(config))
-			if config.Name != "a3" {
-				otherCopies = append(otherCopies, config.ListenAddress)
-			}
-		}
-		cluster.startNodes(configs)
-		cluster.waitUntil(cluster.nodes["copy-a3"].CheckReady)
-		cluster.waitUntilHealthy()
-
-		// Without a controller of its own, copy-a3 searches for one through c3, which was not copied.
-		cluster.stopNodes(otherCopies)
-		original := cluster.stopNode("a3")
-		cluster.network.Heal()
-		time.Sleep(20 * time.Second)
-		restarted := cluster.startNode(original)
-		time.Sleep(10 * time.Second)
-		if restarted.Err() != nil {
-			requireRefusal(t, restarted, "in use by the running node at copy-a3")
-		}
-		t.Logf("the map of c3 lists a3 at %s", cluster.getView("c3").Snapshot().FindNodeByName("a3").Address)
-		knownissue.AllowFailure(t, restarted.Err())
 	})
 }

@@ -19,5 +19,18 @@ an older reading could be behind by a pause with a stopped clock. Times that are
 An independent tester (a model) got future dates after 24 of 24 restarts: a node serves once its peers confirm its access keys, which precedes its first heartbeat.
 Their responses now carry the majority's time too (`TestNodeThatStartsWithAClockFarAheadGetsTheTimeOfTheMajority`). The real processes were not run again.
 
-After a restart of all nodes, no peer knows that time yet (`TestKnownIssueClockFarAheadDatesAKeyBeforeTheMajorityHasReported`). Refusing writes until it is known was
+## No peer knows the time
+
+After a restart of all nodes, or a minute without a controller, no peer had a time to relay, and the node served unchecked. Refusing writes until it is known had been
 rejected: a rebuilt cluster, or one with older nodes, may never have a majority that reports.
+
+**Fix.** The controller's response renews a node's key lease only if the node then knows the majority's time. That time is now the median of the nodes that report,
+and a majority of the root shard's voters suffices, which a controller always has. Peers that confirm the keys in its place send their own wall clocks, and the node computes the time from those.
+So a node that serves has checked its clock. The wait is off until every node has protocol version 3.
+
+**Failed attempt.** Taking the first majority that reports. If it includes a wrong clock, the earliest time that it does not exceed is that clock's; an existing test showed it.
+So the first reports count only if a majority agrees within 15 minutes. Otherwise the controller waits 1.2 s for the others, and a node that asks its peers 2 s.
+
+**Cost.** After a restart of all nodes, the first ones to report can serve one heartbeat (400 ms) later, or by those waits if the clocks disagree.
+
+**Tests.** `TestClockFarAheadDatesNoKeyAfterARestartOfAllNodes`, `TestClockFarAheadIsCappedWithoutAController`.

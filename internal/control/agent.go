@@ -103,7 +103,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			if a.config.View.Update(newMap) {
 				interval /= 8
 			}
-			if !response.IsMapUnconfirmed {
+			if !response.IsMapUnconfirmed && !a.config.CappedClock.needsMajorityTime(a.config.View.Snapshot().Map) {
 				a.config.KeyLease.renew(requested)
 			}
 			if response.Liveness != nil {

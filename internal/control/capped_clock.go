@@ -16,6 +16,8 @@ const (
 	maxWallClockLead = 15 * time.Minute
 	// majorityTimeLifetime outlasts a failover of the controller, and bounds the effect of a stopped monotonic clock.
 	majorityTimeLifetime = time.Minute
+	// wallReportVersion is the first protocol version whose nodes report their wall clocks.
+	wallReportVersion = 3
 )
 
 // CappedClock dates objects. A key's time never decreases, so one write through a wall clock that is far ahead would
@@ -51,25 +53,58 @@ func (c *CappedClock) Wall() time.Time {
 // recordMajorityTime takes HeartbeatResponse.MajorityUnixMilliseconds. Its age counts from requested, which includes any pause.
 func (c *CappedClock) recordMajorityTime(unixMilliseconds int64, requested clock.Instant) {
 	if unixMilliseconds != 0 {
-		c.majorityTime.Store(&wallReading{time.UnixMilli(unixMilliseconds), requested})
+		c.recordReading(&wallReading{time.UnixMilli(unixMilliseconds), requested})
 	}
 }
 
-// computeMajorityTime returns the earliest time that the wall clocks of a majority of the
-// storage nodes do not exceed, or nil if no majority has reported.
-func (o *observations) computeMajorityTime(clusterMap *topology.Map, now clock.Instant) *wallReading {
+// recordReading ignores a reading that is nil or older than the current one.
+func (c *CappedClock) recordReading(reading *wallReading) {
+	for reading != nil {
+		if previous := c.majorityTime.Load(); previous != nil && previous.instant > reading.instant || c.majorityTime.CompareAndSwap(previous, reading) {
+			return
+		}
+	}
+}
+
+// needsMajorityTime reports whether a KeyLease from now would outlast the check of the wall clock, although every node
+// of clusterMap reports its own. The lease is not renewed meanwhile, so the node does not serve with an unchecked clock.
+func (c *CappedClock) needsMajorityTime(clusterMap *topology.Map) bool {
+	_, isKnown := c.majorityTime.Load().extrapolateTo(c.Now().Add(keyLeaseDuration))
+	return !isKnown && clusterMap.HasProtocolVersion(wallReportVersion)
+}
+
+// computeMajorityTime applies findMajorityTime to the heartbeats.
+func (o *observations) computeMajorityTime(snapshot *topology.Snapshot, now clock.Instant) *wallReading {
 	nodeTimes := map[topology.NodeID]int64{}
 	for node, heartbeat := range o.getHeartbeats(now) {
 		if heartbeat.WallUnixMilliseconds != 0 {
 			nodeTimes[node] = heartbeat.WallUnixMilliseconds + now.Sub(o.nodes[node].lastSeen).Milliseconds()
 		}
 	}
-	membership, times := buildMembership(clusterMap), slices.Sorted(maps.Values(nodeTimes))
+	return findMajorityTime(buildMembership(snapshot.Map), nodeTimes, o.isComplete(snapshot, now), now)
+}
+
+// findMajorityTime returns the earliest of nodeTimes, in Unix milliseconds, that a majority of the reporting storage nodes
+// does not exceed. It returns nil unless those nodes could renew a KeyLease. Until isComplete is set, only the ones
+// that agree with the result count for that, because the first reports may be those of the wrong clocks.
+func findMajorityTime(membership *topology.Membership, nodeTimes map[topology.NodeID]int64, isComplete bool, now clock.Instant) *wallReading {
+	reporters, times := &topology.Membership{}, slices.Sorted(maps.Values(nodeTimes))
+	for _, zone := range membership.Zones {
+		if nodes := slices.DeleteFunc(slices.Clone(zone.StorageNodes), func(node topology.NodeID) bool { return nodeTimes[node] == 0 }); len(nodes) > 0 {
+			reporters.Zones = append(reporters.Zones, &topology.ZoneMembership{StorageNodes: nodes})
+		}
+	}
 	index := sort.Search(len(times), func(index int) bool {
-		return hasStorageMajority(membership, func(node topology.NodeID) bool { return nodeTimes[node] != 0 && nodeTimes[node] <= times[index] })
+		return hasStorageMajority(reporters, func(node topology.NodeID) bool { return nodeTimes[node] <= times[index] })
 	})
 	if index == len(times) {
 		return nil
 	}
-	return &wallReading{time.UnixMilli(times[index]), now}
+	wall := time.UnixMilli(times[index])
+	if !canRenewKeyLease(membership, func(node topology.NodeID) bool {
+		return nodeTimes[node] != 0 && (isComplete || time.UnixMilli(nodeTimes[node]).Sub(wall).Abs() <= maxWallClockLead)
+	}) {
+		return nil
+	}
+	return &wallReading{wall, now}
 }

@@ -625,6 +625,7 @@ type HeartbeatResponse struct {
 	// The time since the receiver started its services, or 0 if its build does not report it.
 	UptimeNanoseconds int64 `protobuf:"varint,8,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
 	// The earliest time that the wall clocks of a majority of the storage nodes do not exceed, or 0 if it is unknown.
+	// Only the nodes that report count.
 	MajorityUnixMilliseconds int64 `protobuf:"varint,9,opt,name=majority_unix_milliseconds,json=majorityUnixMilliseconds,proto3" json:"majority_unix_milliseconds,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
@@ -1261,6 +1262,8 @@ type DiscoveryResponse struct {
 	MapNonce   uint64 `protobuf:"fixed64,6,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	// HeartbeatResponse.majority_unix_milliseconds, as the receiver extrapolates it.
 	MajorityUnixMilliseconds int64 `protobuf:"varint,7,opt,name=majority_unix_milliseconds,json=majorityUnixMilliseconds,proto3" json:"majority_unix_milliseconds,omitempty"`
+	// The receiver's wall clock, or 0 if its build does not report it.
+	WallUnixMilliseconds int64 `protobuf:"varint,8,opt,name=wall_unix_milliseconds,json=wallUnixMilliseconds,proto3" json:"wall_unix_milliseconds,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1342,6 +1345,13 @@ func (x *DiscoveryResponse) GetMapNonce() uint64 {
 func (x *DiscoveryResponse) GetMajorityUnixMilliseconds() int64 {
 	if x != nil {
 		return x.MajorityUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *DiscoveryResponse) GetWallUnixMilliseconds() int64 {
+	if x != nil {
+		return x.WallUnixMilliseconds
 	}
 	return 0
 }
@@ -1958,7 +1968,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"mapVersion\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xc9\x03\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xff\x03\n" +
 	"\x11DiscoveryResponse\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x03map\x12L\n" +
 	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x12,\n" +
@@ -1967,7 +1977,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x1b\n" +
 	"\tmap_nonce\x18\x06 \x01(\x06R\bmapNonce\x12<\n" +
-	"\x1amajority_unix_milliseconds\x18\a \x01(\x03R\x18majorityUnixMilliseconds\x123\n" +
+	"\x1amajority_unix_milliseconds\x18\a \x01(\x03R\x18majorityUnixMilliseconds\x124\n" +
+	"\x16wall_unix_milliseconds\x18\b \x01(\x03R\x14wallUnixMilliseconds\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -454,6 +454,7 @@ func (m *DiscoveryResponse) CloneVT() *DiscoveryResponse {
 	r.MapVersion = m.MapVersion
 	r.MapNonce = m.MapNonce
 	r.MajorityUnixMilliseconds = m.MajorityUnixMilliseconds
+	r.WallUnixMilliseconds = m.WallUnixMilliseconds
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -1318,6 +1319,9 @@ func (this *DiscoveryResponse) EqualVT(that *DiscoveryResponse) bool {
 		return false
 	}
 	if this.MajorityUnixMilliseconds != that.MajorityUnixMilliseconds {
+		return false
+	}
+	if this.WallUnixMilliseconds != that.WallUnixMilliseconds {
 		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
@@ -2964,6 +2968,11 @@ func (m *DiscoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.WallUnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallUnixMilliseconds))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MajorityUnixMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityUnixMilliseconds))
 		i--
@@ -4076,6 +4085,9 @@ func (m *DiscoveryResponse) SizeVT() (n int) {
 	}
 	if m.MajorityUnixMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MajorityUnixMilliseconds))
+	}
+	if m.WallUnixMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallUnixMilliseconds))
 	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
@@ -7667,6 +7679,25 @@ func (m *DiscoveryResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallUnixMilliseconds", wireType)
+			}
+			m.WallUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallUnixMilliseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12275,6 +12306,25 @@ func (m *DiscoveryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallUnixMilliseconds", wireType)
+			}
+			m.WallUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallUnixMilliseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -113,7 +113,7 @@ func (c *Controller) Run(ctx context.Context) {
 			}
 			c.observations.recentMaps.add(snapshot.Map)
 			c.observations.refreshLiveness(snapshot, now)
-			c.observations.majorityTime = c.observations.computeMajorityTime(snapshot.Map, now)
+			c.observations.majorityTime = c.observations.computeMajorityTime(snapshot, now)
 			c.observations.planActions(snapshot, now, c.config.VoterGracePeriod)
 			changes = c.observations.collectChanges(snapshot, now, now.Sub(epochStart), c.config.EpochInterval)
 			// Processes that each run for less than an epoch add up their times in the map.

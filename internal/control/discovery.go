@@ -80,6 +80,7 @@ func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *Disc
 	if wall, isKnown := d.config.CappedClock.majorityTime.Load().extrapolateTo(d.config.CappedClock.Now()); isKnown {
 		response.MajorityUnixMilliseconds = wall.UnixMilli()
 	}
+	response.WallUnixMilliseconds = d.config.CappedClock.Clock.Wall().UnixMilli() // The uncapped time.
 	response.MapVersion, response.MapNonce = snapshot.Version, snapshot.GetNonce()
 	response.Addresses[d.config.View.SelfID()] = d.config.Transport.Address()
 	if snapshot.Version > request.MapVersion {

@@ -148,8 +148,9 @@ func (d *Discovery) confirmMap(ctx context.Context, requested clock.Instant, ask
 			answers <- answer{node, response}
 		})
 	}
-	confirmed := map[topology.NodeID]bool{}
+	confirmed, nodeTimes := map[topology.NodeID]bool{}, map[topology.NodeID]int64{}
 	isConfirmed := func(node topology.NodeID) bool { return confirmed[node] }
+	hasMajority := false
 	for range nodes {
 		answer := <-answers
 		response := answer.response
@@ -160,12 +161,18 @@ func (d *Discovery) confirmMap(ctx context.Context, requested clock.Instant, ask
 		if d.config.CappedClock.majorityTime.Load() == nil {
 			d.config.CappedClock.recordMajorityTime(response.MajorityUnixMilliseconds, requested)
 		}
-		confirmed[answer.node] = !response.IsMapUnconfirmed
-		if response.IsController || canRenewKeyLease(buildMembership(view.Snapshot().Map), isConfirmed) {
+		confirmed[answer.node], nodeTimes[answer.node] = !response.IsMapUnconfirmed, response.WallUnixMilliseconds
+		clusterMap := view.Snapshot().Map
+		if membership := buildMembership(clusterMap); canRenewKeyLease(membership, isConfirmed) {
+			hasMajority = true
+			d.config.CappedClock.recordReading(findMajorityTime(membership, nodeTimes, false, requested))
+		}
+		if (response.IsController || hasMajority) && !d.config.CappedClock.needsMajorityTime(clusterMap) {
 			return true
 		}
 	}
-	return false
+	d.config.CappedClock.recordReading(findMajorityTime(buildMembership(view.Snapshot().Map), nodeTimes, true, requested))
+	return hasMajority
 }
 
 // waitForKeyLeases returns nil once every later renewal yields at least the map of version, and no node without

@@ -1,14 +1,12 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -68,7 +66,7 @@ func TestNodeThatStartsWithAClockFarAheadGetsTheTimeOfTheMajority(t *testing.T) 
 	})
 }
 
-func TestKnownIssueClockFarAheadDatesAKeyBeforeTheMajorityHasReported(t *testing.T) {
+func TestClockFarAheadDatesNoKeyAfterARestartOfAllNodes(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
 		cluster.startNodes(cluster.stopNodes(nineNodes))
@@ -78,10 +76,16 @@ func TestKnownIssueClockFarAheadDatesAKeyBeforeTheMajorityHasReported(t *testing
 			return err == nil && cluster.putObject("a1", "bucket", "key", "") == nil
 		}, time.Minute, time.Millisecond)
 		output, _ := cluster.readObject("b2", "bucket", "key")
-		var violation error
-		if lead := output.ModificationTime.Sub(cluster.getClock("b2").Wall()); lead > time.Hour {
-			violation = fmt.Errorf("the modification time is %v ahead", lead)
-		}
-		knownissue.AllowFailure(t, violation)
+		require.WithinDuration(t, cluster.getClock("b2").Wall(), output.ModificationTime, time.Minute)
+	})
+}
+
+func TestClockFarAheadIsCappedWithoutAController(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		_, spares := cluster.isolateRootMajority()
+		cluster.getClock(spares[0]).StepWall(1000 * time.Hour)
+		time.Sleep(time.Minute)
+		started := cluster.nodes[spares[0]].services.Load()
+		require.WithinDuration(t, cluster.getClock("b2").Wall(), started.cappedClock.Wall(), 2*time.Second)
 	})
 }

@@ -19,7 +19,8 @@ no map, so a removal waits while an earlier membership needs that node's report.
 | 503 on the cut-off nodes | They cannot tell the partition from an outage of the root shard, which must not stop other shards. Any time limit would stop those too |
 | No removal without a majority | The dead nodes of a rebuilt cluster could never be removed |
 
-So the seven still accept the key while the partition lasts, but `revoke` fails and says so.
+So the seven still accept the key while the partition lasts, but `revoke` fails and says so. No message reaches them, so only the first rejected option could stop them.
+With a false `--assume-removed-nodes-stopped`, `revoke` succeeds although they do (`TestKnownIssueDecommissionedNodesBehindAPartitionKeepARevokedKey`).
 
 **Cost.** One more version of the map for each such change, and a new field, which an older controller neither keeps nor fills. If half of the storage nodes are lost for good,
 nothing proves that they have stopped. After their decommission, the operator states it once with `--assume-removed-nodes-stopped`.

@@ -1,11 +1,14 @@
 package node
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -23,5 +26,24 @@ func TestRevocationThatArrivesTwiceSucceeds(t *testing.T) {
 		revocation := &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "key"}}
 		require.NoError(t, client.ChangeMap(t.Context(), revocation))
 		require.ErrorContains(t, client.ChangeMap(t.Context(), revocation), "does not exist")
+	})
+}
+
+func TestKnownIssueDecommissionedNodesBehindAPartitionKeepARevokedKey(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createKey("key")
+		connected, spares := cluster.isolateRootMajority()
+		for _, name := range spares {
+			cluster.changeMap(connected[0], cluster.buildRemoval(name))
+		}
+		cluster.changeMap(connected[0], &control.ChangeRequest{
+			Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "key"}, AssumesRemovedNodesStopped: true,
+		})
+		time.Sleep(revocationBound)
+		var violation error
+		if key, _ := cluster.nodes[spares[0]].findAccessKey("key"); key != nil {
+			violation = fmt.Errorf("node %s accepts the revoked key", spares[0])
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

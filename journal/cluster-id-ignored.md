@@ -10,6 +10,17 @@
 An older node answers 404, and the client then compares the ID in its status.
 
 **Cost.** One more request, or two on an older node. That node has no status without the root shard, so a command with the flag, `recover` included, then
-fails with the reason. The check and the command are separate requests: an older node that takes over the address between them is not detected.
+fails with the reason.
 
 **Test.** `TestClusterIDIsCheckedOnANodeThatIgnoresTheHeader`.
+
+## An older node that takes over the address after the check
+
+The developers (models) recorded this limit: the check and the command used separate connections, so an older node of another cluster could receive the command.
+
+**Fix.** With the flag, each request has the path prefix `/checked`, which only a node that compares the ID routes. After a 404, the client reads the status and sends
+the request on that same connection, and fails if it has closed.
+
+**Cost.** Three requests for each one on an older node. An HTTP proxy that keeps the client's connection can still switch from one older node to another.
+
+**Test.** `TestCommandDoesNotReachAnOlderNodeThatTakesTheAddressAfterTheCheck`.

@@ -7,9 +7,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
+)
+
+const (
+	// checkedPathPrefix precedes the path of a request with clusterIDHeader. A node of b42705b or earlier, which
+	// would ignore the header, answers 404.
+	checkedPathPrefix = "/checked"
+	// clusterPath has no effect besides the check of the cluster ID. Those nodes lack it too.
+	clusterPath = "/v1/cluster"
 )
 
 // Client calls the admin API of one node.
@@ -18,7 +28,7 @@ type Client struct {
 	Endpoint string
 	// Token is the cluster's join token.
 	Token string
-	// ClusterID, if not empty, makes a node of any other cluster refuse the requests. For older nodes, see CheckCluster.
+	// ClusterID, if not empty, makes a node of any other cluster refuse the requests, or not receive them.
 	ClusterID string
 }
 
@@ -42,6 +52,48 @@ func callJSON[Output any](ctx context.Context, client Client, method, path strin
 
 // Fetch sends an authenticated request, and returns the body of a successful response.
 func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	// A shared transport keeps the connection of a cancelled request, and the server may have timed it
+	// out by the time a POST, which is never retried, picks it up.
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	if c.ClusterID == "" || !strings.HasPrefix(path, "/v1/") {
+		return c.sendRequest(ctx, transport, method, path, body)
+	}
+	response, err := c.sendRequest(ctx, transport, method, checkedPathPrefix+path, body)
+	if errors.Is(err, httpStatusError(http.StatusNotFound)) {
+		return c.fetchFromOlderNode(ctx, method, path, body)
+	}
+	return response, err
+}
+
+// fetchFromOlderNode compares c.ClusterID with the node's status, which needs the controller. It then sends
+// the request on the same connection, so that no node that takes over the address in between receives it.
+func (c Client) fetchFromOlderNode(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	var hasDialed atomic.Bool
+	transport := &http.Transport{
+		Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: 1,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			if hasDialed.Swap(true) {
+				return nil, errors.New("the connection was closed after the check of the cluster ID")
+			}
+			return (&net.Dialer{}).DialContext(ctx, network, address)
+		},
+	}
+	defer transport.CloseIdleConnections()
+	var status Status
+	response, err := c.sendRequest(ctx, transport, http.MethodGet, "/v1/status", nil)
+	if err == nil {
+		err = json.Unmarshal(response, &status)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot verify the cluster ID of a node of an older release: %w", err)
+	}
+	if err := checkClusterID(status.ClusterID, c.ClusterID); err != nil || path == clusterPath {
+		return nil, err
+	}
+	return c.sendRequest(ctx, transport, method, path, body)
+}
+
+func (c Client) sendRequest(ctx context.Context, transport *http.Transport, method, path string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.Endpoint, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -50,9 +102,7 @@ func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]
 	if c.ClusterID != "" {
 		request.Header.Set(clusterIDHeader, c.ClusterID)
 	}
-	// A shared transport keeps the connection of a cancelled request, and the server may have timed it
-	// out by the time a POST, which is never retried, picks it up.
-	client := http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}}
+	client := http.Client{Transport: transport}
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
@@ -77,21 +127,13 @@ func (c Client) CheckReady(ctx context.Context) error {
 	return err
 }
 
-// CheckCluster returns nil if c.ClusterID is empty, or is that of the node's cluster. A node of b42705b or earlier
-// ignores clusterIDHeader and lacks the route. Its status has the ID, so only such a node needs the controller.
+// CheckCluster returns nil if c.ClusterID is empty, or is that of the node's cluster.
 func (c Client) CheckCluster(ctx context.Context) error {
 	if c.ClusterID == "" {
 		return nil
 	}
-	_, err := c.Fetch(ctx, http.MethodGet, "/v1/cluster", nil)
-	if !errors.Is(err, httpStatusError(http.StatusNotFound)) {
-		return err
-	}
-	status, err := c.GetStatus(ctx)
-	if err != nil {
-		return fmt.Errorf("cannot verify the cluster ID of a node of an older release: %w", err)
-	}
-	return checkClusterID(status.ClusterID, c.ClusterID)
+	_, err := c.Fetch(ctx, http.MethodGet, clusterPath, nil)
+	return err
 }
 
 // GetStatus returns the status of the cluster.

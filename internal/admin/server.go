@@ -54,7 +54,8 @@ func NewHandler(config Config) http.Handler {
 		routes.HandleFunc("GET /{$}", serveConsole)
 		routes.HandleFunc("GET /{file}", serveConsole)
 	}
-	private.HandleFunc("GET /v1/cluster", func(http.ResponseWriter, *http.Request) {}) // requireCluster decides the response.
+	private.Handle(checkedPathPrefix+"/v1/", http.StripPrefix(checkedPathPrefix, private))
+	private.HandleFunc("GET "+clusterPath, func(http.ResponseWriter, *http.Request) {}) // requireCluster decides the response.
 	private.Handle("GET /v1/object", handleJSON(s.inspectObject))
 	private.Handle("POST /v1/decommission/{name}", handleJSON(s.decommissionNode))
 	private.Handle("DELETE /v1/decommission/{name}", handleJSON(s.cancelDecommission))

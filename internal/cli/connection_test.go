@@ -80,3 +80,44 @@ func TestClusterIDIsCheckedOnANodeThatIgnoresTheHeader(t *testing.T) {
 	require.NoError(t, createKey("actual"))
 	require.EqualValues(t, 1, keyCount.Load())
 }
+
+func TestCommandDoesNotReachAnOlderNodeThatTakesTheAddressAfterTheCheck(t *testing.T) {
+	token := strings.Repeat("token", 10)
+	t.Setenv(tokenVariable, token)
+	newOlderNode := func(clusterID string) http.Handler {
+		routes := http.NewServeMux()
+		routes.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"cluster_id": %q}`, clusterID)
+		})
+		routes.HandleFunc("POST /v1/keys", func(writer http.ResponseWriter, _ *http.Request) {
+			if fmt.Fprint(writer, "{}"); clusterID != "actual" {
+				t.Errorf("cluster %q received the command", clusterID)
+			}
+		})
+		return routes
+	}
+	// createKey replaces the node, and closes its connection, after requestCount requests.
+	createKey := func(node http.Handler, requestCount int64) error {
+		var servedCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			handler := node
+			if count := servedCount.Add(1); count == requestCount {
+				writer.Header().Set("Connection", "close")
+			} else if count > requestCount {
+				handler = newOlderNode("other")
+			}
+			handler.ServeHTTP(writer, request)
+		}))
+		defer server.Close()
+		command := newRootCommand()
+		command.SetOut(io.Discard)
+		command.SetArgs([]string{"key", "create", "name", "--admin", server.URL, "--cluster-id", "actual"})
+		return command.Execute()
+	}
+	require.Error(t, createKey(admin.NewHandler(admin.Config{Backend: memberBackend{}, Token: token}), 1))
+	const totalRequestCount = 5
+	for requestCount := range int64(totalRequestCount) {
+		require.Error(t, createKey(newOlderNode("actual"), requestCount), "requestCount=%d", requestCount)
+	}
+	require.NoError(t, createKey(newOlderNode("actual"), totalRequestCount))
+}

@@ -42,7 +42,7 @@ func (n *Node) buildRegistration() *control.Registration {
 		report := &control.DiskReport{Label: dataDisk.label.Label, Path: dataDisk.Path()}
 		if usage, err := dataDisk.getRecentUsage(); err != nil {
 			report.State = topology.DiskState_DISK_STATE_FAILED
-		} else {
+		} else if usage.TotalBytes > 0 {
 			report.TotalBytes, report.AvailableBytes = usage.TotalBytes, usage.AvailableBytes
 			report.State = getDiskState(usage)
 		}

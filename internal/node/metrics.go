@@ -47,6 +47,9 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 			continue
 		}
 		sendGauge(metrics, diskFailedMetric, 0, measured.Path())
+		if usage.TotalBytes == 0 {
+			continue
+		}
 		sendGauge(metrics, diskTotalMetric, float64(usage.TotalBytes), measured.Path())
 		sendGauge(metrics, diskAvailableMetric, float64(usage.AvailableBytes), measured.Path())
 		sendGauge(metrics, totalInodesMetric, float64(usage.TotalInodes), measured.Path())

@@ -8,8 +8,12 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 )
 
-// usageTimeout bounds the delay of heartbeats and metrics by one blocked statfs call.
-const usageTimeout = 50 * time.Millisecond
+const (
+	// usageTimeout bounds the delay of heartbeats and metrics by one blocked statfs call.
+	usageTimeout = 50 * time.Millisecond
+	// firstUsageTimeout replaces it for a disk's first call, which has no previous result.
+	firstUsageTimeout = time.Second
+)
 
 // usageCache has the last result of a disk's Usage.
 type usageCache struct {
@@ -21,8 +25,8 @@ type usageCache struct {
 	err       error
 }
 
-// getRecentUsage returns the result of Usage, or the previous one if there is one and the call outlasts
-// usageTimeout. It returns an error for a failed disk, so watchDisk bounds the age of the result.
+// getRecentUsage returns the result of Usage, or the previous one if the call times out. TotalBytes is 0 until
+// the first result. It returns an error for a failed disk, so watchDisk bounds the age of the result.
 func (d *nodeDisk) getRecentUsage() (disk.Usage, error) {
 	cache := &d.usageCache
 	<-cache.startRefresh(d.Disk)
@@ -43,12 +47,13 @@ func (c *usageCache) startRefresh(device *disk.Disk) <-chan struct{} {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c.pending = ctx.Done()
-	hasResult := c.hasResult
+	timeout := firstUsageTimeout
+	if c.hasResult {
+		timeout = usageTimeout
+	}
 	go func() {
 		defer cancel()
-		if hasResult {
-			defer time.AfterFunc(usageTimeout, cancel).Stop()
-		}
+		defer time.AfterFunc(timeout, cancel).Stop()
 		usage, err := device.Usage()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -1,4 +1,4 @@
-# A split that a rollback has lost stays in the map (open)
+# A split that a rollback had lost stayed in the map
 
 **Found by** an independent tester of the journal (a model).
 
@@ -12,10 +12,19 @@ With eight journals restored, the range still failed 45 s after the procedure fo
 **Cause** (by reading). The saved maps survive and list the lost shard. They include the root shard's restored map, so the controller continues from them. The restored parent owns the whole range
 at a lower generation, so `isNewerThanDirectory` and `Router.addShardLocked` discard its descriptor as outdated.
 
-**Attempts.** None: it was found too late to test a change.
+A lost merge had the same effect, and the status was then healthy, since the listed shard had a leader.
 
-**Fix to try.** When a report overlaps entries of a higher generation, the controller asks the reporting leader for its descriptor in a quorum read. If that read began after the entries
-were recorded and still gives the lower generation, the report is not merely late. If no voter of the other entries holds a replica of them, the leader commits a generation above theirs,
-and the directory and the routers replace them by today's rules. A silent voter must block this, since it may hold the newer writes.
+**Fix.** The survey of `tyto recover` finds each shard that has a leader and a reachable majority, while an entry that the map had before the survey divides its keys
+differently in no lower a generation. It lists that shard in place of the lost entries, and the status names it. With `--accept-data-loss`, the ordinary rebuild
+gives it a generation above theirs, and the directory and the routers replace them by the existing rules. An interrupted rebuild resumes with the same range.
 
-**Test.** `TestKnownIssueRolledBackSplitStaysInTheMap`.
+**Rejected.** Raising the generation without an operator once all voters of the lost shard deny having it. The map proves that committed entries are gone, and
+the lost shard may have moved to voters that no saved map lists. So the keys give 503 until the operator decides, and the tester's script still reports its first 60 s of errors.
+Its `recover` step now exits with 0, and the key is then served. With eight journals restored, `recover` after the procedure rebuilds the shard too (one run).
+The key that the lost history had deleted stayed unreadable there: the status reported its extent as missing, presumably reclaimed.
+
+**Cost.** The shard's other keys are unavailable for the 5 s of the rebuild. No format or message changes.
+
+**Limit.** Replacements of voters raise the generation too. If they overtake the lost entries, the shard serves without the lost writes, as after a rollback without a split.
+
+**Tests.** `TestRecoverRemovesARolledBackSplitFromTheMap`, `TestRecoverRemovesARolledBackMergeFromTheMap`.

@@ -51,6 +51,8 @@ type LostShard struct {
 	MayLoseWrites     bool    `json:"may_lose_writes"`
 	LastIndex         uint64  `json:"last_index"`
 	LeaderlessSeconds float64 `json:"leaderless_seconds"`
+	// IsRangeRolledBack is true if the shard has lost a split or a merge that the cluster map lists, and the writes since.
+	IsRangeRolledBack bool `json:"is_range_rolled_back"`
 	// IsInterrupted is true if an earlier rebuild has fenced some voters and has not finished.
 	IsInterrupted bool   `json:"is_interrupted"`
 	IsRebuilt     bool   `json:"is_rebuilt"`
@@ -66,7 +68,7 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 	listNames := func(stores []topology.StoreID) []string { return listNodeNames(snapshot, stores) }
 	shards := []LostShard{}
 	mayRebuild := func(lost journal.LostShard) bool {
-		return options.Confirm && (options.AcceptDataLoss || options.AssumeIntactDisks && lost.HasMajority || !lost.MayLoseWrites)
+		return options.Confirm && (options.AcceptDataLoss || options.AssumeIntactDisks && lost.HasMajority && !lost.IsRangeRolledBack || !lost.MayLoseWrites)
 	}
 	for _, lost := range journal.RebuildLostShards(ctx, recoverer.Transport, recoverer.View, mayRebuild) {
 		shard := LostShard{
@@ -74,7 +76,7 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
 			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt,
 			AbsentVoters: listNames(lost.AbsentVoters), HasMajority: lost.HasMajority, UnrestoredSurvivors: listNames(lost.UnrestoredSurvivors),
-			RolledBackSurvivors: listNames(lost.RolledBackSurvivors),
+			RolledBackSurvivors: listNames(lost.RolledBackSurvivors), IsRangeRolledBack: lost.IsRangeRolledBack,
 		}
 		if lost.Err != nil {
 			shard.Error = lost.Err.Error()
@@ -91,20 +93,25 @@ func listNodeNames(snapshot *topology.Snapshot, stores []topology.StoreID) (name
 	return names
 }
 
-// describeAbsentVoters names the nodes for which the lost shards wait, or returns "" if there are none.
+// describeAbsentVoters names the nodes or disks for which the lost shards wait, or returns "" if there are none.
 func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 	var shards []topology.ShardID
 	var voters []topology.StoreID
+	var descriptions []string
 	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
-		if len(lost.AbsentVoters) > 0 {
+		if lost.IsRangeRolledBack {
+			descriptions = append(descriptions, fmt.Sprintf("shard %d was rolled back to before a split or a merge: "+
+				"bring back the newer journal disks, or run 'tyto recover'", lost.Shard.Id))
+		} else if len(lost.AbsentVoters) > 0 {
 			shards, voters = append(shards, lost.Shard.Id), append(voters, lost.AbsentVoters...)
 		}
 	}
-	if len(shards) == 0 {
-		return ""
+	if len(shards) > 0 {
+		names := slices.Compact(slices.Sorted(slices.Values(listNodeNames(recoverer.View.Snapshot(), voters))))
+		descriptions = append(descriptions,
+			fmt.Sprintf("shards %v wait for their voters on %s, which may hold acknowledged writes", shards, strings.Join(names, ", ")))
 	}
-	names := slices.Compact(slices.Sorted(slices.Values(listNodeNames(recoverer.View.Snapshot(), voters))))
-	return fmt.Sprintf("shards %v wait for their voters on %s, which may hold acknowledged writes", shards, strings.Join(names, ", "))
+	return strings.Join(descriptions, "; ")
 }
 
 // addAbsentVoters extends the error of a call to the controller, whose own shard may be lost.

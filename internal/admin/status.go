@@ -70,7 +70,12 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	}
 	ledShards := control.FindLedShards(reports.Heartbeats)
 	for _, shard := range snapshot.Shards {
-		status.addShard(snapshot, shard, ledShards[shard.Id], reports)
+		led := ledShards[shard.Id]
+		// A leader that a rollback has left with an earlier range does not serve the listed one.
+		if reported := led.Report.GetShard(); reported.GetGeneration() <= shard.Generation && !bytes.Equal(reported.GetEndKey(), shard.EndKey) {
+			led = control.LedShard{}
+		}
+		status.addShard(snapshot, shard, led, reports)
 	}
 	status.addShardProblems()
 	status.addUnreachableNodes(reports)

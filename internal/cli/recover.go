@@ -64,6 +64,8 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		switch {
 		case len(shard.Survivors) == 0:
 			fmt.Fprintln(output, "  It cannot be rebuilt until one of them returns.")
+		case shard.IsRangeRolledBack:
+			fmt.Fprintln(output, "  It was rolled back to before a split or a merge that the cluster map lists. The writes since then are missing.")
 		case shard.MayLoseWrites && shard.HasMajority:
 			fmt.Fprintf(output, "  Writes may be missing, but only if the journal disk of one of these nodes was restored from a copy or damaged: %s.\n",
 				strings.Join(shard.UnrestoredSurvivors, ", "))
@@ -88,7 +90,7 @@ func checkRebuilt(shards []admin.LostShard, isConfirmed bool) error {
 		case shard.IsRebuilt:
 		case !isConfirmed:
 			return errors.New("nothing was changed: add --confirm to rebuild")
-		case shard.Error == "" && shard.HasMajority:
+		case shard.Error == "" && shard.HasMajority && !shard.IsRangeRolledBack:
 			return fmt.Errorf("shard %d was not rebuilt: it needs --assume-intact-disks or --accept-data-loss", shard.ID)
 		case shard.Error == "":
 			return fmt.Errorf("shard %d was not rebuilt: it needs --accept-data-loss", shard.ID)

@@ -21,7 +21,7 @@ const (
 	resurveyTimeout  = 4 * LostShardDelay
 )
 
-// LostShard is a shard with too few reachable voters, or too few restored ones, to elect a leader.
+// LostShard is a shard with too few reachable voters, or too few restored ones, to elect a leader, or with a rolled-back range.
 type LostShard struct {
 	Shard *topology.Shard
 	// Survivors are the stores of listSurvivors, the one with the most current log first. A shard without any
@@ -40,6 +40,8 @@ type LostShard struct {
 	HasMajority bool
 	// MayLoseWrites is false if HasMajority is true, and a majority of the voters is restored or none is absent.
 	MayLoseWrites bool
+	// IsRangeRolledBack is true if the cluster map lists a split or a merge that the shard has lost. It implies MayLoseWrites.
+	IsRangeRolledBack bool
 	// IsInterrupted is true if an earlier rebuild has fenced a store, and no reachable store has its result.
 	IsInterrupted bool
 	// LeaderlessFor is the time since a survivor last heard from a leader or started.
@@ -69,7 +71,7 @@ func FindLostShards(ctx context.Context, transport *rpc.Transport, view *topolog
 }
 
 func (l LostShard) isTooRecent() bool {
-	return len(l.Survivors) > 0 && l.LeaderlessFor < LostShardDelay && !l.IsInterrupted
+	return len(l.Survivors) > 0 && l.LeaderlessFor < LostShardDelay && !l.IsInterrupted && !l.IsRangeRolledBack
 }
 
 // isResumable reports whether an interrupted rebuild may be repeated without an operator.
@@ -120,13 +122,23 @@ func waitForLostShards(ctx context.Context, transport *rpc.Transport, view *topo
 }
 
 // findLeaderlessShards returns the shards without a leader that have too few reachable or restored voters
-// to elect one, and those with an interrupted rebuild.
+// to elect one, and those with an interrupted rebuild or a rolled-back range.
 func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *topology.View) []LostShard {
-	survey := SurveyCluster(ctx, transport, view)
+	snapshot := view.Snapshot()
+	responses := SurveyNodes(ctx, transport, view, snapshot.Nodes)
+	survey := newClusterSurvey(responses, view.Snapshot().Shards)
+	directory, lostRanges := survey.findRolledBackRanges(snapshot.Shards)
+	if len(lostRanges) > 0 {
+		survey = newClusterSurvey(responses, directory)
+	}
 	rangeConflict := survey.checkDivergedRanges()
 	var lost []LostShard
 	for index, state := range survey.states {
 		shard, isLost := survey.assessShard(state)
+		if entries, isFound := lostRanges[state.Shard.Id]; isFound {
+			shard.markRangeRolledBack(entries)
+			isLost = true
+		}
 		// A frozen shard needs no majority to be absorbed, but still bounds its left neighbor.
 		if !isLost || state.IsFrozen && !state.isTentative() {
 			continue

@@ -57,7 +57,9 @@ func (l LostShard) fenceSurvivors(ctx context.Context, transport *rpc.Transport,
 	fence := &RebuildFence{ShardId: l.Shard.Id, Number: l.lastRebuildNumber + 1, Nonce: rand.Uint64(), Voters: l.NewVoters, IsLossAccepted: l.MayLoseWrites}
 	var responses []*SurveyResponse
 	for index, store := range l.storesToFence {
-		request := &FenceRequest{ToStore: store, Fence: fence, Generation: l.Shard.Generation, RequiresNoLeader: index == 0 && !l.IsInterrupted}
+		request := &FenceRequest{
+			ToStore: store, Fence: fence, Generation: l.Shard.Generation, RequiresNoLeader: index == 0 && !l.IsInterrupted && !l.IsRangeRolledBack,
+		}
 		callCtx, cancel := context.WithTimeout(ctx, fenceTimeout)
 		response, err := fenceMethod.Call(callCtx, transport, view.GetAddress(topology.GetStoreNode(store)), request)
 		if cancel(); err != nil {

@@ -1,17 +1,22 @@
 package node
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
-	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -34,32 +39,110 @@ func (c *testCluster) splitShard(splitKey []byte, newShardID topology.ShardID) {
 	})
 }
 
-func TestKnownIssueRolledBackSplitStaysInTheMap(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.createOneObject()
-		require.NoError(t, cluster.putObject("c3", "bucket", "below", "content"))
-		bucket, err := cluster.nodes["c3"].services.Load().metadataClient.GetBucket(t.Context(), "bucket")
-		require.NoError(t, err)
-		snapshots := cluster.stopNodes(nineNodes)
-		cluster.startNodes(snapshots)
-		cluster.waitUntilHealthy()
-		cluster.splitShard(keys.EncodeObject(bucket.Id, "k"), 1000)
-		time.Sleep(5 * time.Second)
+// callRecover sends the request of 'tyto recover' to c3.
+func (c *testCluster) callRecover(ctx context.Context, options admin.RecoverOptions) (shards []admin.LostShard) {
+	body, err := json.Marshal(options)
+	require.NoError(c.t, err)
+	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", bytes.NewReader(body)), httptest.NewRecorder()
+	request.SetBasicAuth(admin.UserName, admin.DerivePassword("token"))
+	admin.NewHandler(admin.Config{Backend: c.nodes["c3"], Token: "token"}).ServeHTTP(response, request)
+	require.NoError(c.t, json.Unmarshal(response.Body.Bytes(), &shards))
+	return shards
+}
 
-		configs := cluster.stopNodes(nineNodes)
-		for index := range configs {
-			configs[index].JournalDisk = snapshots[index].JournalDisk
+// putAroundSplitKey gives the objects "below" and "key" the content "old", and returns a row key between them.
+func (c *testCluster) putAroundSplitKey() []byte {
+	require.NoError(c.t, c.getObjects("c3").CreateBucket(c.t.Context(), "bucket"))
+	require.NoError(c.t, c.putObject("c3", "bucket", "below", "old"))
+	require.NoError(c.t, c.putObject("c3", "bucket", "key", "old"))
+	bucket, err := c.nodes["c3"].services.Load().metadataClient.GetBucket(c.t.Context(), "bucket")
+	require.NoError(c.t, err)
+	return keys.EncodeObject(bucket.Id, "k")
+}
+
+// rollBackRangeChange restores all journal disks to before changeRange and a later write of "key". It requires
+// that the key stays unavailable while no operator accepts the loss.
+func (c *testCluster) rollBackRangeChange(changeRange func()) {
+	snapshots := c.stopNodes(nineNodes)
+	c.startNodes(snapshots)
+	c.waitUntilHealthy()
+	changeRange()
+	require.Empty(c.t, c.callRecover(c.t.Context(), admin.RecoverOptions{}))
+	c.waitUntil(func() error { return c.putObject("c3", "bucket", "key", "new") })
+	time.Sleep(5 * time.Second)
+
+	configs := c.stopNodes(nineNodes)
+	for index := range configs {
+		configs[index].JournalDisk = snapshots[index].JournalDisk
+	}
+	c.startNodes(configs)
+	time.Sleep(10 * time.Second)
+	c.waitUntil(func() error {
+		status, err := admin.GetStatus(c.t.Context(), c.nodes["c3"])
+		if err == nil && !strings.Contains(strings.Join(status.Problems, "\n"), "was rolled back to before a split or a merge") {
+			err = fmt.Errorf("unexpected problems: %q", status.Problems)
 		}
-		cluster.startNodes(configs)
-		readKey := func(key string) error {
-			objects, err := cluster.nodes["c3"].GetObjects()
-			if err == nil {
-				_, err = objects.GetObject(t.Context(), object.GetInput{Bucket: "bucket", Key: key})
-			}
-			return err
+		return err
+	})
+	for _, shard := range c.callRecover(c.t.Context(), admin.RecoverOptions{Confirm: true, AssumeIntactDisks: true}) {
+		require.True(c.t, shard.IsRangeRolledBack)
+		require.False(c.t, shard.IsRebuilt)
+	}
+	require.Contains(c.t, c.getContentOrError("c3", "bucket", "key"), "error: ")
+}
+
+func (c *testCluster) requireRestoredKeys() {
+	c.waitUntilHealthy()
+	for _, name := range nineNodes {
+		c.waitUntil(c.nodes[name].CheckReady)
+		require.Equal(c.t, "old", c.getContentOrError(name, "bucket", "below"), name)
+		require.Equal(c.t, "old", c.getContentOrError(name, "bucket", "key"), name)
+	}
+	require.NoError(c.t, c.putObject("a1", "bucket", "key", "newest"))
+	require.Equal(c.t, "newest", c.getContentOrError("c3", "bucket", "key"))
+	require.Empty(c.t, c.callRecover(c.t.Context(), admin.RecoverOptions{}))
+}
+
+func TestRecoverRemovesARolledBackSplitFromTheMap(t *testing.T) {
+	// The short timeout ends the command after its fences, and the stores resume the rebuild.
+	for timeout, isRebuilt := range map[time.Duration]bool{time.Minute: true, 2 * time.Second: false} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				splitKey := cluster.putAroundSplitKey()
+				cluster.rollBackRangeChange(func() { cluster.splitShard(splitKey, 1000) })
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				shards := cluster.callRecover(ctx, admin.RecoverOptions{Confirm: true, AcceptDataLoss: true})
+				require.Len(t, shards, 1)
+				require.Equal(t, isRebuilt, shards[0].IsRebuilt, shards[0].Error)
+				cluster.requireRestoredKeys()
+			})
+		})
+	}
+}
+
+func TestRecoverRemovesARolledBackMergeFromTheMap(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const rightShardID = 1000
+		splitKey := cluster.putAroundSplitKey()
+		cluster.splitShard(splitKey, rightShardID)
+		cluster.rollBackRangeChange(func() {
+			cluster.waitUntil(func() error {
+				if cluster.getView("c3").Snapshot().FindShard(splitKey).GetId() != rightShardID {
+					return nil
+				}
+				err := fmt.Errorf("the map still lists shard %d", rightShardID)
+				for _, running := range cluster.nodes {
+					if replica := running.GetStore().Replica(rightShardID); replica != nil && replica.LeaderTerm() != 0 {
+						err = errors.Join(err, replica.Merge(t.Context(), 1<<20))
+					}
+				}
+				return err
+			})
+		})
+		for _, shard := range cluster.callRecover(t.Context(), admin.RecoverOptions{Confirm: true, AcceptDataLoss: true}) {
+			require.True(t, shard.IsRebuilt, shard.Error)
 		}
-		cluster.waitUntil(func() error { return readKey("below") })
-		time.Sleep(30 * time.Second)
-		knownissue.AllowFailure(t, readKey("key"))
+		cluster.requireRestoredKeys()
 	})
 }

@@ -8,7 +8,7 @@ An independent tester (a model) tried to reproduce three observations of [the pr
 | Scrubs removed replicas that nobody had traced | List the files before and after a scrub | All were empty fence files: 120 of 120, and 115 of 115. They are no longer counted as orphans |
 | A scrub repaired a replica after a pause | Pause eight nodes for 20 s during a scrub, three times | Not reproduced in two runs |
 
-Not tried again: the 503s of [120 nodes](scale-out.md) during a rolling restart or a voter's move, the single failures of the promise test's rebuild
+The 503s of 120 nodes were [tried later](planned-changes-at-scale.md). Not tried again: the single failures of the promise test's rebuild
 episode and of [seed 302447](wider-fault-checks.md#the-long-runs), and the [faults that were fixed on an inferred cause](rare-faults.md).
 
 ## A record of 42 minutes

@@ -75,3 +75,19 @@ func TestExtentWithALostUnitIsReclaimedOnlyAfterItsObjectIsDeleted(t *testing.T)
 		})
 	}
 }
+
+func TestDeadExtentWithALostHeaderIsReclaimedBeforeAScrubHasFoundTheDamage(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.putObject("key", 5000)
+		f.waitUntilClosed(id)
+		for _, disk := range f.extents.GetRow(id).Disks {
+			require.NoError(t, f.extents.GetDisk(disk).FlipBits(f.extents.GetPath(disk, id), 20))
+		}
+		f.deleteObject("key")
+		service := f.newReclaimer()
+		require.ErrorContains(t, service.reclaimExtent(candidate{row: f.extents.GetRow(id)}, func() {}), "needs a scan of all records")
+		f.runRequestedReferenceScan(id)
+		require.NoError(t, service.reclaimExtent(candidate{row: f.extents.GetRow(id)}, func() {}))
+		require.False(t, f.hasRow(id))
+	})
+}

@@ -23,9 +23,6 @@ func (s *Service) lacksIntactReplica(row *extent.Row) bool {
 	return len(row.IncompleteDisks) > 0 && len(s.listReachableDisks(row)) > 0 && len(s.listIntactDisks(row)) == 0
 }
 
-// isUnreferenced reports whether the last reference scan found no segment in the extent of row.
-func isUnreferenced(row *extent.Row) bool { return row.ReferenceEnd != nil && *row.ReferenceEnd == 0 }
-
 // evacuateDamagedExtent is evacuateExtent for an extent with a unit that no replica verifies. It reads only the live
 // frames, and moves those that are intact. If a frame's owner is unknown, it fails and asks repair for a reference scan,
 // unless one has found no reference already.
@@ -51,7 +48,7 @@ func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) er
 		}
 		return s.evacuateFrames(ctx, id, intactFrames)
 	})
-	if err = cmp.Or(err, readError); err != nil || damageEnd == 0 || isUnreferenced(row) {
+	if err = cmp.Or(err, readError); err != nil || damageEnd == 0 || row.IsUnreferenced() {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)

@@ -225,7 +225,7 @@ func (s *Service) checkFailedEvacuation(evacuated *extent.Row, cause error) erro
 func (s *Service) requestEvacuation(row *extent.Row, isExclusive bool) error {
 	// A reference scan has fenced every shard and found nothing to move (I12). A rebuild from a diverged replica
 	// can restore a reference, so readable frames are checked again.
-	if isUnreferenced(row) && (row.Length == 0 || len(s.listIntactDisks(row)) == 0) {
+	if row.IsUnreferenced() && (row.Length == 0 || len(s.listIntactDisks(row)) == 0) {
 		return nil
 	}
 	address := s.config.Transport.Address()

@@ -109,6 +109,9 @@ func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.St
 // IsTailUnreferenced reports whether it is proven that no record references bytes beyond Length, or ever will (I12).
 func (r *Row) IsTailUnreferenced() bool { return r.ReferenceEnd != nil && *r.ReferenceEnd <= r.Length }
 
+// IsUnreferenced reports whether the last reference scan found no segment in the extent.
+func (r *Row) IsUnreferenced() bool { return r.ReferenceEnd != nil && *r.ReferenceEnd == 0 }
+
 // IsLengthUnconfirmed reports whether neither the writer nor a reference scan has been compared with the length that repair set.
 func (r *Row) IsLengthUnconfirmed() bool { return r.IsLengthFromReplicas && r.ReferenceEnd == nil }
 

@@ -21,6 +21,12 @@ func (p *planner) mayReturn(id topology.DiskID) bool {
 	return disk.State != topology.DiskState_DISK_STATE_FAILED && (p.isReachable(id) || !node.Draining)
 }
 
+// hasLostAllReplicas reports whether row has bytes that may be referenced, and no disk that is expected to supply them.
+func (p *planner) hasLostAllReplicas(row *extent.Row) bool {
+	return row.HasFinalLength() && row.Length > 0 && !row.IsUnreferenced() &&
+		!slices.ContainsFunc(row.Disks, p.mayReturn) && !slices.ContainsFunc(row.UnexaminedDisks, p.mayReturn)
+}
+
 // awaitsUnexaminedDisks reports whether row has disks that its seal did not reach, and all are expected to return.
 func (p *planner) awaitsUnexaminedDisks(row *extent.Row) bool {
 	return len(row.UnexaminedDisks) > 0 && len(filterDisks(row.UnexaminedDisks, p.mayReturn)) == len(row.UnexaminedDisks)
@@ -43,7 +49,7 @@ func (p *planner) awaitsFence(row *extent.Row) bool {
 // needsReferenceScan reports whether only the records can show how long the extent of row must be.
 func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool {
 	switch {
-	case row.NeedsReferenceScan, row.LacksReferencedBytes():
+	case row.NeedsReferenceScan, row.LacksReferencedBytes(), p.hasLostAllReplicas(row):
 		return true
 	case row.ReferenceEnd != nil:
 		return false

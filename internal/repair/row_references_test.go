@@ -234,3 +234,25 @@ func TestUnverifiedReplicaOfADownNodeMayBeTheOnlyCopy(t *testing.T) {
 		require.NotZero(t, f.getSummary().DrainingLastCopyCounts[node.View.SelfID()])
 	})
 }
+
+func TestExtentOnFiveFailedDisksIsReportedUntilNoRecordReferencesIt(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		object := f.writeClosed(5000)
+		id, disks, _ := f.describe(object)
+		f.committedOffsets.Store(object.Segments[0].Offset, nil)
+		f.kill(f.GetOwner(disks[0]))
+		f.failDisks(disks[1:]...)
+		f.advance(2 * time.Minute)
+		require.Zero(t, f.getSummary().UnrecoverableCount, "a node that is down may return")
+
+		f.failDisks(disks[0])
+		f.advance(5 * time.Second)
+		require.EqualValues(t, 1, f.getSummary().UnrecoverableCount)
+		require.NotZero(t, f.GetRow(id).GetReferenceEnd())
+
+		f.committedOffsets.Clear()
+		f.advance(passInterval + 5*time.Second)
+		require.Zero(t, f.getSummary().UnrecoverableCount)
+		require.True(t, f.GetRow(id).IsUnreferenced())
+	})
+}

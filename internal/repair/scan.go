@@ -131,6 +131,8 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		if !s.plan.awaitsUnexaminedDisks(row) {
 			summary.UnrecoverableCount++
 		}
+	} else if s.plan.hasLostAllReplicas(row) {
+		summary.UnrecoverableCount++
 	}
 	writer := s.writers.getStatus(ctx, row)
 	needsReferenceScan := s.plan.needsReferenceScan(row, writer)

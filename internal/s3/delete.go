@@ -66,6 +66,12 @@ func (c *call) deleteObjects() error {
 			return err
 		}
 	}
+	// SDKs retry only a failed request, and s3fs ignores the errors of keys.
+	for _, err := range outcomes {
+		if err != nil && statusByCode[classifyError(err).Code] >= http.StatusInternalServerError {
+			return err
+		}
+	}
 
 	const root = "DeleteResult"
 	result := c.startResult(root)

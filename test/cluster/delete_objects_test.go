@@ -12,7 +12,7 @@ import (
 	"github.com/tyto-store/tyto/test/clustertest"
 )
 
-func TestDeleteObjectsReportsALostMajorityPerKey(t *testing.T) {
+func TestDeleteObjectsFailsWithoutAMajority(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.Config{})
 	client, bucket := cluster.NewS3Client("a1"), aws.String("lake")
 	_, err := client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: bucket})
@@ -22,14 +22,8 @@ func TestDeleteObjectsReportsALostMajorityPerKey(t *testing.T) {
 	cluster.Apply(cluster.Kill, "b", "c")
 
 	deletions := &types.Delete{Objects: []types.ObjectIdentifier{{Key: aws.String("present")}, {Key: aws.String("absent")}}}
-	output, err := client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: bucket, Delete: deletions})
-	require.NoError(t, err)
-	require.Empty(t, output.Deleted)
-	var actual []string
-	for _, entry := range output.Errors {
-		actual = append(actual, *entry.Key+": "+*entry.Code)
-	}
-	require.Equal(t, []string{"present: ServiceUnavailable", "absent: ServiceUnavailable"}, actual)
+	_, err = client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: bucket, Delete: deletions})
+	(&sdkSession{T: t}).requireCode("ServiceUnavailable", err)
 
 	// A bucket that the gateway has not cached needs the root shard, so the whole request fails.
 	_, err = client.DeleteObjects(t.Context(), &s3.DeleteObjectsInput{Bucket: aws.String("uncached"), Delete: deletions})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 )
 
 const (
@@ -51,6 +52,11 @@ func (d *deadlines) limit(parent context.Context) (context.Context, context.Canc
 		return next.ctx, func() {}
 	}
 	return next.ctx, next.cancel
+}
+
+// WithCancellationPoll makes an operation call poll, which may cancel ctx, before each attempt to commit.
+func WithCancellationPoll(ctx context.Context, poll func()) context.Context {
+	return metadataclient.WithCancellationPoll(ctx, poll)
 }
 
 // getRemainingTime expects a context from deadlines.limit.

@@ -26,7 +26,7 @@ type call struct {
 	server   *Server
 	objects  object.Operations
 	exchange *httpserver.Exchange
-	// ctx is never canceled: package object bounds each wait for the cluster without a timer per request.
+	// ctx of a read is never canceled: package object bounds each wait for the cluster without a timer per request.
 	ctx       context.Context
 	started   time.Time
 	requestID [16]byte
@@ -90,7 +90,14 @@ func (c *call) dispatch() (err error) {
 	if err := c.admit(); err != nil {
 		return err
 	}
-	return c.operation.handle(c)
+	if !c.operation.isWrite() {
+		return c.operation.handle(c)
+	}
+	parent := c.ctx
+	if c.operation.isCopy {
+		parent = c.server.copyContext
+	}
+	return c.runWrite(parent)
 }
 
 func (c *call) finish() {

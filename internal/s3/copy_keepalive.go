@@ -19,7 +19,7 @@ const (
 // runCopy runs a copy from source. Like S3, it answers a long transfer with status 200 at once and sends
 // white space until the result is known, so that the client does not time out and start another copy.
 func (c *call) runCopy(source *object.CopySource, copyBytes func(context.Context) (object.WriteOutput, error)) (object.WriteOutput, error) {
-	ctx, cancel := context.WithCancel(c.server.copyContext)
+	ctx, cancel := context.WithCancel(c.ctx)
 	var keepalive sync.WaitGroup
 	defer keepalive.Wait()
 	defer cancel()

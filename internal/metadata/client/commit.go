@@ -71,7 +71,7 @@ func (c *Client) commit(ctx context.Context, command *metadata.Command) error {
 // commitVersion is commit that also returns the time of the version that command stored, or 0 if the
 // leader did not report one.
 func (c *Client) commitVersion(ctx context.Context, command *metadata.Command) (storedTime int64, err error) {
-	if err := ctx.Err(); err != nil {
+	if err := CheckCancellation(ctx); err != nil {
 		return 0, fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
 	}
 	leader := c.router.Find(command.Key)
@@ -168,6 +168,9 @@ func (c *Client) renewSession(w *write) {
 // sendDirectly makes one attempt for the leader's part of w, and fails unless command first gets a
 // final status.
 func (c *Client) sendDirectly(ctx context.Context, leader *routing.Leader, w *write, first int) error {
+	if err := CheckCancellation(ctx); err != nil {
+		return err
+	}
 	batch := encodeBatchHeader(w.session, 0)
 	var indexes []int
 	for index, command := range w.commands {

@@ -12,6 +12,6 @@
 
 **Left.** A restart before the rebuild defeated the check, until [replicas stored their divergence](divergence-forgotten-at-restart.md).
 
-**A second find.** If only the returning history had split, step 4 waited for a shard that only step 5 can complete. The manual now exempts that shard. The changed step was not run.
+**A second find.** If only the returning history had split, step 4 waited for a shard that only step 5 can complete. The manual now exempts that shard. With that step, the whole procedure later kept the returning history on nine processes (one run).
 
 **Test.** `TestRebuildIsRefusedIfTheRangeOfADivergedShardHasChanged`.

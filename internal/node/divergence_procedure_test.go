@@ -137,6 +137,16 @@ func TestOperatorKeepsTheHistoryOfAReturningZone(t *testing.T) {
 	})
 }
 
+func TestDivergedNodesKeepBytesThatTheServingHistoryDoesNotReference(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.divergeZoneBByTimeout()
+		time.Sleep(90 * time.Second) // Compaction and the check for orphans each make several passes.
+		cluster.keepReturningHistory(zoneB...)
+		require.Equal(t, "version 2", cluster.getContentOrError("a1", "bucket", "manifest"))
+		cluster.waitUntilHealthy()
+	})
+}
+
 func TestOperatorKeepsTheHistoryOfOneReturningVoter(t *testing.T) {
 	for name, test := range map[string]struct {
 		extraNodes      string

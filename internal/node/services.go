@@ -76,6 +76,10 @@ func (s *services) startStorage() {
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk,
 		Logger:              logger, Registerer: registerer,
+		IsDeletionSuspended: func() bool {
+			journalStore := s.store.Load()
+			return journalStore != nil && journalStore.HasDivergedReplica()
+		},
 	}))
 	s.extentWriter = writer.New(tune(n, writer.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,

@@ -36,6 +36,9 @@ type Config struct {
 	View      *topology.View
 	// Table is consulted before a replica is deleted.
 	Table extent.Table
+	// IsDeletionSuspended, if not nil, reports whether the node holds records that Table's history lacks.
+	// They may reference any replica.
+	IsDeletionSuspended func() bool
 	// Cache is the node's block cache, from which the store answers other nodes too.
 	Cache *blockcache.Cache
 	// MaxOpenFilesPerDisk lowers the concurrency of each disk, if it is below what that needs. Zero means no limit.
@@ -236,6 +239,9 @@ func (s *Store) serveLengths(ctx context.Context, _ rpc.Peer, request *extent.Le
 // serveDelete reads the row while it has exclusive access to the replica. Repair lists a disk in the
 // row before it restores the replica, so even a delayed request cannot delete a copy that counts (I12).
 func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent.ReplicaRequest, _ *extent.ReplicaResponse) error {
+	if s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended() {
+		return fmt.Errorf("%w: a diverged node deletes no replica", extent.ErrUnavailable)
+	}
 	id := extent.ID(request.ExtentId)
 	lookupContext, cancel := context.WithTimeout(ctx, extent.TableTimeout)
 	defer cancel()

@@ -1,0 +1,14 @@
+# A diverged node deleted the bytes of its own history
+
+**Found by** a developer (a model), through a flaky test: `TestOperatorResolvesADivergenceForTheReturningZone` failed in 2 of 21 runs.
+
+**Symptom.** After the operator had kept the returning history, an acknowledged object was unreadable, or the status reported a lost extent.
+
+**Cause.** No record of the serving history referenced those bytes, so it reclaimed the extent, sometimes within 20 s.
+The diverged nodes kept their records, but deleted their copies like any other node. The manual listed that as a loss.
+
+**Fix.** A node with a diverged replica, also one [from before its restart](divergence-forgotten-at-restart.md), refuses every deletion of an extent replica.
+
+**Cost.** Such a node frees no space until its store is set aside. Bytes with no copy on a diverged node can still be reclaimed.
+
+**Test.** `TestDivergedNodesKeepBytesThatTheServingHistoryDoesNotReference` failed in 2 of 2 runs before, and passed 21. The flaky test passed 60 runs unchanged.

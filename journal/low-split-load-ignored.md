@@ -12,4 +12,4 @@ The likely reason for the difference is that [a deletion of an absent key](repea
 
 **Cost.** A random number for each access. The mutex is taken only when the sample changes, which above about 25,000 accesses a second is less often than before. It was not measured.
 
-**Test.** `TestLowLoadIsSampledCompletely`.
+**Test.** `TestLowLoadIsSampledCompletely`. The script now has its shards within a minute, on a quieter machine and with the disks in memory.

@@ -3,7 +3,7 @@
 **Found by** the developers' own runs. On 120 machines with `b35770d`, 4,729 requests got 503 at 150,000/s while a voter moved, 11,298 PUTs failed at the peak,
 and 653 requests failed with full sizes. Their logs were not available for this work. The [rolling restart of 120 processes](scale-out.md#the-rolling-restart-on-120-processes) failed in 6 of 12 runs.
 
-**None was reproduced.** The runs below speak against a fault of the protocols. They do not reach that request rate, and 120 real processes were not run, because the machine's load average was above 100.
+**None was reproduced.** The runs below speak against a fault of the protocols. They do not reach that request rate, and the shared machine allowed only a part of the restart of 120 processes.
 
 ## Attempts
 
@@ -16,6 +16,7 @@ and a message takes 15 to 30 ms. A request would fail after 4.5 s.
 | Virtual time: a rolling restart of 45 nodes | No failure in 39,999 requests; the slowest took 0.56 s |
 | Processes: `TestClusterGrowsAndShrinksUnderLoad`, three runs | No failure |
 | Processes: the rolling restart with `-nodes 30` | No failure, at a load average of 125 to 253 on 32 cores |
+| Processes: the same with `-nodes 120` | No failure until it was stopped during the 11th restart, which gives no verdict |
 | Nine processes, 5 s each: `ingest` at its peak of 19,900 PUT/s, and full sizes with 256 connections | No failure |
 | Nine processes of one thread, 5 s: full sizes with 9,000 connections | 6,697 `SlowDown`, the documented answer to overload, and no other error or election |
 

@@ -11,4 +11,8 @@ so the interval grows by 100 ms for each 64 replicas of the store, up to 1 s. It
 
 **Test.** `TestStoreWithManyWaitingReplicasPollsLessOften`.
 
-**Not confirmed on real processes.** Two runs of the report's script on a busy machine never reached its 1,500 shards. In one, the status listed no shards from some point on, and no log was kept.
+**On real processes.** The report's script at first never reached its 1,500 shards, because of [another bug](low-split-load-ignored.md). With that fixed and the disks in memory,
+2,496 shards served 14 s after the restart, and 2,129 after 5 s. A single shard could still be electing a leader then; in a third run, all had one 3 s later.
+
+Two runs at load averages above 200 lost their leaders at 276 and 397 shards, before any restart, and the status then listed no shards.
+In one of them the nine nodes got 1.7 cores in all, and waited for a core 13 times as long as they ran.

@@ -31,5 +31,5 @@ So the checker's verdict was a failure. The load of the machine is the likely ca
 Seeds 500000 to 501999 of the simulation ran on commit `3ce7e83`, with a fault phase of 16 s. 1,998 passed, and none reported a loss or a stale read.
 Seeds 500634 and 501008 stopped early, because the simulation requires every start to succeed and a node refused with "no disk is usable".
 Both seeds draw the damage `failed disks`, which can hit both disks of one node, and such a node [must refuse to start](faulty-disk-stops-start.md). So the test was wrong.
-The simulation now requires that refusal if all disks had failed before the start, and leaves the node down until they are replaced
-(`TestNodeWithoutAUsableDiskStaysDownUntilItsDisksAreReplaced`).
+The simulation now requires that refusal if it has failed all of the disks itself, and leaves the node down until they are replaced
+(`TestNodeWithoutAUsableDiskStaysDownUntilItsDisksAreReplaced`). The first version also excused disks that the node had marked as failed; an independent check caught that.

@@ -99,7 +99,9 @@ type machine struct {
 	markerDisk *disk.Disk
 	// hasRebooted is true if the machine has lost its marker since the last call of clearReboots.
 	hasRebooted bool
-	// hasRefusedStart is true if the last start failed because all of disks had failed.
+	// injectedFailures has a bit for each index of disks that failDisk has failed.
+	injectedFailures uint
+	// hasRefusedStart is true if the last start failed because injectedFailures covered all disks.
 	hasRefusedStart bool
 	// process is nil while the machine is down.
 	process atomic.Pointer[process]
@@ -189,7 +191,7 @@ func (c *cluster) start(target *machine) {
 	if c.settings.HasJournalDisk && len(target.disks) > 0 {
 		config.JournalDisk, config.Disks = config.Disks[0], config.Disks[1:]
 	}
-	target.hasRefusedStart = len(target.disks) > 0 && !slices.ContainsFunc(target.disks, func(installed *disk.Disk) bool { return installed.Err() == nil })
+	target.hasRefusedStart = len(target.disks) > 0 && target.injectedFailures == 1<<len(target.disks)-1
 	var err error
 	started.node, err = node.Start(config)
 	if target.hasRefusedStart {

@@ -77,11 +77,15 @@ func scheduleDiskDamage(inject func(s *simulation, target *machine, diskIndex in
 	}
 }
 
-func (*simulation) failDisk(target *machine, diskIndex int) { target.disks[diskIndex].Fail() }
+func (*simulation) failDisk(target *machine, diskIndex int) {
+	target.disks[diskIndex].Fail()
+	target.injectedFailures |= 1 << diskIndex
+}
 
 func (s *simulation) emptyDisk(target *machine, diskIndex int) {
 	restart := s.kill([]*machine{target})
 	target.disks[diskIndex] = disk.NewMemory()
+	target.injectedFailures &^= 1 << diskIndex
 	restart()
 }
 

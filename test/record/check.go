@@ -7,16 +7,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
-
-	"github.com/anishathalye/porcupine"
 )
 
 func isWrite(kind string) bool {
@@ -64,23 +60,9 @@ func isReadValid(state version, entry *operation) bool {
 	return result.Content == state.Content && result.Metadata == state.Metadata
 }
 
-// An operation with an unknown outcome has no end, so one without an effect is ordered last.
-var keyModel = porcupine.Model{
-	Init: func() any { return version{} },
-	Step: func(state, input, _ any) (bool, any) {
-		entry := input.(*operation)
-		if !isWrite(entry.Kind) {
-			return isReadValid(state.(version), entry), state
-		}
-		status, next := applyWrite(state.(version), entry)
-		return isUnknown(entry.Status) || status == entry.Status || status == 200 && entry.Status == 204, next
-	},
-}
-
 func checkLinearizability(key *objectKey) {
-	var history []porcupine.Operation
+	var history []*operation
 	for _, entry := range key.operations {
-		end := int64(entry.End * 1e9)
 		switch {
 		case strings.HasPrefix(entry.Kind, "invalid"):
 			if entry.Status == 200 {
@@ -89,43 +71,18 @@ func checkLinearizability(key *objectKey) {
 			continue
 		case entry.Status == 416 && entry.IsLarge:
 			continue // A copy has replaced the large object with a small one.
-		case isUnknown(entry.Status) && isWrite(entry.Kind):
-			end = math.MaxInt64
+		case isUnknown(entry.Status) && isWrite(entry.Kind): // It may take effect at any later time.
 		case isUnknown(entry.Status), entry.Status == statusNotSent, entry.Status == 409, entry.Status == 403:
 			continue // checkAvailability judges these.
 		case entry.Kind == "upload-part", entry.Error == "NoSuchUpload", !slices.Contains([]int{200, 204, 206, 304, 404, 412}, entry.Status):
 			reportViolation("unexpected status", "%+v", *entry)
 			continue
 		}
-		history = append(history, porcupine.Operation{Input: entry, Call: int64(entry.Start * 1e9), Return: end})
+		history = append(history, entry)
 	}
-	switch porcupine.CheckOperationsTimeout(keyModel, history, 5*time.Minute) {
-	case porcupine.Unknown:
-		reportViolation("inconclusive linearizability check", "%s, %d operations", key.name, len(history))
-	case porcupine.Illegal:
-		reportViolation("not linearizable, "+key.class+" key", "%s: %+v", key.name, *findFirstIllegalOperation(history))
+	if entry := findFirstIllegalOperation(history); entry != nil {
+		reportViolation("not linearizable, "+key.class+" key", "%s: %+v", key.name, *entry)
 	}
-}
-
-// findFirstIllegalOperation bisects on the end time of the history.
-func findFirstIllegalOperation(history []porcupine.Operation) *operation {
-	slices.SortFunc(history, func(a, b porcupine.Operation) int { return cmp.Compare(a.Return, b.Return) })
-	index, _ := slices.BinarySearchFunc(history, 0, func(last porcupine.Operation, _ int) int {
-		var prefix []porcupine.Operation
-		for _, item := range history {
-			if entry := *item.Input.(*operation); item.Return <= last.Return {
-				prefix = append(prefix, item)
-			} else if item.Call <= last.Return && isWrite(entry.Kind) {
-				entry.Status = statusBroken
-				prefix = append(prefix, porcupine.Operation{Input: &entry, Call: item.Call, Return: math.MaxInt64})
-			}
-		}
-		if porcupine.CheckOperationsTimeout(keyModel, prefix, 3*time.Second) == porcupine.Illegal {
-			return 1
-		}
-		return -1
-	})
-	return history[min(index, len(history)-1)].Input.(*operation)
 }
 
 func checkTimes(key *objectKey) {

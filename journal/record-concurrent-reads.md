@@ -13,7 +13,7 @@ The model is unchanged.
 
 **Result.** All ten histories are linearizable, each decided within 9 ms. So are the other keys: 6 s in all, and 50 ms for the slowest.
 
-**Tests.** `TestSearchAgreesWithPorcupine` compares the verdicts on 20,000 random legal and illegal histories.
+**Tests.** `TestSearchAgreesWithPorcupine` compares the verdicts on 4,000 random legal and illegal histories.
 `TestSearchDecidesManyConcurrentReads` finds a stale read after 200 concurrent ones.
 
 ## The other errors in that record
@@ -23,4 +23,4 @@ The model is unchanged.
 | 8 | Status 500 | The checker's notation for an `Error` element under status 200. Each was a DeleteObjects with `ServiceUnavailable` for its key, during a fault that allows it. |
 | 1,480 | Status 403 | Each was a PUT that the checker had signed with a wrong secret. |
 | 265 | Log level ERROR | 240 report injected full disks, 23 injected I/O errors, and 2 an injected corruption of a journal store. |
-| 80 | `lengthened a sealed extent` | A replica that the seal had not reached had more bytes, which [repair keeps](../docs/repair.md#sealing). |
+| 80 | `lengthened a sealed extent` | A replica that the seal had not reached had up to 152 KiB more, which fits in one unacknowledged batch, and which [repair keeps](../docs/repair.md#sealing). |

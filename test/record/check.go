@@ -254,16 +254,6 @@ func checkFinalState() {
 	checkReclamation()
 }
 
-// mayAwaitLostDisk reports whether the extent at path is fenced in a run that has lost a disk. docs/repair.md keeps
-// a sealed extent for seven days if its seal could not reach a failed disk.
-func mayAwaitLostDisk(path string, allPaths []string) bool {
-	fenceName := filepath.Base(path) + ".fence"
-	return slices.ContainsFunc(allPaths, func(other string) bool { return strings.HasSuffix(other, fenceName) }) &&
-		slices.ContainsFunc(episodes, func(fault *episode) bool {
-			return slices.ContainsFunc(fault.Steps, regexp.MustCompile("wipe|empty-disk|fail-disk").MatchString)
-		})
-}
-
 // checkReclamation deletes every object and upload, after which no extent may keep more than the few probes' bytes.
 func checkReclamation() {
 	if isListed(*skipRequests, "reclamation") {
@@ -284,14 +274,16 @@ func checkReclamation() {
 		})
 		return len(uploads) == 0
 	})
-	var totalBytes int64
+	var totalBytes, waitingBytes int64
 	var largeFiles []string
 	if !waitUntil(180, func() bool {
 		paths, _ := filepath.Glob(filepath.Join(*runDirectory, "disks", "*", "*", "extents", "*"))
-		totalBytes, largeFiles = 0, nil
+		totalBytes, waitingBytes, largeFiles = 0, 0, nil
 		for _, path := range paths {
 			if info, err := os.Stat(path); err == nil {
-				if totalBytes += info.Size(); info.Size() > 1<<20 && !mayAwaitLostDisk(path, paths) {
+				if totalBytes += info.Size(); observedDisks.mayAwaitLostDisk(filepath.Base(path)) {
+					waitingBytes += info.Size()
+				} else if info.Size() > 1<<20 {
 					largeFiles = append(largeFiles, path)
 				}
 			}
@@ -307,7 +299,7 @@ func checkReclamation() {
 	}) {
 		reportViolation("dead bytes remain", "%d files over 1 MiB, 3 min after the deletion of all objects: %v", len(largeFiles), largeFiles)
 	}
-	logProgress("%d KiB of extents remain after the deletion of all objects", totalBytes>>10)
+	logProgress("%d KiB of extents remain after the deletion of all objects, of which %d KiB may wait for a lost disk", totalBytes>>10, waitingBytes>>10)
 }
 
 func summarizeLogs() {

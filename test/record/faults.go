@@ -151,7 +151,7 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 			stopNodes(targets, syscall.SIGKILL)
 			for _, n := range targets {
 				if action == "empty-disk" {
-					requireSuccess(os.RemoveAll(n.getPath(map[string]string{"0": "disk0", "1": "disk1", "journal": "journal"}[disk])))
+					requireSuccess(observedDisks.deleteDisks(n.getPath(map[string]string{"0": "disk0", "1": "disk1", "journal": "journal"}[disk]), getTime(), false))
 				}
 			}
 			startNodes(targets)
@@ -159,7 +159,7 @@ func (e *episode) startFault(action string, targets []*node) (endFault func()) {
 	case "wipe":
 		stopNodes(targets, syscall.SIGKILL)
 		for _, n := range targets {
-			requireSuccess(os.RemoveAll(n.getPath()))
+			requireSuccess(observedDisks.deleteDisks(n.getPath(), getTime(), false))
 		}
 		return restartNodes
 	case "delete-files":
@@ -325,7 +325,7 @@ var faultKinds = map[string]struct {
 			}
 		}
 		target.stopProcess(syscall.SIGKILL)
-		requireSuccess(os.RemoveAll(target.getPath()))
+		requireSuccess(observedDisks.deleteDisks(target.getPath(), getTime(), true))
 		target.replacementCount++
 		target.name = fmt.Sprint(target.zone, target.index/3+1, "-", target.replacementCount)
 		target.startProcess()

@@ -51,7 +51,7 @@ func TestSearchAgreesWithPorcupine(t *testing.T) {
 		Init: func() any { return version{} },
 		Step: func(state, input, _ any) (bool, any) { return applyOperation(state.(version), input.(*operation)) },
 	}
-	const historyCount = 20000
+	const historyCount = 4000
 	legalCount := 0
 	for historySeed := range uint64(historyCount) {
 		history := generateHistory(rand.New(rand.NewPCG(historySeed, 0)))

@@ -103,6 +103,7 @@ func main() {
 	logProgress("seed %d", *seed)
 	go monitorMachine()
 	startCluster()
+	startDiskMonitor()
 	var clients sync.WaitGroup
 	startLoad(&clients)
 	injectFaults()

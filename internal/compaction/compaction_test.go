@@ -96,7 +96,7 @@ func TestDeletingEverythingFreesEveryExtent(t *testing.T) {
 func TestExtentDeletedDuringAPassIsNotEvacuatedAgain(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		row, service := f.extents.GetRow(f.fillExtent(20)), NewService(f.getConfig(0))
-		require.NoError(t, service.deleteExtent(row))
+		require.NoError(t, service.deleteExtent(row, 0))
 		deadShare, err := service.estimateDeadShare(row)
 		require.NoError(t, err)
 		require.Zero(t, deadShare)
@@ -311,7 +311,7 @@ func TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
 				id := f.fillExtent(20)
 				f.setUnexaminedDisks(id, unexamined)
-				require.ErrorIs(t, NewService(f.getConfig(1)).deleteExtent(f.extents.GetRow(id)), errRowChanged)
+				require.ErrorIs(t, NewService(f.getConfig(1)).deleteExtent(f.extents.GetRow(id), 0), errRowChanged)
 				f.startCompaction()
 				time.Sleep(10 * testInterval)
 				f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, unexamined)
@@ -366,7 +366,7 @@ func TestI12PausedCompactorCannotMoveRecordsIntoItsReclaimedCopy(t *testing.T) {
 		}
 		f.sealExtent(copyID)
 		require.NoError(t, paused.evacuateExtent(t.Context(), f.extents.GetRow(copyID)))
-		require.NoError(t, paused.deleteExtent(f.extents.GetRow(copyID)))
+		require.NoError(t, paused.deleteExtent(f.extents.GetRow(copyID), 0))
 		resume()
 		require.ErrorIs(t, <-result, metadata.ErrExtentFenced)
 		f.requireContent()

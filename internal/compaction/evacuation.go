@@ -84,11 +84,15 @@ func countPayloadBytes(frames []*extent.Frame) (byteCount int) {
 	return byteCount
 }
 
-// fenceAndListLiveFrames returns those of frames that a record references. The others never will be.
+// fenceAndListLiveFrames returns those of frames that a record references, directly or through a lost copy.
+// The others never will be.
 func (s *Service) fenceAndListLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) (liveFrames []*extent.Frame, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	isLive, err := s.config.Metadata.FenceAndFindLiveFrames(ctx, id, frames)
+	if err == nil {
+		err = s.extents.MarkLostRelocations(ctx, s.config.Metadata.GetExtent, frames, isLive)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("check %d frames: %w", len(frames), err)
 	}

@@ -123,6 +123,8 @@ func (f *fixture) getConfig(index int) Config {
 		Transport: node.Transport, View: node.View, Clock: node.Clock, Metadata: f.records, Writer: node.Writer,
 		GetStore: func() *journal.Store { return f.shards.Nodes[index].Store },
 		Interval: testInterval,
+
+		ReadCommittedMap: func(context.Context) (*topology.Map, error) { return node.View.Snapshot().Map, nil },
 	}
 }
 

@@ -201,7 +201,7 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 	if journal.HashRebuilds(s.config.View.Snapshot().Shards) != rebuildHash {
 		return errShardRebuilt
 	}
-	return s.deleteExtent(row)
+	return s.deleteExtent(row, rebuildHash)
 }
 
 // checkFailedEvacuation returns cause only if the extent still has the disks of evacuated. A scan cannot
@@ -245,7 +245,7 @@ func (s *Service) requestEvacuation(row *extent.Row, isExclusive bool) error {
 
 // deleteExtent deletes the row before the replicas, so that repair never sees them as lost. Scrub
 // removes the replicas that are left after a crash in between, or that are unreachable now.
-func (s *Service) deleteExtent(evacuated *extent.Row) error {
+func (s *Service) deleteExtent(evacuated *extent.Row, rebuildHash uint64) error {
 	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
 	defer cancel()
 	var deleted *extent.Row
@@ -261,6 +261,15 @@ func (s *Service) deleteExtent(evacuated *extent.Row) error {
 	}
 	if err != nil {
 		return err
+	}
+	// The record check of a rebuild that is committed after this read finds the row absent. An earlier one may have
+	// passed, so the replicas are left to the orphan check, which restores the row if a record references them.
+	committed, err := s.config.ReadCommittedMap(ctx)
+	if err != nil {
+		return fmt.Errorf("read the cluster map after the deletion of the row: %w", err)
+	}
+	if journal.HashRebuilds(committed.Shards) != rebuildHash {
+		return errShardRebuilt
 	}
 	s.metrics.deletedExtents.Inc()
 	s.metrics.deletedBytes.Add(float64(deleted.Length))

@@ -81,6 +81,8 @@ type Config struct {
 	Throttle *flow.Throttle
 	// GetStore returns the node's journal store, or nil.
 	GetStore func() *journal.Store
+	// ReadCommittedMap returns a map that includes every change committed before the call, which View may lack.
+	ReadCommittedMap func(context.Context) (*topology.Map, error)
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer

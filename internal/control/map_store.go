@@ -60,6 +60,19 @@ func readStoredMap(ctx context.Context, table rootTable) (*storedMap, error) {
 	return &storedMap{table, rowVersion, manifest}, nil
 }
 
+// ReadCommittedMap returns a map that includes every change committed before the call.
+func ReadCommittedMap(ctx context.Context, table rootTable, view *topology.View) (*topology.Map, error) {
+	stored, err := readStoredMap(ctx, table)
+	if err != nil {
+		return nil, err
+	}
+	known := view.Snapshot().Map
+	if stored.isIncludedIn(known) {
+		return known, nil
+	}
+	return stored.loadMap(ctx, view.Paginate(known).Pages)
+}
+
 func (s *storedMap) getMapVersion() uint64 { return s.manifest.Header.Version }
 
 func (s *storedMap) isIncludedIn(clusterMap *topology.Map) bool {

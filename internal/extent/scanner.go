@@ -17,6 +17,9 @@ type Frame struct {
 	Offset uint64
 	Start  uint64
 	Length uint32
+	// Relocation is the segment in another extent through which a record references the same bytes, or nil.
+	// A liveness check with a fence sets it.
+	Relocation *Segment
 
 	payload []byte
 }

@@ -7,6 +7,7 @@
 package metadata
 
 import (
+	extent "github.com/tyto-store/tyto/internal/extent"
 	routing "github.com/tyto-store/tyto/internal/metadata/routing"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -46,7 +47,7 @@ const (
 	Query_QUERY_PART_PAGE Query = 8
 	// Uses write_id, first_part (an index), limit, offset and length. Returns parts.
 	Query_QUERY_LAYOUT Query = 9
-	// Uses extent_id, requires_fence and frames. Returns is_live.
+	// Uses extent_id, requires_fence and frames. Returns is_live and relocations.
 	Query_QUERY_LIVENESS Query = 10
 	// Uses end_key and limit. Returns resume_key, and rows with the keys of the objects that no
 	// longer use their layout rows.
@@ -436,8 +437,11 @@ func (x *ReadRequest) GetAllowsFollower() bool {
 type FrameQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The routing key of the frame's owner.
-	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Key    []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// If set, these two identify the frame's bytes for relocations.
+	WriteId       []byte `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Start         uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +490,20 @@ func (x *FrameQuery) GetOffset() uint64 {
 	return 0
 }
 
+func (x *FrameQuery) GetWriteId() []byte {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
+}
+
+func (x *FrameQuery) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 type ReadResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=tyto.metadata.Status" json:"status,omitempty"`
@@ -507,8 +525,11 @@ type ReadResponse struct {
 	// An upper bound on the modified_time of deleted versions, in Unix milliseconds.
 	TimeFloor int64 `protobuf:"varint,12,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
 	// The extents that the page references, in ascending order.
-	ExtentIds     []uint64    `protobuf:"fixed64,13,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
-	Proof         *LeaseProof `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	ExtentIds []uint64 `protobuf:"fixed64,13,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
+	// By index in is_live, the referenced segment in another extent that has the bytes of the frame.
+	// Protocol version 2 omits it.
+	Relocations   map[uint32]*extent.Segment `protobuf:"bytes,14,rep,name=relocations,proto3" json:"relocations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Proof         *LeaseProof                `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +655,13 @@ func (x *ReadResponse) GetExtentIds() []uint64 {
 	return nil
 }
 
+func (x *ReadResponse) GetRelocations() map[uint32]*extent.Segment {
+	if x != nil {
+		return x.Relocations
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetProof() *LeaseProof {
 	if x != nil {
 		return x.Proof
@@ -697,7 +725,7 @@ var File_internal_metadata_service_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"%\n" +
+	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"%\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\"\xbc\x01\n" +
 	"\x0eCommitResponse\x121\n" +
@@ -729,11 +757,13 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
 	"extent_ids\x18\x11 \x03(\x06R\textentIds\x12!\n" +
 	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
-	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\"6\n" +
+	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\"g\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xaf\x04\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +
+	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xd5\x05\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +
@@ -752,8 +782,12 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
 	"time_floor\x18\f \x01(\x03R\ttimeFloor\x12\x1d\n" +
 	"\n" +
-	"extent_ids\x18\r \x03(\x06R\textentIds\x12/\n" +
-	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\"2\n" +
+	"extent_ids\x18\r \x03(\x06R\textentIds\x12N\n" +
+	"\vrelocations\x18\x0e \x03(\v2,.tyto.metadata.ReadResponse.RelocationsEntryR\vrelocations\x12/\n" +
+	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\x1aT\n" +
+	"\x10RelocationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.tyto.extent.SegmentR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value*\xc5\x02\n" +
@@ -787,7 +821,7 @@ func file_internal_metadata_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_metadata_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_metadata_service_proto_goTypes = []any{
 	(Query)(0),             // 0: tyto.metadata.Query
 	(*CommitRequest)(nil),  // 1: tyto.metadata.CommitRequest
@@ -796,30 +830,34 @@ var file_internal_metadata_service_proto_goTypes = []any{
 	(*FrameQuery)(nil),     // 4: tyto.metadata.FrameQuery
 	(*ReadResponse)(nil),   // 5: tyto.metadata.ReadResponse
 	(*KeyValue)(nil),       // 6: tyto.metadata.KeyValue
-	(Status)(0),            // 7: tyto.metadata.Status
-	(*routing.Hint)(nil),   // 8: tyto.metadata.routing.Hint
-	(*Upload)(nil),         // 9: tyto.metadata.Upload
-	(*Part)(nil),           // 10: tyto.metadata.Part
-	(*Object)(nil),         // 11: tyto.metadata.Object
-	(*LeaseProof)(nil),     // 12: tyto.metadata.LeaseProof
+	nil,                    // 7: tyto.metadata.ReadResponse.RelocationsEntry
+	(Status)(0),            // 8: tyto.metadata.Status
+	(*routing.Hint)(nil),   // 9: tyto.metadata.routing.Hint
+	(*Upload)(nil),         // 10: tyto.metadata.Upload
+	(*Part)(nil),           // 11: tyto.metadata.Part
+	(*Object)(nil),         // 12: tyto.metadata.Object
+	(*LeaseProof)(nil),     // 13: tyto.metadata.LeaseProof
+	(*extent.Segment)(nil), // 14: tyto.extent.Segment
 }
 var file_internal_metadata_service_proto_depIdxs = []int32{
-	7,  // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
-	8,  // 1: tyto.metadata.CommitResponse.hint:type_name -> tyto.metadata.routing.Hint
+	8,  // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
+	9,  // 1: tyto.metadata.CommitResponse.hint:type_name -> tyto.metadata.routing.Hint
 	0,  // 2: tyto.metadata.ReadRequest.query:type_name -> tyto.metadata.Query
 	4,  // 3: tyto.metadata.ReadRequest.frames:type_name -> tyto.metadata.FrameQuery
-	7,  // 4: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
-	8,  // 5: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
+	8,  // 4: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
+	9,  // 5: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
 	6,  // 6: tyto.metadata.ReadResponse.rows:type_name -> tyto.metadata.KeyValue
-	9,  // 7: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
-	10, // 8: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
-	11, // 9: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
-	12, // 10: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 7: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
+	11, // 8: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
+	12, // 9: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
+	7,  // 10: tyto.metadata.ReadResponse.relocations:type_name -> tyto.metadata.ReadResponse.RelocationsEntry
+	13, // 11: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
+	14, // 12: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_service_proto_init() }
@@ -836,7 +874,7 @@ func file_internal_metadata_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_service_proto_rawDesc), len(file_internal_metadata_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

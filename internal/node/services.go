@@ -104,6 +104,9 @@ func (s *services) startStorage() {
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
 			Throttle: throttle, GetStore: s.store.Load, Logger: logger, Registerer: registerer,
+			ReadCommittedMap: func(ctx context.Context) (*topology.Map, error) {
+				return control.ReadCommittedMap(ctx, s.metadataClient, view)
+			},
 		})).Run)
 	}
 }

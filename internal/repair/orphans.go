@@ -207,13 +207,16 @@ func (s *Service) proveUnreferenced(ctx context.Context, replica extent.Replica,
 }
 
 // checkOwners fences the shards of the frames from start to end, and returns errLiveFrame if a record references
-// one. damageEnd is that of extent.Client.ScanOwners.
+// one, or a lost copy of one. damageEnd is that of extent.Client.ScanOwners.
 func (s *Service) checkOwners(ctx context.Context, id extent.ID, disks []topology.DiskID, start, end uint64) (damageEnd uint64, err error) {
 	var frames []*extent.Frame
 	checkFrames := func() error {
-		ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+		fenceContext, cancel := context.WithTimeout(ctx, tableTimeout)
 		defer cancel()
-		isLive, err := s.config.Table.FenceAndFindLiveFrames(ctx, id, frames)
+		isLive, err := s.config.Table.FenceAndFindLiveFrames(fenceContext, id, frames)
+		if err == nil {
+			err = s.client.MarkLostRelocations(ctx, s.getRow, frames, isLive)
+		}
 		if frames = nil; slices.Contains(isLive, true) {
 			return errLiveFrame
 		}

@@ -31,7 +31,7 @@ func (c *Client) FindLiveFrames(ctx context.Context, id extent.ID, frames []*ext
 }
 
 // FenceAndFindLiveFrames is like FindLiveFrames, but first makes each frame's shard refuse new
-// references into the extent. So a frame that is not live never will be (I12).
+// references into the extent. So a frame that is not live never will be (I12). It sets the Relocation of each frame.
 func (c *Client) FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
 	return c.checkFrames(ctx, id, frames, true)
 }
@@ -44,6 +44,9 @@ func (c *Client) checkFrames(ctx context.Context, id extent.ID, frames []*extent
 	queries, indexes := make([]*metadata.FrameQuery, len(frames)), make(map[*metadata.FrameQuery]int, len(frames))
 	for index, frame := range frames {
 		queries[index] = &metadata.FrameQuery{Key: getOwnerKey(frame), Offset: frame.Offset}
+		if requiresFence {
+			queries[index].WriteId, queries[index].Start = frame.Owner.WriteID[:], frame.Start
+		}
 		indexes[queries[index]] = index
 	}
 	slices.SortFunc(queries, func(left, right *metadata.FrameQuery) int { return bytes.Compare(left.Key, right.Key) })
@@ -57,7 +60,13 @@ func (c *Client) checkFrames(ctx context.Context, id extent.ID, frames []*extent
 		request := &metadata.ReadRequest{Query: metadata.Query_QUERY_LIVENESS, ExtentId: uint64(id), RequiresFence: requiresFence, Frames: queries[:count]}
 		queries = queries[count:]
 		group.Go(func() error {
-			return c.readLiveness(ctx, request, func(query *metadata.FrameQuery, isReferenced bool) { isLive[indexes[query]] = isReferenced })
+			return c.readLiveness(ctx, request, func(query *metadata.FrameQuery, isReferenced bool, relocation *extent.Segment) {
+				index := indexes[query]
+				if isReferenced || relocation.GetLength() != frames[index].Length {
+					relocation = nil
+				}
+				isLive[index], frames[index].Relocation = isReferenced, relocation
+			})
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -66,22 +75,22 @@ func (c *Client) checkFrames(ctx context.Context, id extent.ID, frames []*extent
 	return isLive, nil
 }
 
-func (c *Client) readLiveness(ctx context.Context, request *metadata.ReadRequest, report func(*metadata.FrameQuery, bool)) error {
+func (c *Client) readLiveness(ctx context.Context, request *metadata.ReadRequest, report func(*metadata.FrameQuery, bool, *extent.Segment)) error {
 	for len(request.Frames) > 0 {
 		request.Key = request.Frames[0].Key
 		response, err := c.readWithFence(ctx, request, c.view.Snapshot().OldestActiveEpoch)
 		if err != nil {
 			return err
 		}
-		for _, isReferenced := range response.IsLive {
-			report(request.Frames[0], isReferenced)
+		for index, isReferenced := range response.IsLive {
+			report(request.Frames[0], isReferenced, response.Relocations[uint32(index)])
 			request.Frames = request.Frames[1:]
 		}
 	}
 	return nil
 }
 
-// MoveFrames makes every record that references frames[i] of extent id reference segments[i]. After
+// MoveFrames makes every record that references frames[i] of extent id, or its Relocation, reference segments[i]. After
 // a nil result none of the frames is referenced. Each changed object gets a new revision.
 func (c *Client) MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error {
 	var commands []*metadata.Command
@@ -93,7 +102,11 @@ func (c *Client) MoveFrames(ctx context.Context, id extent.ID, frames []*extent.
 			command = &metadata.Command{Operation: metadata.Operation_OPERATION_MOVE_SEGMENTS, Key: key}
 			commandsByKey[string(key)], commands = command, append(commands, command)
 		}
-		command.Moves = append(command.Moves, &metadata.SegmentMove{OldExtentId: uint64(id), OldOffset: frame.Offset, Segment: segments[index]})
+		move := &metadata.SegmentMove{OldExtentId: uint64(id), OldOffset: frame.Offset, Segment: segments[index]}
+		if frame.Relocation != nil {
+			move.OldExtentId, move.OldOffset = frame.Relocation.ExtentId, frame.Relocation.Offset
+		}
+		command.Moves = append(command.Moves, move)
 		command.ExtentIds = append(command.ExtentIds, segments[index].ExtentId)
 	}
 	for index, err := range c.commitAll(ctx, commands) {

@@ -80,6 +80,12 @@ func findSegment(part *metadata.Part, extentID, offset uint64) int {
 	})
 }
 
+// payloadID identifies the bytes of a frame in any extent.
+type payloadID struct {
+	writeID string
+	start   uint64
+}
+
 func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
 	if request.RequiresFence {
 		if isFenced, err := isFenceStored(reader, request.ExtentId); err != nil || !isFenced {
@@ -92,13 +98,15 @@ func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (respons
 	}
 	defer func() { err = errors.Join(err, rows.close()) }()
 
-	response = &metadata.ReadResponse{}
+	response = &metadata.ReadResponse{Relocations: make(map[uint32]*extent.Segment)}
 	span := routing.GetSpan(reader.Shard()).Intersect(request.GetSpan())
-	liveOffsets := make(map[uint64]bool)
+	liveOffsets, otherSegments := make(map[uint64]bool), make(map[payloadID]*extent.Segment)
 	collectOffsets := func(part *metadata.Part) {
 		for _, segment := range part.Segments {
 			if segment.ExtentId == request.ExtentId {
 				liveOffsets[segment.Offset] = true
+			} else if request.RequiresFence {
+				otherSegments[payloadID{string(part.WriteId), segment.Start}] = segment
 			}
 		}
 	}
@@ -108,11 +116,15 @@ func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (respons
 		}
 		if index == 0 || !bytes.Equal(frame.Key, request.Frames[index-1].Key) {
 			clear(liveOffsets)
+			clear(otherSegments)
 			if err := rows.visitParts(frame.Key, collectOffsets); err != nil {
 				return nil, err
 			}
 		}
 		response.IsLive = append(response.IsLive, liveOffsets[frame.Offset])
+		if segment := otherSegments[payloadID{string(frame.WriteId), frame.Start}]; segment != nil {
+			response.Relocations[uint32(index)] = segment
+		}
 	}
 	return response, nil
 }

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+)
+
+// The journals have the moves of a compaction, and the data disks are from before it.
+func TestRestoreWithNewerJournalsKeepsMovedObjects(t *testing.T) {
+	for _, newerJournalCount := range []int{1, len(nineNodes)} {
+		t.Run(fmt.Sprint(newerJournalCount), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				expected := strings.Repeat("x", 20_000)
+				require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+				require.NoError(t, cluster.putObject("a1", "bucket", "kept", expected))
+				require.NoError(t, cluster.putObject("a1", "bucket", "replaced", strings.Repeat("y", 60_000)))
+				require.NoError(t, cluster.scrubAllNodes()) // Closes the extent.
+				cluster.waitUntilHealthy()
+				sources := slices.Collect(maps.Keys(cluster.countReplicasByExtent()))
+				require.Len(t, sources, 1)
+
+				backups := cluster.stopNodes(nineNodes)
+				cluster.startNodes(backups)
+				cluster.waitUntilHealthy()
+				require.NoError(t, cluster.putObject("a1", "bucket", "replaced", ""))
+				cluster.waitUntilReclaimed(sources[0])
+
+				for index, config := range cluster.stopNodes(nineNodes)[:newerJournalCount] {
+					backups[index].JournalDisk = config.JournalDisk
+				}
+				cluster.startNodes(backups)
+				time.Sleep(3 * time.Minute) // Covers the orphan check, the record check and a compaction.
+				cluster.waitUntilReclaimed(sources[0])
+				require.True(t, expected == cluster.getContentOrError("c3", "bucket", "kept"), "the moved object is unreadable")
+				cluster.waitUntilHealthy()
+			})
+		})
+	}
+}
+
+func (c *testCluster) waitUntilReclaimed(id extent.ID) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if count := c.countReplicasByExtent()[id]; count > 0 {
+			return fmt.Errorf("extent %v has %d replicas", id, count)
+		}
+		return nil
+	})
+}
+
+// A restore of every node is no rebuild, so only the routine record check, a minute after the start, finds the record.
+func TestKnownIssueStatusIsHealthyAfterARestoreUntilTheRecordCheck(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, cluster *testCluster) {
+		cluster.reclaimReferencedExtent() // Requires a healthy status and a failed GET after the restart of all nodes.
+		cluster.waitUntil(func() error { return cluster.checkStatusContains(`"unrecoverable_extents":1`) })
+	})
+}

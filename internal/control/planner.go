@@ -19,6 +19,8 @@ type nodeCondition struct {
 	isStable bool
 	// unreachableNodes are the nodes that this one cannot dial.
 	unreachableNodes []topology.NodeID
+	// divergedShards are the shards of which the node accepts no entry and no snapshot.
+	divergedShards []topology.ShardID
 }
 
 // LedShard is a shard and the node that leads it.
@@ -187,7 +189,7 @@ func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zon
 			return other == node.StoreId || other != voter && topology.GetStoreNode(other) == node.Id
 		})
 		if node.Zone != zone || node.StoreId == 0 || node.Draining || holdsVoter || p.conditions[node.Id].downtime > 0 ||
-			slices.Contains(p.conditions[shard.Leader].unreachableNodes, node.Id) {
+			slices.Contains(p.conditions[shard.Leader].unreachableNodes, node.Id) || slices.Contains(p.conditions[node.Id].divergedShards, descriptor.Id) {
 			continue
 		}
 		// A learner is left by an interrupted replacement, and has already received a snapshot.

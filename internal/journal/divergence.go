@@ -60,10 +60,13 @@ func (s *ShardState) extendTermGaps(nextTerm uint64) []*TermGap {
 	return slices.Concat(s.TermGaps, []*TermGap{gap})
 }
 
-// isInTermGap reports whether a history with gaps cannot contain entry.
+// isInTermGap reports whether a history with gaps cannot contain entry. A rebuild's gap omits the tentative
+// states of earlier rebuilds, which it may replace.
 func isInTermGap(entry position, gaps []*TermGap) bool {
+	isTentative := entry == getRebuildStart(entry.index/rebuildIndexStep)
 	return slices.ContainsFunc(gaps, func(gap *TermGap) bool {
-		return entry.term < gap.NextTerm && comparePositions(entry, position{gap.LastTerm, gap.LastIndex}) > 0
+		return entry.term < gap.NextTerm && comparePositions(entry, position{gap.LastTerm, gap.LastIndex}) > 0 &&
+			(!isTentative || !gap.isFromRebuild())
 	})
 }
 

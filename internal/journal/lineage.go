@@ -48,14 +48,16 @@ func (s *ShardState) excludesLineage(other *ShardState) bool {
 	})
 }
 
-// lacksTermGapOf reports whether other has a gap that s would know if it descended from other.
+// lacksTermGapOf reports whether other has a gap that s would know if it descended from other,
+// or from a later rebuild that has replaced a tentative other.
 func (s *ShardState) lacksTermGapOf(other *ShardState) bool {
 	if len(other.TermGaps) == 0 || failpoint.IsEnabled("ignore-lineage") {
 		return false
 	}
 	last := other.TermGaps[len(other.TermGaps)-1]
 	return !slices.ContainsFunc(s.listTermGaps(other.Shard.Id), func(gap *TermGap) bool {
-		return gap.NextTerm == last.NextTerm && gap.HistoryId == last.HistoryId
+		return gap.NextTerm == last.NextTerm && gap.HistoryId == last.HistoryId ||
+			other.isTentative() && gap.isFromRebuild() && gap.NextTerm > last.NextTerm
 	})
 }
 

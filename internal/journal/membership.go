@@ -87,6 +87,9 @@ func (r *Replica) ReplaceVoter(ctx context.Context, oldStore, newStore topology.
 		if err := g.checkReplacement(oldStore, newStore); err != nil || g.state.isVoter(newStore) {
 			return true, err
 		}
+		if g.divergence.peers[newStore] {
+			return true, fmt.Errorf("journal: store %d has a diverged replica of shard %d, and cannot catch up", newStore, g.id)
+		}
 		g.proposeChanges(g.planReplacement(oldStore, newStore))
 		return false, nil
 	})

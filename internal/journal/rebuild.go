@@ -147,10 +147,10 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 }
 
 // recordRebuildGap makes a former voter that has committed entries after origin count as diverged, so that it
-// keeps them. The gap ends before the terms of interrupted rebuilds, whose results s replaces.
+// keeps them. The gap includes the terms of the rebuilds that origin has missed, because they may have served.
 func (s *ShardState) recordRebuildGap(origin *ShardState) {
 	if !failpoint.IsEnabled("rebuild-discards-committed-entries") && !failpoint.IsEnabled("rebuild-without-fence") {
-		s.TermGaps = origin.extendTermGaps((origin.AppliedTerm/rebuildTermStep + 1) * rebuildTermStep)
+		s.TermGaps = origin.extendTermGaps(s.AppliedTerm)
 	}
 }
 

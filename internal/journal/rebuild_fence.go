@@ -164,7 +164,7 @@ func (g *group) acceptReportedState(reported *ShardState) bool {
 	if g.store.isFenced(reported) {
 		return false
 	}
-	if reported.getRebuildNumber() <= g.state.getRebuildNumber() || reported.isMember(g.store.ID()) {
+	if reported.getRebuildNumber() <= g.state.getRebuildNumber() || reported.isMember(g.store.ID()) && !g.contradictsState(reported) {
 		return true
 	}
 	// The old membership has committed entries since that rebuild chose its origin, and the new one has not.

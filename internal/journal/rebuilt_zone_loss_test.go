@@ -157,3 +157,15 @@ func TestZoneRolledBackToARebuildLosesNoAcknowledgedWrite(t *testing.T) {
 		c.requireValue(1, "key", "version 1")
 	})
 }
+
+func TestRebuiltShardRenewsNoLeaseWithoutItsSecondZone(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		zone, minority := c.rebuildOnFiveVoters()
+		c.moveLeaderToNode(1, zone[0])
+		c.requireValue(1, "key", "version 1")
+		c.isolate(minority...)
+		time.Sleep(leaseDuration + 10*time.Millisecond)
+		_, err := read(zone[0].Store.Replica(1), journal.ReadLease, "key")
+		require.Error(t, err)
+	})
+}

@@ -155,8 +155,25 @@ func TestIndependentRebuildsOfOneShardStayApart(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		require.Error(t, c.getLeaderReplica(1).ReplaceVoter(ctx, 0, first[0].StoreID), "a replica with other contents became a voter")
+		<-ctx.Done()
 		require.Equal(t, []topology.ShardID{1}, first[0].Store.ListDivergedShards())
 		require.Equal(t, "first", c.dump(first[0].Store.Replica(1))["key"])
 		c.requireValue(1, "key", "second")
+	})
+}
+
+// Without the ID, a restarted follower would take its own leader's append for one of another history.
+func TestVerificationAppendHasTheHistoryID(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		s.logOwnHistory(makeHistoryEntry(collidingTerm, ownHistoryID), 3)
+		term := s.waitFor(0, matchType(raftpb.MsgPreVote)).Term
+		s.sendFromMajority(raftpb.MsgPreVoteResp, &message{Term: term})
+		s.sendFromMajority(raftpb.MsgVoteResp, &message{Term: term})
+		s.acknowledgeLog(term)
+		heartbeat := s.waitFor(0, matchType(raftpb.MsgHeartbeat))
+		s.send(0, makeMessage(raftpb.MsgHeartbeatResp, &message{Term: term, Round: heartbeat.Round, IsUnverified: true}))
+		verification := s.waitFor(0, matchType(raftpb.MsgApp))
+		require.Equal(t, s.getStatus().LastIndex, verification.Index)
+		require.Equal(t, uint64(ownHistoryID), verification.HistoryId)
 	})
 }

@@ -53,3 +53,11 @@ func TestListOfTermGapsDoesNotConflictWithItselfOrItsSuffix(t *testing.T) {
 		require.False(t, haveConflictingGaps(gaps, gaps[index:]), "suffix from gap %d", index)
 	}
 }
+
+func TestInheritedTermGapDoesNotMatchOneWithAnotherHistoryID(t *testing.T) {
+	merged, absorbed, revived := makeStateWithTerms(1), makeStateWithTerms(2, 5000), makeStateWithTerms(2, 5000)
+	absorbed.TermGaps[0].HistoryId, revived.TermGaps[0].HistoryId = 11, 22
+	merged.inheritTermGaps(absorbed)
+	require.False(t, merged.lacksTermGapOf(absorbed))
+	require.True(t, merged.lacksTermGapOf(revived))
+}

@@ -1,0 +1,72 @@
+package journal_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// requireDivergedValue checks that each of holders reports shard 1 as diverged, and keeps "key" = expected.
+func (c *testCluster) requireDivergedValue(holders []*node, expected string) {
+	c.test.Helper()
+	for _, holder := range holders {
+		require.Equal(c.test, []topology.ShardID{1}, holder.Store.ListDivergedShards(), holder.Name)
+		require.Equal(c.test, expected, c.dump(holder.Store.Replica(1))["key"], holder.Name)
+	}
+}
+
+// Zone c has a fence with number 1 and no result of that rebuild, so its own rebuild has number 2.
+func TestSecondRebuildKeepsTheCommittedWritesOfASkippedRebuild(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+		c.requireConvergence(1)
+		c.crashZones("ab")
+		require.NoError(t, c.findLostShards(second[0])[0].FenceSurvivors(t.Context(), second[0].Transport, second[0].View))
+		c.rebuildOnNodes(first, "first")
+		c.rebuildOnNodes(second, "second")
+		c.restartEach(first)
+		time.Sleep(3 * journal.LostShardDelay)
+		c.requireDivergedValue(first, "first")
+		c.requireValue(1, "key", "second")
+	})
+}
+
+// rebuildOnNodes leaves only survivors running, rebuilds shard 1 on them, and commits "key" = value.
+func (c *testCluster) rebuildOnNodes(survivors []*node, value string) {
+	c.killEach(c.Nodes)
+	c.restartEach(survivors)
+	c.rebuildAllLostShards(survivors[0])
+	c.put(1, "key", value)
+	c.requireConvergence(1)
+	c.put(1, "other", value) // This entry's log record stores the commit index of "key".
+	c.requireConvergence(1)
+}
+
+// The diverged replicas are a majority of their membership, so only the rebuild excludes them.
+func TestDivergedReplicaStaysReportedWhileItIsALearner(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		survivors := c.listZoneNodes('c')
+		holders := c.listOthers(survivors...)
+		c.isolate(survivors...)
+		time.Sleep(time.Second)
+		c.put(1, "key", "first")
+		c.rebuildAll(survivors[0])
+		leader := c.getLeaderReplica(1)
+		time.AfterFunc(time.Second, c.Network.Heal)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.ErrorContains(t, leader.ReplaceVoter(ctx, 0, holders[0].StoreID), "diverged replica")
+		time.Sleep(2 * journal.LostShardDelay)
+		require.Equal(t, []topology.StoreID{holders[0].StoreID}, c.getLeaderReplica(1).Shard().Learners)
+		for range 30 {
+			time.Sleep(time.Second)
+			c.requireDivergedValue(holders, "first")
+		}
+	})
+}

@@ -69,7 +69,7 @@ type group struct {
 	offerAfter clock.Instant
 	// Until supersededUntil the replica is passive, because a rebuild or a merge has excluded it.
 	supersededUntil clock.Instant
-	// formerVoters are the voters that this replica's rebuild from a minority left out, and lastAnnouncement is their last poll.
+	// formerVoters are the results of listFormerVoters that may still have a replica, and lastAnnouncement is their last poll.
 	formerVoters     []topology.StoreID
 	lastAnnouncement clock.Instant
 
@@ -127,6 +127,7 @@ func (g *group) openNode() {
 		panic(fmt.Errorf("open shard %d: %w", g.id, err))
 	}
 	g.node, g.role, g.leader, g.needsSnapshot = node, raft.StateFollower, 0, false
+	g.formerVoters = g.listFormerVoters()
 	if g.postponeElection(); g.recovery.isComplete && g.log.term == initialTerm {
 		g.scheduleFirstCampaign()
 	}

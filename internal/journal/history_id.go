@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +15,7 @@ import (
 
 // Raft takes two entries with the same term and index to be equal. Two histories can use the same terms after
 // recoveries that time out, and two rebuilds with the same number always do. So the first entry after either holds a
-// random history ID, which also identifies the entries up to the next one. See journal/histories-with-equal-terms.md.
+// unique history ID, which also identifies the entries up to the next one. See journal/histories-with-equal-terms.md.
 
 const (
 	// historyEntry is the entry kind after mergeEntry. It is followed by a history ID.
@@ -28,8 +29,25 @@ func (g *group) assignHistoryID(first *raftpb.Entry) {
 	previous := g.log.getLast()
 	isNewHistory := first.GetTerm() >= previous.term+minTermGap || previous == getRebuildStart(g.state.getRebuildNumber())
 	if isNewHistory && g.store.config.View.Snapshot().HasProtocolVersion(3) && !failpoint.IsEnabled("rebuild-without-fence") {
-		first.Data = binary.BigEndian.AppendUint64([]byte{historyEntry}, max(1, rand.Uint64()))
+		historyID := uint64(g.store.config.Clock.Wall().Unix())<<32 | uint64(rand.Uint32())
+		first.Data = binary.BigEndian.AppendUint64([]byte{historyEntry}, max(1, historyID))
 	}
+}
+
+// compareRebuilds orders the last rebuilds of two states by number, and then by history ID. Any order is safe,
+// since all replicas use the same one. The wall time in an ID only makes it prefer the operator's later rebuild.
+func compareRebuilds(first, second *ShardState) int {
+	return cmp.Or(cmp.Compare(first.getRebuildNumber(), second.getRebuildNumber()), cmp.Compare(first.findRebuildID(), second.findRebuildID()))
+}
+
+// findRebuildID returns the history ID of the first entry after the last rebuild, or 0.
+func (s *ShardState) findRebuildID() uint64 {
+	for _, gap := range s.TermGaps {
+		if gap.LastIndex == getRebuildStart(s.getRebuildNumber()).index {
+			return gap.HistoryId
+		}
+	}
+	return 0
 }
 
 // decodeHistoryID returns 0 unless entry is a historyEntry.

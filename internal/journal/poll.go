@@ -15,7 +15,7 @@ const pollsPerTick = 64
 
 func (g *group) sendPolls() {
 	state := g.getNewestState()
-	targets := slices.Concat(state.Shard.Voters, state.OutgoingVoters, g.findInDirectory().GetVoters())
+	targets := slices.Concat(state.Shard.Voters, state.OutgoingVoters, g.findInDirectory().GetVoters(), g.formerVoters)
 	if g.recovery.lastSender != 0 {
 		targets = append(targets, g.recovery.lastSender)
 	}

@@ -135,9 +135,6 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	}
 	store.update(func() {
 		g.state, g.rebuild = state, nil
-		if newest := task.request.Newest; task.isRebuilt && newest != nil && !newest.hasMajority(state.isVoter) {
-			g.formerVoters = append(g.formerVoters, slices.DeleteFunc(newest.listVoters(), state.isVoter)...)
-		}
 		// An only voter has none to poll (I3). Its term and log are now beyond anything that it promised before.
 		if task.isRebuilt && len(state.Shard.Voters) == 1 {
 			g.recovery.isComplete, g.recovery.floor = true, position{state.AppliedTerm, state.AppliedIndex}

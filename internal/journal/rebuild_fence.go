@@ -164,7 +164,7 @@ func (g *group) acceptReportedState(reported *ShardState) bool {
 	if g.store.isFenced(reported) {
 		return false
 	}
-	if reported.getRebuildNumber() <= g.state.getRebuildNumber() || reported.isMember(g.store.ID()) && !g.contradictsState(reported) {
+	if compareRebuilds(reported, g.state) <= 0 || reported.isMember(g.store.ID()) && !g.contradictsState(reported) {
 		return true
 	}
 	// The old membership has committed entries since that rebuild chose its origin, and the new one has not.
@@ -175,10 +175,24 @@ func (g *group) acceptReportedState(reported *ShardState) bool {
 	return !reported.isTentative() || failpoint.IsEnabled("remove-for-tentative-rebuild")
 }
 
+// listFormerVoters returns the stores that may be voters of a group that a rebuild has left out. The state does not
+// record those groups, so the result has every store that is not a member now.
+func (g *group) listFormerVoters() (stores []topology.StoreID) {
+	if g.state.getRebuildNumber() == 0 || failpoint.IsEnabled("serve-after-rebuild") {
+		return nil
+	}
+	for _, node := range g.store.config.View.Snapshot().Nodes {
+		if node.StoreId != 0 && !g.state.isMember(node.StoreId) {
+			stores = append(stores, node.StoreId)
+		}
+	}
+	return stores
+}
+
 // announceRebuild polls formerVoters several times in each RecoveryWait, until their replicas or stores are gone.
 // A majority of them that restarts would otherwise serve until it gets a new cluster map.
 func (g *group) announceRebuild() {
-	if len(g.formerVoters) == 0 || g.store.now.Sub(g.lastAnnouncement) < g.getTiming().RecoveryWait/4 || failpoint.IsEnabled("serve-after-rebuild") {
+	if len(g.formerVoters) == 0 || g.store.now.Sub(g.lastAnnouncement) < g.getTiming().RecoveryWait/4 {
 		return
 	}
 	g.lastAnnouncement = g.store.now

@@ -2,6 +2,7 @@ package journal_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,7 +58,9 @@ func TestDivergedReplicaStaysReportedWhileItIsALearner(t *testing.T) {
 		time.Sleep(time.Second)
 		c.put(1, "key", "first")
 		c.rebuildAll(survivors[0])
-		leader := c.getLeaderReplica(1)
+		isServing := func(voter *node) bool { return voter.Store.Replica(1).Status().IsServing }
+		c.WaitUntil("a survivor serves", func() bool { return slices.ContainsFunc(survivors, isServing) })
+		leader := survivors[slices.IndexFunc(survivors, isServing)].Store.Replica(1)
 		time.AfterFunc(time.Second, c.Network.Heal)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -69,4 +72,32 @@ func TestDivergedReplicaStaysReportedWhileItIsALearner(t *testing.T) {
 			c.requireDivergedValue(holders, "first")
 		}
 	})
+}
+
+// Both rebuilds have number 1, and each group has all its voters.
+func TestOnlyTheLaterOfTwoIndependentRebuildsServes(t *testing.T) {
+	for _, fault := range []string{"return", "restart of all nodes", "partition"} {
+		t.Run(fault, func(t *testing.T) {
+			runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
+				first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+				c.requireConvergence(1)
+				c.rebuildOnNodes(first, "first")
+				c.rebuildOnNodes(second, "second")
+				if fault != "return" {
+					c.killEach(second)
+					c.restartEach(second)
+				}
+				if c.restartEach(first); fault == "partition" {
+					c.isolate(first...)
+					time.Sleep(3 * journal.LostShardDelay)
+					c.Network.Heal()
+					time.Sleep(recoveryWait)
+				}
+				acknowledged := c.writeToAllLeaders(4 * journal.LostShardDelay)
+				c.requireDivergedValue(first, "first")
+				c.requireValue(1, "key", "second")
+				c.requireAcknowledgedKeys(acknowledged)
+			})
+		})
+	}
 }

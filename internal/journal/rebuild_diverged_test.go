@@ -1,6 +1,7 @@
 package journal_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -104,6 +106,24 @@ func TestRebuildAfterARestartKeepsTheRangeOfADivergedShard(t *testing.T) {
 				require.ErrorContains(t, outcome.Err, "diverged shard 2")
 			}
 		}
+	})
+}
+
+func TestKnownIssueRebuildAfterAnUpgradeShrinksADivergedShard(t *testing.T) {
+	runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
+		origin := c.divergeBeforeRangeChange((*testCluster).splitSecondShard)
+		clusterMap := origin.View.Snapshot().CloneVT()
+		time.Sleep(time.Second) // No message of the other history is then in flight.
+		origin.Store.ClearDivergence()
+		time.Sleep(time.Second)
+		c.Restart(origin)
+		origin.View.Update(clusterMap)
+		c.rebuildAllLostShards(origin)
+		var violation error
+		if _, found := c.dump(origin.Store.Replica(2))["right"]; !found {
+			violation = errors.New("the rebuild deleted a key of the diverged history")
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
 

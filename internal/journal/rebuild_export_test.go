@@ -54,3 +54,12 @@ func (s *Store) DelayMergeOffers(delay time.Duration) {
 		})
 	}
 }
+
+// ClearDivergence makes the log record no divergence, as that of release b42705b.
+func (s *Store) ClearDivergence() {
+	s.update(func() {
+		for _, g := range s.groups {
+			g.divergence = divergence{}
+		}
+	})
+}

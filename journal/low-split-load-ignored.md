@@ -12,4 +12,7 @@ The likely reason for the difference is that [a deletion of an absent key](repea
 
 **Cost.** A random number for each access. The mutex is taken only when the sample changes, which above about 25,000 accesses a second is less often than before. It was not measured.
 
-**Test.** `TestLowLoadIsSampledCompletely`. The script now has its shards within a minute, on a quieter machine and with the disks in memory.
+**A regression.** An independent tester (a model) then split 500 keys into 237 shards with 30 listings a second and `--shard-split-load 300`. Each listing scans both halves,
+and the need for 64 accesses had ended that recursion by accident. A split now needs those 64, unless the key accesses alone exceed the split load.
+
+**Tests.** `TestLowLoadIsSampledCompletely`, `TestListingsWithFewKeyAccessesSplitNoShard`. The script now has its shards within a minute, on a quieter machine and with the disks in memory.

@@ -31,6 +31,9 @@ const (
 	hotLoadDivisor = 8
 	// scanLoad is the load of one listing, in accesses of single keys.
 	scanLoad = 15
+	// minSplitKeyCount is the number of key accesses in an interval that a split needs if listings make the shard
+	// exceed the split load. A listing may scan both halves, so the splits would otherwise not end.
+	minSplitKeyCount = 64
 	// A shard is cold below SplitLoad divided by coldLoadDivisor.
 	coldLoadDivisor = 100
 	// minSplitShare is the part of the load that a split must take from the larger half.
@@ -86,7 +89,8 @@ func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapsh
 	rate := float64(load.KeyCount+scanLoad*load.ScanCount) / config.Interval.Seconds()
 	shard, nodeCount := status.Shard, countStoreNodes(snapshot)
 	candidate, splitLoad := h.candidateKey, config.getSplitLoad(nodeCount)
-	if h.candidateKey = nil; rate > splitLoad && len(load.Keys) > 0 {
+	hasKeyLoad := float64(load.KeyCount) >= min(minSplitKeyCount, splitLoad*config.Interval.Seconds())
+	if h.candidateKey = nil; rate > splitLoad && hasKeyLoad && len(load.Keys) > 0 {
 		h.candidateKey = load.Keys[len(load.Keys)/2]
 	}
 	if h.coldFor += config.Interval; rate*coldLoadDivisor > splitLoad {

@@ -59,6 +59,15 @@ func TestHotShardSplitsOnlyIfThatDividesTheLoad(t *testing.T) {
 	}
 }
 
+func TestListingsWithFewKeyAccessesSplitNoShard(t *testing.T) {
+	f, load := newResizeFixture(t), journal.Load{KeyCount: 10, ScanCount: 1_000_000, Keys: makeHotLoad(0, 1).Keys[:10]}
+	f.plan(load)
+	require.Equal(t, resize{}, f.plan(load))
+	f.config.SplitLoad = 1
+	f.plan(load)
+	require.Equal(t, resize{splitKey: []byte("0005")}, f.plan(load), "the key accesses alone exceed the split load")
+}
+
 func TestSplitLoadFallsWithTheNumberOfNodes(t *testing.T) {
 	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 18: 30_000, 120: 10_000} {
 		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount))

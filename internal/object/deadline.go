@@ -36,11 +36,11 @@ type sharedDeadline struct {
 
 // limit returns a context that ends with parent or after about stepTimeout.
 func (d *deadlines) limit(parent context.Context) (context.Context, context.CancelFunc) {
-	if parent.Done() != nil {
-		return context.WithTimeout(parent, stepTimeout)
-	}
 	if failpoint.IsEnabled("double-step-timeout") {
 		return context.WithTimeout(parent, 2*stepTimeout)
+	}
+	if parent.Done() != nil {
+		return context.WithTimeout(parent, stepTimeout)
 	}
 	current := d.current.Load()
 	if current != nil && time.Since(current.created) < deadlineGranularity {

@@ -11,6 +11,8 @@ import (
 // MaxAcceptedCommands is the number of writes that a client takes one by one while a shard is silent.
 const MaxAcceptedCommands = maxBatchesInFlight + maxQueuedCommands
 
+const MaxBatchesInFlight = maxBatchesInFlight
+
 // CreateBucketWithID lets a test place shard boundaries inside a bucket.
 func (c *Client) CreateBucketWithID(ctx context.Context, name string, id uint64) (*metadata.Bucket, error) {
 	return c.createBucket(ctx, name, id)

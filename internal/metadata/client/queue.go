@@ -33,6 +33,7 @@ type commitQueue struct {
 }
 
 type queuedCommand struct {
+	ctx     context.Context
 	session *session.Session
 	encoded []byte
 	// status has capacity one.
@@ -54,7 +55,7 @@ func (c *Client) getQueue(leader *routing.Leader) *commitQueue {
 // sendBatched makes one attempt for the only command of w.
 func (c *Client) sendBatched(ctx context.Context, leader *routing.Leader, w *write) {
 	queue := c.getQueue(leader)
-	command := &queuedCommand{session: w.session, encoded: metadata.AppendCommand(nil, w.commands[0]), status: make(chan metadata.Status, 1)}
+	command := &queuedCommand{ctx: ctx, session: w.session, encoded: metadata.AppendCommand(nil, w.commands[0]), status: make(chan metadata.Status, 1)}
 	leader.Route.BeginCall()
 	queue.add(command)
 	var status metadata.Status
@@ -100,7 +101,17 @@ func (q *commitQueue) withdraw(command *queuedCommand) metadata.Status {
 
 // takeBatchLocked returns nothing if no command waits or too many batches are in flight.
 func (q *commitQueue) takeBatchLocked() []*queuedCommand {
-	if len(q.waiting) == 0 || q.inFlightCount >= maxBatchesInFlight {
+	if q.inFlightCount >= maxBatchesInFlight {
+		return nil
+	}
+	q.waiting = slices.DeleteFunc(q.waiting, func(command *queuedCommand) bool {
+		isCanceled := CheckCancellation(command.ctx) != nil
+		if isCanceled {
+			command.status <- metadata.Status_STATUS_NOT_LEADER
+		}
+		return isCanceled
+	})
+	if len(q.waiting) == 0 {
 		return nil
 	}
 	count, size := 0, 0

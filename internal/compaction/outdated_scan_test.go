@@ -49,3 +49,25 @@ func TestEvacuationBeforeARebuildDoesNotJustifyADeletion(t *testing.T) {
 		require.False(t, f.hasRow(id))
 	})
 }
+
+func TestReferenceScanBeforeARebuildDoesNotJustifyADeletion(t *testing.T) {
+	for _, incompleteCount := range []int{0, 5} {
+		runInCluster(t, func(t *testing.T, f *fixture) {
+			id := f.putObject("key", 5000)
+			f.waitUntilClosed(id)
+			for _, disk := range f.extents.GetRow(id).Disks {
+				require.NoError(t, f.extents.GetDisk(disk).FlipBits(f.extents.GetPath(disk, id), 20))
+			}
+			require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
+				row.ReferenceEnd, row.IncompleteDisks = new(uint64), row.Disks[:incompleteCount]
+				return row, nil
+			}))
+			f.extents.UpdateMap(func(snapshot *topology.Snapshot) {
+				snapshot.Shards = []*topology.Shard{{Id: 1, Generation: journal.RebuildGenerationStep + 1}}
+			})
+			require.ErrorIs(t, f.newReclaimer().reclaimExtent(candidate{row: f.extents.GetRow(id)}, func() {}), errOutdatedScan)
+			require.True(t, f.hasRow(id))
+			require.Equal(t, 5, f.countReplicas(id))
+		})
+	}
+}

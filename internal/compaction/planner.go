@@ -36,6 +36,7 @@ const (
 var (
 	errRowChanged   = errors.New("the extent's length, state or disks changed during its evacuation")
 	errShardRebuilt = errors.New("a shard was rebuilt during the evacuation, and may have lost its fence or its moves")
+	errOutdatedScan = errors.New("a shard was rebuilt since the reference scan of the extent, and may have restored a reference")
 )
 
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
@@ -119,7 +120,7 @@ func (s *Service) startReclamation(next candidate) error {
 func (s *Service) mayGrow(row *extent.Row) bool {
 	snapshot := s.config.View.Snapshot()
 	if row.State == extent.State_STATE_OPEN || row.IsLengthUnconfirmed() || row.LacksReferencedBytes() ||
-		len(row.UnexaminedDisks) > 0 && !row.IsTailUnreferenced() {
+		len(row.UnexaminedDisks) > 0 && !row.IsTailUnreferenced() || row.HasOutdatedScan(journal.HashRebuilds(snapshot.Shards)) {
 		return true
 	}
 	return slices.ContainsFunc(row.UnexaminedDisks, func(id topology.DiskID) bool {
@@ -184,6 +185,10 @@ func (s *Service) estimateDeadShare(row *extent.Row) (float64, error) {
 // reclaimExtent calls onEvacuationEnd once, when the worker has succeeded or failed.
 func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 	row, rebuildHash := next.row, journal.HashRebuilds(s.config.View.Snapshot().Shards)
+	if row.HasOutdatedScan(rebuildHash) {
+		onEvacuationEnd()
+		return errOutdatedScan
+	}
 	err := s.requestEvacuation(row, next.isExclusive)
 	onEvacuationEnd()
 	if err != nil {

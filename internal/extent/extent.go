@@ -106,6 +106,12 @@ type Replica struct {
 // grow when one of UnexaminedDisks returns.
 func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.Stopped }
 
+// HasOutdatedScan reports whether ReferenceEnd is from a scan that began at another journal.HashRebuilds than rebuildHash.
+// A seal that requested no scan, as in protocol version 2, counts as one from before the first rebuild.
+func (r *Row) HasOutdatedScan(rebuildHash uint64) bool {
+	return (r.ReferenceEnd != nil || r.State == State_STATE_SEALED && !r.IsLengthFromReplicas) && r.ReferenceRebuildHash != rebuildHash
+}
+
 // IsTailUnreferenced reports whether it is proven that no record references bytes beyond Length, or ever will (I12).
 func (r *Row) IsTailUnreferenced() bool { return r.ReferenceEnd != nil && *r.ReferenceEnd <= r.Length }
 

@@ -195,6 +195,8 @@ type Row struct {
 	ReferenceEnd *uint64 `protobuf:"varint,19,opt,name=reference_end,json=referenceEnd,proto3,oneof" json:"reference_end,omitempty"`
 	// Repair took length from the replicas, which may all have lost acknowledged bytes, and the writer has not confirmed it.
 	IsLengthFromReplicas bool `protobuf:"varint,20,opt,name=is_length_from_replicas,json=isLengthFromReplicas,proto3" json:"is_length_from_replicas,omitempty"`
+	// The journal.HashRebuilds at the start of the scan that set reference_end. A rebuild can restore references and lose fences.
+	ReferenceRebuildHash uint64 `protobuf:"fixed64,21,opt,name=reference_rebuild_hash,json=referenceRebuildHash,proto3" json:"reference_rebuild_hash,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *Row) GetIsLengthFromReplicas() bool {
 		return x.IsLengthFromReplicas
 	}
 	return false
+}
+
+func (x *Row) GetReferenceRebuildHash() uint64 {
+	if x != nil {
+		return x.ReferenceRebuildHash
+	}
+	return 0
 }
 
 // Batch lists every data frame from the offset of the first one to end. The frames have no weights.
@@ -546,7 +555,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\x8d\x06\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xc3\x06\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -571,7 +580,8 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x10unexamined_disks\x18\x11 \x03(\rR\x0funexaminedDisks\x120\n" +
 	"\x14needs_reference_scan\x18\x12 \x01(\bR\x12needsReferenceScan\x12(\n" +
 	"\rreference_end\x18\x13 \x01(\x04H\x00R\freferenceEnd\x88\x01\x01\x125\n" +
-	"\x17is_length_from_replicas\x18\x14 \x01(\bR\x14isLengthFromReplicasB\x10\n" +
+	"\x17is_length_from_replicas\x18\x14 \x01(\bR\x14isLengthFromReplicas\x124\n" +
+	"\x16reference_rebuild_hash\x18\x15 \x01(\x06R\x14referenceRebuildHashB\x10\n" +
 	"\x0e_reference_end\"L\n" +
 	"\x05Batch\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +

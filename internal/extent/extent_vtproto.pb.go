@@ -64,6 +64,7 @@ func (m *Row) CloneVT() *Row {
 	r.UnconfirmedBatch = m.UnconfirmedBatch.CloneVT()
 	r.NeedsReferenceScan = m.NeedsReferenceScan
 	r.IsLengthFromReplicas = m.IsLengthFromReplicas
+	r.ReferenceRebuildHash = m.ReferenceRebuildHash
 	if rhs := m.WriteDisks; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -308,6 +309,9 @@ func (this *Row) EqualVT(that *Row) bool {
 	if this.IsLengthFromReplicas != that.IsLengthFromReplicas {
 		return false
 	}
+	if this.ReferenceRebuildHash != that.ReferenceRebuildHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -518,6 +522,14 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReferenceRebuildHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReferenceRebuildHash))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.IsLengthFromReplicas {
 		i--
@@ -1000,6 +1012,9 @@ func (m *Row) SizeVT() (n int) {
 	}
 	if m.IsLengthFromReplicas {
 		n += 3
+	}
+	if m.ReferenceRebuildHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1980,6 +1995,16 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLengthFromReplicas = bool(v != 0)
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReferenceRebuildHash", wireType)
+			}
+			m.ReferenceRebuildHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReferenceRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3241,6 +3266,16 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLengthFromReplicas = bool(v != 0)
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReferenceRebuildHash", wireType)
+			}
+			m.ReferenceRebuildHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReferenceRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,6 +40,8 @@ type orphanChecker struct {
 	*Service
 	// checkedTails has the offset from which the tail of a listed replica was checked, so that it is read once.
 	checkedTails map[extent.Replica]uint64
+	// rebuildHash is the journal.HashRebuilds for which checkedTails holds.
+	rebuildHash uint64
 }
 
 func (s *Service) newOrphanChecker() *orphanChecker {
@@ -56,6 +58,10 @@ func (s *Service) checkOrphansContinuously(ctx context.Context) {
 // checkReplicas makes one pass over the local replicas, and calls visitListed for those that their rows list.
 // The order is random, so that frequent restarts leave no replica out. It returns those that await a reference scan.
 func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter, report *ScrubReport, visitListed func(*extent.Row, extent.Replica)) (unresolved []extent.Replica) {
+	if hash := o.config.getRebuildHash(); hash != o.rebuildHash {
+		o.rebuildHash = hash
+		clear(o.checkedTails)
+	}
 	absent := maps.Clone(o.checkedTails)
 	replicas, unlistedDiskCount := o.config.Store.ListReplicas(ctx)
 	report.FailedCount += unlistedDiskCount
@@ -118,6 +124,9 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 		return err
 	case length == 0, failpoint.IsEnabled("scrub-deletes-without-proof"):
 	case row == nil:
+		if o.config.getRebuildHash() != 0 {
+			unreferencedLength = 0 // Its proof may precede the rebuild.
+		}
 		if err = o.proveUnreferenced(ctx, replica, unreferencedLength, length); errors.Is(err, errLiveFrame) {
 			report.SkippedCount++
 			return o.restoreRow(ctx, replica.Extent, []topology.DiskID{replica.Disk}, getRequiredLength(err, length))
@@ -245,7 +254,7 @@ func getRequiredLength(proofError error, replicaLength uint64) uint64 {
 
 // restoreRow creates a sealed row of minLength whose replicas are all unexamined, so that examineLateReplicas
 // fences them and finds the length. A disk that does not answer now is listed later by its own node.
-// Without a replica, a reference scan finds how many bytes are lost.
+// A reference scan finds the referenced bytes that no replica has.
 func (s *Service) restoreRow(ctx context.Context, id extent.ID, knownDisks []topology.DiskID, minLength uint64) error {
 	lengths, _ := s.findCopies(ctx, id, s.listWorkingDisks())
 	disks, now := appendMissingDisks(knownDisks, listDisksReaching(lengths, 1)), s.config.Clock.Wall().Unix()
@@ -254,12 +263,10 @@ func (s *Service) restoreRow(ctx context.Context, id extent.ID, knownDisks []top
 	row := &extent.Row{
 		FormatVersion: extent.RowFormatVersion, Id: uint64(id), State: extent.State_STATE_SEALED, Stopped: true,
 		Disks: disks, UnexaminedDisks: disks, CreatedTime: now, ClosedTime: now,
+		// IsLengthFromReplicas keeps compaction from deleting the row before that scan.
+		IsLengthFromReplicas: true, NeedsReferenceScan: len(disks) == 0,
 	}
 	verifiedPrefix{length: minLength}.record(row)
-	if len(disks) == 0 {
-		// IsLengthFromReplicas keeps compaction from deleting the empty row before that scan.
-		row.NeedsReferenceScan, row.IsLengthFromReplicas = true, true
-	}
 	err := s.config.Table.CreateExtent(ctx, row)
 	if err == nil {
 		s.recoveredReplicas.Add(float64(len(disks)))

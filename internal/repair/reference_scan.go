@@ -10,6 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/journal"
 )
 
 // maxScannedReplicas bounds the extents of one reference scan, and so the fences that it adds to each shard.
@@ -27,6 +28,7 @@ type referenceResult struct {
 	state referenceScanState
 	// referenceEnd is the highest offset plus length of a segment in the extent, or 0 if there is none.
 	referenceEnd uint64
+	rebuildHash  uint64
 }
 
 // referenceScan is the progress of one pass over all records. Its slices, except ResumeKey, are parallel.
@@ -34,6 +36,8 @@ type referenceScan struct {
 	Replicas      []extent.Replica `json:"replicas"`
 	ReferenceEnds []uint64         `json:"reference_ends"`
 	ResumeKey     []byte           `json:"resume_key"`
+	// RebuildHash is the journal.HashRebuilds before the first page.
+	RebuildHash uint64 `json:"rebuild_hash"`
 
 	savedAt time.Time
 }
@@ -51,6 +55,8 @@ type referenceScanner struct {
 	mutex   sync.Mutex
 	results map[extent.Replica]referenceResult
 }
+
+func (c *Config) getRebuildHash() uint64 { return journal.HashRebuilds(c.View.Snapshot().Shards) }
 
 func newReferenceScanner(config Config) *referenceScanner {
 	return &referenceScanner{config: config, progressName: fileScanProgressName, scanSlot: make(chan struct{}, 1), results: make(map[extent.Replica]referenceResult)}
@@ -71,11 +77,15 @@ func (r *referenceScanner) enqueueReplica(replica extent.Replica) {
 }
 
 // takeResult removes a result that reports references, because they can be deleted later. The absence of
-// references is permanent, so that result stays for concurrent checks.
+// references holds until a rebuild, so that result stays for concurrent checks. A rebuild queues the replica again.
 func (r *referenceScanner) takeResult(replica extent.Replica) (referenceEnd uint64, state referenceScanState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := r.results[replica]
+	if result.state == scanFinished && result.rebuildHash != r.config.getRebuildHash() {
+		result = referenceResult{state: scanQueued}
+		r.results[replica] = result
+	}
 	if result.referenceEnd > 0 {
 		delete(r.results, replica)
 	}
@@ -145,6 +155,11 @@ func (r *referenceScanner) listQueuedReplicas() (queued []extent.Replica) {
 func (r *referenceScanner) scanPage(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
+	// A rebuild can restore references among the keys that the scan has passed, and lose their fences.
+	if hash := r.config.getRebuildHash(); hash != r.scan.RebuildHash {
+		r.scan.RebuildHash, r.scan.ResumeKey = hash, nil
+		clear(r.scan.ReferenceEnds)
+	}
 	var ids []extent.ID
 	for _, replica := range r.scan.Replicas {
 		ids = append(ids, replica.Extent)
@@ -169,7 +184,7 @@ func (r *referenceScanner) scanPage(ctx context.Context) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, replica := range r.scan.Replicas {
-		r.results[replica] = referenceResult{scanFinished, r.scan.ReferenceEnds[index]}
+		r.results[replica] = referenceResult{scanFinished, r.scan.ReferenceEnds[index], r.scan.RebuildHash}
 	}
 	r.config.Logger.Info("finished a scan of all records", "replica_count", len(r.scan.Replicas))
 	r.scan = nil

@@ -49,7 +49,7 @@ func saveProgress(extentStore *store.Store, name string, progress any) {
 }
 
 // loadScan returns a scan without replicas if none is saved. An outdated scan is safe to resume, because the
-// keys that it has passed are fenced (I12).
+// keys that it has passed are fenced (I12). After a rebuild, scanPage restarts it.
 func (r *referenceScanner) loadScan() *referenceScan {
 	return loadProgress[referenceScan](r.config.Store, r.progressName)
 }

@@ -46,6 +46,16 @@ func (p *planner) awaitsFence(row *extent.Row) bool {
 	})
 }
 
+// discardOutdatedScan replaces a scan result that precedes a rebuild by the request for a new scan, in memory only.
+// It reports whether it changed row.
+func discardOutdatedScan(row *extent.Row, rebuildHash uint64) bool {
+	isOutdated := row.HasOutdatedScan(rebuildHash)
+	if isOutdated {
+		row.ReferenceEnd, row.NeedsReferenceScan = nil, true
+	}
+	return isOutdated
+}
+
 // needsReferenceScan reports whether only the records can show how long the extent of row must be.
 func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool {
 	switch {
@@ -112,16 +122,17 @@ func (c *coordinator) scanReferencesContinuously(ctx context.Context) {
 
 func (c *coordinator) recordReferenceEnds(ctx context.Context, references *referenceScanner, replicas []extent.Replica) error {
 	for _, replica := range replicas {
+		rebuildHash := c.config.getRebuildHash() // takeResult withholds the result if the hash changes in between.
 		referenceEnd, state := references.takeResult(replica)
 		if state != scanFinished {
 			return errUnknownOwner
 		}
 		updateContext, cancel := context.WithTimeout(ctx, tableTimeout)
 		err := c.config.Table.UpdateExtent(updateContext, replica.Extent, func(row *extent.Row) (*extent.Row, error) {
-			if !row.NeedsReferenceScan && row.ReferenceEnd != nil && *row.ReferenceEnd <= referenceEnd {
+			if !row.NeedsReferenceScan && row.ReferenceEnd != nil && *row.ReferenceEnd <= referenceEnd && !row.HasOutdatedScan(rebuildHash) {
 				return nil, errUnchanged
 			}
-			row.NeedsReferenceScan, row.ReferenceEnd = false, &referenceEnd
+			row.NeedsReferenceScan, row.ReferenceEnd, row.ReferenceRebuildHash = false, &referenceEnd, rebuildHash
 			return row, nil
 		})
 		cancel()

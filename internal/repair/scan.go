@@ -93,7 +93,11 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 		page = page[:0]
 		watchdog.Reset(scanTimeout)
 	}
+	rebuildHash := s.coordinator.config.getRebuildHash()
 	err := s.coordinator.config.Table.ScanExtents(ctx, shard, func(row *extent.Row) error {
+		if discardOutdatedScan(row, rebuildHash) {
+			summary.HasUncheckedRebuild = true
+		}
 		if page = append(page, row); len(page) == pageSize {
 			assessPage()
 		}

@@ -66,7 +66,8 @@ func (s *Service) serveScrub(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*Sc
 	checker := s.newOrphanChecker()
 	unresolved := checker.checkReplicas(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, replica extent.Replica) {
 		isVisited[replica.Disk] = true
-		s.scrubReplica(ctx, row, replica, report)
+		// The result of a cancelled call is lost, although the disk may have repaired the replica. So the scrub ends after this one.
+		s.scrubReplica(context.WithoutCancel(ctx), row, replica, report)
 	})
 	checker.resolveUnknownOwners(ctx, unresolved, report)
 	for id := range isVisited {

@@ -1,13 +1,17 @@
 package repair
 
 import (
+	"bytes"
+	"context"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -78,6 +82,25 @@ func TestScrubReportsCorruptionWhileTheSourcesAreSlow(t *testing.T) {
 				time.Sleep(time.Second)
 				require.Contains(t, f.GetRow(id).IncompleteDisks, disks[0], "%v after %v", report, time.Since(startedAt))
 			})
+		})
+	}
+}
+
+func TestCancelledScrubCountsTheReplicaThatItRepairs(t *testing.T) {
+	const diskDelay = 100 * time.Millisecond
+	for delayCount := range 12 {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			id, disks, content := f.describe(f.writeClosed(5000))
+			service, device := f.services[f.GetOwner(disks[0])], f.GetDisk(disks[0])
+			require.NoError(t, device.FlipBits(f.GetPath(disks[0], id), 1000))
+			device.SetDelay(diskDelay)
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(time.Duration(delayCount)*diskDelay+diskDelay/2, cancel)
+			_, _ = service.serveScrub(ctx, rpc.Peer{}, nil)
+			time.Sleep(2 * time.Second)
+			device.ClearFaults()
+			isRepaired := bytes.Equal(content, f.ReadReplica(disks[0], id))
+			require.Equal(t, isRepaired, testutil.ToFloat64(service.damagedReplicas) == 1, "cancelled after %d disk delays", delayCount)
 		})
 	}
 }

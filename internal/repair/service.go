@@ -234,7 +234,11 @@ func (s *Service) markIncomplete(ctx context.Context, replica extent.Replica) (i
 func (s *Service) getRow(ctx context.Context, id extent.ID) (*extent.Row, error) {
 	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
 	defer cancel()
-	return s.config.Table.GetExtent(ctx, id)
+	row, err := s.config.Table.GetExtent(ctx, id)
+	if err == nil {
+		discardOutdatedScan(row, s.config.getRebuildHash())
+	}
+	return row, err
 }
 
 // updateRow applies update if the row still has the version of basis, and else returns errStaleRow.

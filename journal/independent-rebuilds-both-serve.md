@@ -12,10 +12,13 @@ the voters that it had left out, and only until its restart, so the groups might
 reported as diverged. The upper 32 bits of an ID are now the wall time in seconds, so the later rebuild normally wins. A wrong clock
 changes only which one does. Whenever a replica of a rebuilt shard opens, it polls every store that is not a member, until that store has no replica.
 
+A gateway of the stopped group then answered 503 until its restart, if that group had reached a higher generation: its routes listed no serving voter.
+Every stalled route now also probes other nodes, and after 2 s it follows a node that reports itself as the leader, whatever its term.
+
 Stopping both groups was rejected: one returning node would stop the cluster. So was a preference for the group that has a leader, since the groups could then take turns.
 
 **Cost.** One poll of each store for each start of such a replica, and two a second for each store that is down or diverged.
 Two IDs of the same second differ in 32 random bits, not 64.
 Each shard is decided alone. One that the earlier group rebuilt twice has the higher number, and keeps that group's history.
 
-**Test.** `TestOnlyTheLaterOfTwoIndependentRebuildsServes`.
+**Tests.** `TestOnlyTheLaterOfTwoIndependentRebuildsServes`, `TestStalledRouteFindsTheLeaderOfAnotherRebuild`.

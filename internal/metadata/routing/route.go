@@ -203,9 +203,10 @@ func (r *Route) probeVoters() {
 	for range min(probesPerInterval, len(voters)) {
 		r.probeNode(topology.GetStoreNode(voters[r.probeCursor.Add(1)%uint32(len(voters))]))
 	}
-	// A rebuild from a diverged replica can keep none of the listed voters. Only the root shard cannot then be found in a new map.
-	isRootStalled := len(r.Span.Start) == 0 && r.stalledIntervals.Load() > int64(maxElectionDelay/probeInterval)
-	if nodes := r.router.view.Snapshot().Nodes; isRootStalled && len(nodes) > 0 {
+	// A rebuild from a diverged replica can keep none of the listed voters. No new map then lists the root shard,
+	// or a shard whose generation is below that of another rebuild.
+	isStalled := r.stalledIntervals.Load() > int64(maxElectionDelay/probeInterval)
+	if nodes := r.router.view.Snapshot().Nodes; isStalled && len(nodes) > 0 {
 		if node := nodes[rand.IntN(len(nodes))].Id; !hasVoterOn(r.Shard(), node) {
 			r.probeNode(node)
 		}
@@ -214,9 +215,16 @@ func (r *Route) probeVoters() {
 
 func (r *Route) probeNode(node topology.NodeID) {
 	LocateMethod.Go(r.router.transport, r.router.view.GetAddress(node), &LocateRequest{Key: r.Span.Start}, probeTimeout, func(hint *Hint, err error) {
-		if err == nil {
-			r.router.Observe(hint)
+		if err != nil {
+			return
 		}
+		// The route's term may be of another rebuild, so in an outage a node's report that it leads takes precedence.
+		if hint.Leader == node && node != r.leader.Load().Node && r.stalledIntervals.Load() >= int64(outageDelay/probeInterval) {
+			r.router.mutex.Lock()
+			r.term = 0
+			r.router.mutex.Unlock()
+		}
+		r.router.Observe(hint)
 	})
 }
 

@@ -73,19 +73,25 @@ func TestHintOfAnOlderTermIsIgnored(t *testing.T) {
 
 // startVoters returns a router whose voters all answer with the current value of hint.
 func startVoters(t *testing.T, hint *atomic.Pointer[Hint]) *Router {
-	network, view := rpc.NewMemoryNetwork(), makeView(hint.Load().Shard)
+	router := startNodes(t, makeView(hint.Load().Shard), func(topology.NodeID) *Hint { return hint.Load() })
+	router.Observe(hint.Load())
+	return router
+}
+
+// startNodes returns a router for view, whose nodes answer with the result of getHint.
+func startNodes(t *testing.T, view *topology.View, getHint func(topology.NodeID) *Hint) *Router {
+	network := rpc.NewMemoryNetwork()
 	var transport *rpc.Transport
 	for _, node := range view.Snapshot().Nodes {
 		var err error
 		transport, err = rpc.NewTransport(rpc.Config{Network: network.Host(node.Address), ListenAddress: node.Address, Token: "token"})
 		require.NoError(t, err)
-		LocateMethod.HandleInline(transport, func(_ rpc.Peer, _ *LocateRequest, reply func(*Hint, error)) { reply(hint.Load(), nil) })
+		LocateMethod.HandleInline(transport, func(_ rpc.Peer, _ *LocateRequest, reply func(*Hint, error)) { reply(getHint(node.Id), nil) })
 		transport.Start()
 		t.Cleanup(transport.Close)
 	}
 	router := New(transport, view)
 	t.Cleanup(router.Close)
-	router.Observe(hint.Load())
 	return router
 }
 
@@ -178,5 +184,28 @@ func TestSilentShardsTogetherHoldABoundedNumberOfCalls(t *testing.T) {
 		}
 		time.Sleep(5 * probeInterval)
 		require.False(t, healthyRoute.IsRefusingCalls(), "a short stall after the outage must refuse nothing")
+	})
+}
+
+// The route has a generation, a term and voters of a group that another rebuild of the shard has stopped.
+func TestStalledRouteFindsTheLeaderOfAnotherRebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stopped, serving := makeShard(2, 1030, "m", ""), makeShard(2, 1025, "m", "")
+		stopped.Voters, serving.Voters = stopped.Voters[:5], serving.Voters[5:]
+		router := startNodes(t, makeView(makeShard(1, 1, "", "m"), stopped), func(node topology.NodeID) *Hint {
+			if hasVoterOn(stopped, node) {
+				return &Hint{Shard: stopped, Term: 7}
+			}
+			return &Hint{Shard: serving, Leader: 9, Term: 6}
+		})
+		router.Observe(&Hint{Shard: stopped, Leader: 1, Term: 7})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, router.Call(ctx, []byte("m"), func(_ context.Context, leader *Leader) error {
+			if leader.Node != 9 {
+				return errors.New("the node does not lead the shard")
+			}
+			return nil
+		}))
 	})
 }

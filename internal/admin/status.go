@@ -95,7 +95,7 @@ func (s *Status) addUnreachableNodes(reports *control.ReportsResponse) {
 	}
 	for _, node := range reports.Map.Nodes {
 		if names := callerNames[node.Id]; len(names) > 0 {
-			s.addProblem("node %s is up, but %s cannot connect to %s: check its --advertise and the network", node.Name, strings.Join(names, ", "), node.Address)
+			s.addProblem("node %s is up, but %s cannot connect to %s: check its --advertise, the network and its journal disk", node.Name, strings.Join(names, ", "), node.Address)
 		}
 	}
 }

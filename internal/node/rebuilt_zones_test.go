@@ -40,3 +40,22 @@ func TestOneZoneOfARebuiltShardAcknowledgesNoWrite(t *testing.T) {
 		cluster.waitUntil(cluster.deleteOneObject)
 	})
 }
+
+// Node a1 sends heartbeats and is the planner's first choice, but its store fails.
+func TestRebuiltShardGainsASecondZoneDespiteATargetWithAFullJournalDisk(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createOneObject()
+		configs := cluster.stopNodes(nineNodes)
+		cluster.startNodes(configs[6:])
+		time.Sleep(20 * time.Second)
+		cluster.rebuildWithDataLoss("c3")
+		cluster.startNodes(configs[:1])
+		time.Sleep(time.Second) // The store has opened, and is still passive.
+		cluster.configs["a1"].JournalDisk.SetFull(true)
+		time.Sleep(20 * time.Second)
+		require.Error(t, cluster.deleteOneObject())
+		cluster.startNodes(configs[5:6])
+		time.Sleep(20 * time.Second)
+		require.NoError(t, cluster.deleteOneObject())
+	})
+}

@@ -6,22 +6,31 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+// callerProcess identifies a process that has passed checkCallerSeeds.
+type callerProcess struct {
+	address     string
+	incarnation uint64
+}
+
 // checkCallerSeeds returns nil if a caller that nodes does not list at address is configured for this deployment, which
 // needs no answer from its original. One of its seeds must be known here. All must be if its own map lists it at
 // address: a controller has then registered it, and either nodes is outdated or that controller is of a restored copy.
+// A seed of the caller that has lost the controller is exempt, because only such callers may have the newer map.
 func (j *Joiner) checkCallerSeeds(ctx context.Context, nodes []*topology.Node, id topology.NodeID, address string) error {
+	caller, err := probeMethod.CallNode(ctx, j.transport, id, address, &ProbeRequest{NodeId: id})
 	j.mutex.Lock()
-	isVerified := address != "" && j.verifiedAddresses[id] == address
+	verified, isVerified := j.verifiedCallers[id]
 	j.mutex.Unlock()
-	if isVerified {
+	// A slow probe does not disconnect a verified caller. The transport repeats the check.
+	if isVerified && verified.address == address && (verified.incarnation == caller.GetIncarnation() || errors.Is(err, context.DeadlineExceeded)) {
 		return nil
 	}
-	caller, err := probeMethod.CallNode(ctx, j.transport, id, address, &ProbeRequest{NodeId: id})
 	if errors.Is(err, rpc.ErrNoHandler) {
 		return nil // An older build cannot tell, and must stay usable during an upgrade.
 	} else if err != nil {
@@ -29,6 +38,9 @@ func (j *Joiner) checkCallerSeeds(ctx context.Context, nodes []*topology.Node, i
 	}
 	maxUnknownCount := len(caller.Seeds) - 1
 	if caller.NodeAddress == address {
+		if j.hasLostController.Load() && j.isSeedOfCaller(ctx, address, caller.Seeds) {
+			return nil // Not cached: the exemption ends with the next heartbeat.
+		}
 		maxUnknownCount = 0
 	}
 	if unknown := j.findUnknownSeeds(ctx, nodes, caller.Seeds, maxUnknownCount); len(unknown) > 0 {
@@ -36,17 +48,47 @@ func (j *Joiner) checkCallerSeeds(ctx context.Context, nodes []*topology.Node, i
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	j.verifiedAddresses[id] = address
+	j.verifiedCallers[id] = callerProcess{address, caller.Incarnation}
 	return nil
+}
+
+// isSeedOfCaller reports whether one of seeds leads to this process, and the map of the caller at address agrees with
+// the local map on this node's address. They disagree if the caller's cluster has a copy of this node.
+func (j *Joiner) isSeedOfCaller(ctx context.Context, address string, seeds []string) bool {
+	ctx, cancel := context.WithTimeout(ctx, callerProbeTimeout/2) // The other half is for findUnknownSeeds.
+	defer cancel()
+	j.mutex.Lock()
+	view := j.view
+	j.mutex.Unlock()
+	if view == nil {
+		return false
+	}
+	caller, err := probeMethod.Call(ctx, j.transport, address, &ProbeRequest{NodeId: view.SelfID()})
+	if err != nil || caller.NodeAddress != view.Self().GetAddress() {
+		return false
+	}
+	var isSeed atomic.Bool
+	var calls sync.WaitGroup
+	for _, seed := range seeds {
+		calls.Go(func() {
+			if response, err := probeMethod.Call(ctx, j.transport, seed, &ProbeRequest{}); err == nil && response.Incarnation == j.incarnation {
+				isSeed.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return isSeed.Load()
 }
 
 // findUnknownSeeds returns those of seeds that neither are an address of this node, its seeds or nodes, nor lead to
 // one of their processes. It returns nil as soon as at most maxUnknownCount remain.
 func (j *Joiner) findUnknownSeeds(ctx context.Context, nodes []*topology.Node, seeds []string, maxUnknownCount int) []string {
-	unknown := slices.DeleteFunc(slices.Clone(seeds), func(seed string) bool {
+	isKnownAddress := func(seed string) bool {
 		return seed == j.transport.Address() || slices.Contains(j.seeds, seed) ||
 			slices.ContainsFunc(nodes, func(node *topology.Node) bool { return node.Address == seed })
-	})
+	}
+	unknown := slices.DeleteFunc(slices.Clone(seeds), isKnownAddress)
 	if len(unknown) <= maxUnknownCount {
 		return nil
 	}
@@ -61,25 +103,31 @@ func (j *Joiner) findUnknownSeeds(ctx context.Context, nodes []*topology.Node, s
 	type answer struct {
 		address  string
 		response *ProbeResponse
-		err      error
+		// isKnownOlderBuild is set if the process lacks the probe method, and advertises a known address or none.
+		isKnownOlderBuild bool
 	}
 	targets := slices.Concat(unknown, j.seeds)
 	answers := make(chan answer, len(targets))
 	for _, address := range targets {
 		calls.Go(func() {
 			response, err := probeMethod.Call(ctx, j.transport, address, &ProbeRequest{})
-			answers <- answer{address, response, err}
+			result := answer{address: address, response: response}
+			if errors.Is(err, rpc.ErrNoHandler) {
+				advertised, err := j.transport.GetAdvertisedAddress(ctx, address)
+				result.isKnownOlderBuild = err == nil && (advertised == "" || isKnownAddress(advertised))
+			}
+			answers <- result
 		})
 	}
 	received := map[string]answer{}
 	for range targets {
 		next := <-answers
-		if received[next.address] = next; next.err == nil && slices.Contains(j.seeds, next.address) {
+		if received[next.address] = next; next.response != nil && slices.Contains(j.seeds, next.address) {
 			isKnownProcess[next.response.Incarnation] = true
 		}
 		unknown = slices.DeleteFunc(unknown, func(seed string) bool {
 			response := received[seed].response
-			return response != nil && isKnownProcess[response.Incarnation] || errors.Is(received[seed].err, rpc.ErrNoHandler)
+			return response != nil && isKnownProcess[response.Incarnation] || received[seed].isKnownOlderBuild
 		})
 		if len(unknown) <= maxUnknownCount {
 			return nil

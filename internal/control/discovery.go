@@ -17,6 +17,8 @@ const (
 	discoveryTimeout  = time.Second
 	// announcementLifetime covers several rounds, and the time that the controller needs to record an address.
 	announcementLifetime = 5 * time.Second
+	// lostControllerRoundCount rounds of discoveryInterval exceed the duration of a start or an election.
+	lostControllerRoundCount = 5
 )
 
 type announcement struct {
@@ -98,14 +100,18 @@ func deleteMappedAddresses(addresses map[topology.NodeID]string, snapshot *topol
 	})
 }
 
-// Run asks seeds after each interval in which getHeartbeatCount has not advanced, until ctx ends.
-func (d *Discovery) Run(ctx context.Context, seeds []string, getHeartbeatCount func() uint64) {
-	learned := announcements{}
+// Run asks the targets of joiner after each interval in which getHeartbeatCount has not advanced, until ctx ends.
+func (d *Discovery) Run(ctx context.Context, joiner *Joiner, getHeartbeatCount func() uint64) {
+	learned, missedRoundCount := announcements{}, 0
 	for previousCount := uint64(0); clock.Sleep(ctx, discoveryInterval); {
 		if count := getHeartbeatCount(); count != previousCount {
-			previousCount = count
+			previousCount, missedRoundCount = count, 0
 		} else {
-			for node, address := range queryMembers(ctx, d.config, seeds, d.config.KeyLease.IsValid()) {
+			missedRoundCount++
+		}
+		joiner.hasLostController.Store(missedRoundCount >= lostControllerRoundCount)
+		if missedRoundCount > 0 {
+			for node, address := range queryMembers(ctx, d.config, joiner.listDiscoveryTargets(ctx), d.config.KeyLease.IsValid()) {
 				learned[node] = announcement{address, time.Now()}
 			}
 		}

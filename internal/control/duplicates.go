@@ -35,7 +35,7 @@ func newDuplicateRefusal(name, address string) error {
 func (j *Joiner) handleProbe(_ context.Context, peer rpc.Peer, request *ProbeRequest) (*ProbeResponse, error) {
 	j.mutex.Lock()
 	view := j.view
-	if request.IsInvitation && slices.Equal(request.Seeds, j.seeds) {
+	if request.IsInvitation && (view != nil || slices.Equal(request.Seeds, j.seeds)) {
 		j.invitation = announcement{peer.Address, time.Now()}
 	}
 	j.mutex.Unlock()

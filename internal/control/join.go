@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -42,6 +43,8 @@ type Joiner struct {
 	seeds     []string
 	// incarnation identifies this process.
 	incarnation uint64
+	// hasLostController is set after lostControllerRoundCount rounds of Discovery.Run without a heartbeat.
+	hasLostController atomic.Bool
 
 	mutex      sync.Mutex
 	candidates map[string]candidate // Nil if the node has ever been in a cluster.
@@ -49,15 +52,15 @@ type Joiner struct {
 	client     *Client
 	// invitation is the address of the last controller that has called this node as one of its seeds.
 	invitation announcement
-	// verifiedAddresses has the last address at which each node passed checkCallerSeeds.
-	verifiedAddresses map[topology.NodeID]string
+	// verifiedCallers has the last process of each node that passed checkCallerSeeds.
+	verifiedCallers map[topology.NodeID]callerProcess
 }
 
 // NewJoiner starts to answer join requests for the node with the given name. clusterID is that of
 // the node's disks, or empty if they have never been in a cluster.
 func NewJoiner(transport *rpc.Transport, name, clusterID string, incarnation uint64, seeds []string) *Joiner {
 	joiner := &Joiner{transport: transport, name: name, incarnation: incarnation, seeds: slices.Compact(slices.Sorted(slices.Values(seeds)))}
-	joiner.verifiedAddresses = map[topology.NodeID]string{}
+	joiner.verifiedCallers = map[topology.NodeID]callerProcess{}
 	if clusterID == "" {
 		joiner.candidates = map[string]candidate{}
 	}

@@ -16,8 +16,8 @@ import (
 // seedCheckTimeout is how long an unreachable seed delays a join.
 const seedCheckTimeout = time.Second
 
-// InviteSeeds calls, while this node is the controller, each seed that is in no cluster. If all seeds have lost their disks,
-// they know no member. It returns when ctx ends.
+// InviteSeeds calls, while this node is the controller, each seed that is in no cluster or is down. If all seeds have lost
+// their disks, or one has missed a change of addresses, they know no member. It returns when ctx ends.
 func (j *Joiner) InviteSeeds(ctx context.Context, lease *KeyLease) {
 	for clock.Sleep(ctx, discoveryInterval) {
 		if lease.loadedTerm.Load() == 0 {
@@ -27,7 +27,8 @@ func (j *Joiner) InviteSeeds(ctx context.Context, lease *KeyLease) {
 		var calls sync.WaitGroup
 		for _, seed := range j.seeds {
 			calls.Go(func() {
-				if identity, err := j.transport.GetIdentity(callContext, seed); err == nil && identity.ClusterID == "" {
+				if identity, err := j.transport.GetIdentity(callContext, seed); err == nil &&
+					(identity.ClusterID == "" || lease.view.GetDowntime(identity.NodeID) > 0) {
 					_ = probeMethod.Send(j.transport, seed, &ProbeRequest{Seeds: j.seeds, IsInvitation: true}) // The next round repeats it.
 				}
 			})
@@ -35,6 +36,24 @@ func (j *Joiner) InviteSeeds(ctx context.Context, lease *KeyLease) {
 		calls.Wait()
 		cancel()
 	}
+}
+
+// listDiscoveryTargets returns the seeds. A node that has lost the controller adds the sender of a recent invitation,
+// if that passes CheckCaller.
+func (j *Joiner) listDiscoveryTargets(ctx context.Context) []string {
+	j.mutex.Lock()
+	invitation := j.invitation
+	j.mutex.Unlock()
+	if !j.hasLostController.Load() || time.Since(invitation.received) >= announcementLifetime {
+		return j.seeds
+	}
+	ctx, cancel := context.WithTimeout(ctx, seedCheckTimeout)
+	defer cancel()
+	sender, err := j.transport.GetIdentity(ctx, invitation.address)
+	if err != nil || j.CheckCaller(ctx, nil, sender.NodeID, invitation.address) != nil {
+		return j.seeds
+	}
+	return append(slices.Clone(j.seeds), invitation.address)
 }
 
 // checkSeeds returns, for each seed, nil or the reason why the node must not announce itself there. A node of another

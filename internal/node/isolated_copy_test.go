@@ -86,14 +86,80 @@ func TestAllAddressesChangeWithJoinListsThatShareOneNode(t *testing.T) {
 	})
 }
 
-func TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove(t *testing.T) {
+// startAtNewAddresses starts each node at prefix + its name with seeds, and waits until all are ready.
+func (c *testCluster) startAtNewAddresses(configs []Config, prefix string, seeds ...string) {
+	c.t.Helper()
+	for _, config := range configs {
+		config.ListenAddress, config.Join = prefix+config.Name, seeds
+		c.startNode(config)
+	}
+	for _, config := range configs {
+		c.waitUntil(c.nodes[prefix+config.Name].CheckReady)
+	}
+}
+
+func TestZoneThatMissedAChangeOfAddressesRejoinsThroughItsSeed(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		config := cluster.copyNode("a3")
-		config.MarkerDisk = disk.NewMemory()
-		original := cluster.stopNode("a3")
-		cluster.waitUntil(cluster.startNode(config).CheckReady)
-		restarted := cluster.startNode(original)
-		requireRefusal(t, restarted, "in use by the running node at copy-a3")
-		knownissue.ExpectFailure(t, restarted.Err())
+		cluster.waitUntilHealthy()
+		configs := cluster.stopNodes(nineNodes)
+		cluster.startAtNewAddresses(configs[:6], "new-", "new-a1", "new-b1", "c1")
+		time.Sleep(10 * time.Second)
+		cluster.startAtNewAddresses(configs[6:], "", "a1", "b1", "c1")
+		cluster.waitUntilHealthy()
+		require.Equal(t, "new-a1", cluster.getView("c3").Snapshot().FindNodeByName("a1").Address)
+	})
+}
+
+func TestSeedWithAControllerRefusesACopyThatListsIt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.startIsolatedCopy([]string{"copy-a1", "copy-b1", "c3"})
+		cluster.stopNode("a3")
+		time.Sleep(10 * time.Second)
+		cluster.network.Heal()
+		cluster.addNode(cluster.stopNode("c3"))
+		time.Sleep(20 * time.Second)
+		cluster.requireConnectionRefused("copy-a3", "c3")
+		require.Equal(t, "a3", cluster.getView("c3").Snapshot().FindNodeByName("a3").Address)
+	})
+}
+
+func TestZoneWithoutAControllerRefusesACopyThatHasReplacedItsSeed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.startIsolatedCopy([]string{"copy-a1", "b1", "c1"})
+		cluster.stopNodes(nineNodes[:6])
+		cluster.network.Heal()
+		time.Sleep(20 * time.Second)
+		for _, name := range []string{"c1", "c3"} {
+			cluster.requireConnectionRefused("copy-a3", name)
+			require.Equal(t, "a3", cluster.getView(name).Snapshot().FindNodeByName("a3").Address)
+		}
+	})
+}
+
+func TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove(t *testing.T) {
+	for _, seeds := range []string{"a1,b1,c1", "copy-a3,b1,c1"} {
+		t.Run(seeds, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				config := cluster.copyNode("a3")
+				config.Join, config.MarkerDisk = strings.Split(seeds, ","), disk.NewMemory()
+				original := cluster.stopNode("a3")
+				cluster.waitUntil(cluster.startNode(config).CheckReady)
+				restarted := cluster.startNode(original)
+				requireRefusal(t, restarted, "in use by the running node at copy-a3")
+				knownissue.ExpectFailure(t, restarted.Err())
+			})
+		})
+	}
+	t.Run("two zones", func(t *testing.T) {
+		runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+			cluster.waitUntilHealthy()
+			configs := cluster.stopNodes(nineNodes)
+			original := cloneDisks(configs[2])
+			cluster.startAtNewAddresses(configs[:6], "copy-", "copy-a1", "copy-b1", "c1")
+			cluster.startAtNewAddresses(configs[6:], "", "a1", "b1", "c1")
+			restarted := cluster.startNode(original)
+			requireRefusal(t, restarted, "in use by the running node at copy-a3")
+			knownissue.ExpectFailure(t, restarted.Err())
+		})
 	})
 }

@@ -167,7 +167,7 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 	}
 	view := topology.NewView(clusterMap.FindNodeByName(n.identity.name).Id, clusterMap)
 	n.logger.Info("joined the cluster", "cluster", clusterMap.ClusterId, "name", n.identity.name, "node_id", view.SelfID())
-	started := n.startServices(view)
+	started := n.startServices(view, joiner)
 	joiner.SetMembership(view, started.controlClient)
 	n.services.Store(started)
 	joiner.InviteSeeds(n.ctx, started.keyLease)

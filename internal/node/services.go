@@ -44,12 +44,12 @@ type services struct {
 	hasBeenReady atomic.Bool
 }
 
-func (n *Node) startServices(view *topology.View) *services {
+func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *services {
 	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock), cappedClock: &control.CappedClock{Clock: n.config.Clock}}
 	n.startLoop(s.retireOlderVersions)
 	s.startStorage()
 	s.startGateway()
-	s.startControl()
+	s.startControl(joiner)
 	s.startDiskTasks()
 	n.startLoop(s.logDescriptorShortage)
 	return s
@@ -118,7 +118,7 @@ func (s *services) startGateway() {
 	s.node.s3Objects.Operations = s.objects
 }
 
-func (s *services) startControl() {
+func (s *services) startControl(joiner *control.Joiner) {
 	n, view := s.node, s.view
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
 	controlConfig := control.Config{
@@ -129,7 +129,7 @@ func (s *services) startControl() {
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
 	n.startTask(s.agent.Run)
 	discovery := control.NewDiscovery(controlConfig)
-	n.startLoop(func(ctx context.Context) { discovery.Run(ctx, config.Join, s.agent.GetHeartbeatCount) })
+	n.startLoop(func(ctx context.Context) { discovery.Run(ctx, joiner, s.agent.GetHeartbeatCount) })
 	n.startLoop(discovery.RenewKeyLease)
 	if config.Gatherer != nil {
 		registerer.MustRegister(healthCollector{s}, &costCollector{services: s})

@@ -97,17 +97,28 @@ func (c *connection) checkCaller(local Identity) error {
 
 // GetIdentity returns the identity of the node at address. It fails if the local node belongs to another cluster.
 func (t *Transport) GetIdentity(ctx context.Context, address string) (Identity, error) {
+	identity, _, err := t.getHello(ctx, address)
+	return identity, err
+}
+
+// GetAdvertisedAddress returns the address that the node at address advertises, which is empty for protocol version 1.
+func (t *Transport) GetAdvertisedAddress(ctx context.Context, address string) (string, error) {
+	_, advertisedAddress, err := t.getHello(ctx, address)
+	return advertisedAddress, err
+}
+
+func (t *Transport) getHello(ctx context.Context, address string) (identity Identity, advertisedAddress string, err error) {
 	c, err := t.getPeer(address).getJoinConnection()
 	if err == nil {
 		err = c.waitForHandshake(ctx)
 	}
 	if err != nil {
-		return Identity{}, err
+		return Identity{}, "", err
 	}
 	if c.isVersion1() {
 		c.close(errIdle) // Such a peer keeps its connections when it joins, so the next call must query it again.
 	}
-	return c.remote, nil
+	return c.remote, c.remoteAddress, nil
 }
 
 // writeFrame sends a frame of the handshake, before the writer runs.

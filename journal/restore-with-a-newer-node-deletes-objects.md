@@ -21,6 +21,8 @@ and compaction copies the frame again and moves the record off the lost segment.
 **Left.**
 
 - The status can be healthy while such an object is unreadable, until the record check that starts after a minute reaches it.
+- A second tester (a model) restored a newer shard with the moves beside an older one without the deletions. The source was then 20% dead, so nothing evacuated it, and 40 to 48 of 96
+  objects stayed unreadable (`TestKnownIssueSourceOfALostMoveIsNotEvacuatedWhileMostlyLive`). A sample has no write IDs, so finding such a source takes a read of every extent. No fix was tried yet.
 - A leader on protocol version 2 returns no such segment.
 - A reference scan compares locations only. So a source frame is not protected if its header or key is damaged everywhere, or if its extent has no complete, reachable replica.
 

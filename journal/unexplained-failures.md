@@ -13,8 +13,8 @@ episode and of [seed 302447](wider-fault-checks.md#the-long-runs), and the [faul
 
 ## A record of 42 minutes
 
-Another independent tester (a model) ran 18 storage nodes and two gateways of commit `f4d51c9`, in mixed coherence modes, through 200 faults. Its checker, which is not in this
-repository, fails on release `b42705b` within 75 s. The machine's load average reached 872 on 32 cores.
+Another independent tester (a model) ran 18 storage nodes and two gateways of commit `f4d51c9`, in mixed coherence modes, through 200 faults. Its checker, now
+`test/record`, fails on release `b42705b` within 75 s. The machine's load average reached 872 on 32 cores.
 
 | Of 1,094,774 requests on 16,037 keys | Count |
 |---|---|
@@ -24,7 +24,10 @@ repository, fails on release `b42705b` within 75 s. The machine's load average r
 | Self-copies that took about 6.5 s | 2 |
 | Failed or slow requests during stalls of the machine | 3,556 |
 
-So the checker's verdict was a failure. The load of the machine is the likely cause of the 503s, but that was not shown. The record must be repeated on a quiet machine.
+So the checker's verdict was a failure. The load of the machine is the likely cause of the 503s, but that was not shown.
+
+It was repeated on `0ddb12e` with the disks in memory and a raised CPU priority: 30 minutes, 201 faults and 3,622,567 operations. No request failed or was slow during a tolerated fault.
+Its two failures came from the checker ([concurrent reads](record-concurrent-reads.md), [deleted fences](record-deleted-fences.md)); for the second that is inferred.
 
 ## 2,000 new seeds
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -52,4 +53,31 @@ func TestMovedFrameIsCopiedAgainOnlyIfItsDestinationLacksTwoCopies(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestKnownIssueSourceOfALostMoveIsNotEvacuatedWhileMostlyLive(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		source, service := f.putObject("moved", 5000), f.newReclaimer()
+		require.Equal(t, source, f.putObject("kept", 50_000))
+		f.waitUntilClosed(source)
+		row := f.extents.GetRow(source)
+		_, err := service.extents.ScanOwners(t.Context(), source, row.Disks, 0, row.Length, func(frame *extent.Frame) error {
+			if frame.Owner.Key != "moved" {
+				return nil
+			}
+			lostCopy := &extent.Segment{ExtentId: uint64(source) + 1, Length: frame.Length}
+			return service.config.Metadata.MoveFrames(t.Context(), source, []*extent.Frame{frame}, []*extent.Segment{lostCopy})
+		})
+		require.NoError(t, err)
+		object, err := f.gateway.GetObject(t.Context(), bucketName, "moved")
+		require.NoError(t, err)
+		require.Equal(t, uint64(source)+1, object.Parts[0].Segments[0].ExtentId)
+
+		next, violation := service.examineExtent(0, row)
+		require.NoError(t, violation)
+		if next == nil {
+			violation = fmt.Errorf("extent %v has the only copy of a moved frame, and is not evacuated", source)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
 }

@@ -107,6 +107,8 @@ func describeDisks(node admin.NodeStatus) string {
 		switch {
 		case disk.State != "active":
 			descriptions = append(descriptions, fmt.Sprintf("%s (%q)", disk.State, disk.Path))
+		case node.Up && disk.TotalBytes == 0:
+			descriptions = append(descriptions, "not yet measured")
 		case node.Up:
 			descriptions = append(descriptions, humanize.IBytes(disk.AvailableBytes)+" free")
 		default:

@@ -17,3 +17,8 @@ func TestHealthyStatusPrintsFailedDisksAndNodes(t *testing.T) {
 	}}))
 	require.Regexp(t, `a1 +up, no journal +failed \("/data"\), journal disk failed \("/journal"\)\na2 +down`, output.String())
 }
+
+func TestStatusDistinguishesAnUnmeasuredDiskFromOneWithoutFreeBytes(t *testing.T) {
+	node := admin.NodeStatus{Up: true, Disks: []admin.DiskStatus{{State: "active"}, {State: "active", TotalBytes: 1 << 30}}}
+	require.Equal(t, "not yet measured, 0 B free", describeDisks(node))
+}

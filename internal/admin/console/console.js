@@ -71,7 +71,10 @@ function createDiskSummary(node, disk) {
   if (disk.state !== "active" || !node.up) {
     return createElement("div", { className: disk.state === "active" ? "muted" : "bad", title: disk.path }, disk.state === "active" ? "unreachable" : `${disk.state}: ${disk.path}`);
   }
-  const usage = createElement("meter", { value: 1 - disk.available_bytes / (disk.total_bytes || 1), low: 0.8, high: 0.9, optimum: 0 });
+  if (!disk.total_bytes) {
+    return createElement("div", { className: "muted", title: disk.path }, "not yet measured");
+  }
+  const usage = createElement("meter", { value: 1 - disk.available_bytes / disk.total_bytes, low: 0.8, high: 0.9, optimum: 0 });
   return createElement("div", { title: disk.path }, usage, `${formatBytes(disk.available_bytes)} free`);
 }
 

@@ -88,14 +88,12 @@ func (o *observations) computeMajorityTime(snapshot *topology.Snapshot, now cloc
 // does not exceed. It returns nil unless those nodes could renew a KeyLease. Until isComplete is set, only the ones
 // that agree with the result count for that, because the first reports may be those of the wrong clocks.
 func findMajorityTime(membership *topology.Membership, nodeTimes map[topology.NodeID]int64, isComplete bool, now clock.Instant) *wallReading {
-	reporters, times := &topology.Membership{}, slices.Sorted(maps.Values(nodeTimes))
-	for _, zone := range membership.Zones {
-		if nodes := slices.DeleteFunc(slices.Clone(zone.StorageNodes), func(node topology.NodeID) bool { return nodeTimes[node] == 0 }); len(nodes) > 0 {
-			reporters.Zones = append(reporters.Zones, &topology.ZoneMembership{StorageNodes: nodes})
-		}
-	}
+	times := slices.Sorted(maps.Values(nodeTimes))
+	// A reporter does not inherit the weight of the silent nodes in its zone.
+	reportedWeight := computeStorageWeight(membership, func(node topology.NodeID) bool { return nodeTimes[node] != 0 })
 	index := sort.Search(len(times), func(index int) bool {
-		return hasStorageMajority(reporters, func(node topology.NodeID) bool { return nodeTimes[node] <= times[index] })
+		isCounted := func(node topology.NodeID) bool { return nodeTimes[node] != 0 && nodeTimes[node] <= times[index] }
+		return 2*computeStorageWeight(membership, isCounted) > reportedWeight+roundingMargin
 	})
 	if index == len(times) {
 		return nil

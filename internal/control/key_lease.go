@@ -150,6 +150,13 @@ func (d *Discovery) confirmMap(ctx context.Context, requested clock.Instant, ask
 	}
 	confirmed, nodeTimes := map[topology.NodeID]bool{}, map[topology.NodeID]int64{}
 	isConfirmed := func(node topology.NodeID) bool { return confirmed[node] }
+	recordNodeTimes := func(membership *topology.Membership, isComplete bool) {
+		if !asksAllNodes {
+			// Weights by the full zone sizes would let the voters of the smallest zone set the time.
+			membership = filterStorageNodes(membership, nodes)
+		}
+		d.config.CappedClock.recordReading(findMajorityTime(membership, nodeTimes, isComplete, requested))
+	}
 	hasMajority := false
 	for range nodes {
 		answer := <-answers
@@ -165,14 +172,15 @@ func (d *Discovery) confirmMap(ctx context.Context, requested clock.Instant, ask
 		clusterMap := view.Snapshot().Map
 		if membership := buildMembership(clusterMap); canRenewKeyLease(membership, isConfirmed) {
 			hasMajority = true
-			d.config.CappedClock.recordReading(findMajorityTime(membership, nodeTimes, false, requested))
+			recordNodeTimes(membership, false)
 		}
 		if (response.IsController || hasMajority) && !d.config.CappedClock.needsMajorityTime(clusterMap) {
 			return true
 		}
 	}
-	d.config.CappedClock.recordReading(findMajorityTime(buildMembership(view.Snapshot().Map), nodeTimes, true, requested))
-	return hasMajority
+	clusterMap := view.Snapshot().Map
+	recordNodeTimes(buildMembership(clusterMap), true)
+	return hasMajority && !d.config.CappedClock.needsMajorityTime(clusterMap)
 }
 
 // waitForKeyLeases returns nil once every later renewal yields at least the map of version, and no node without

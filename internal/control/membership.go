@@ -14,6 +14,9 @@ import (
 // stoppedNode replaces the ID of a removed node that the operator has declared stopped.
 const stoppedNode topology.NodeID = 0
 
+// roundingMargin exceeds the floating-point error of computeStorageWeight.
+const roundingMargin = 1e-12
+
 var errMembershipPending = errors.New("the node cannot be removed until it has acknowledged earlier removals")
 
 // buildMembership leaves LastVersion 0.
@@ -60,12 +63,25 @@ func hasVoterMajority(membership *topology.Membership, isCounted func(topology.N
 // hasStorageMajority reports whether isCounted holds for more than half of the storage nodes. All zones have the same
 // weight, so the majority outlives a zone and a node whatever their sizes.
 func hasStorageMajority(membership *topology.Membership, isCounted func(topology.NodeID) bool) bool {
-	const roundingMargin = 1e-12
+	return 2*computeStorageWeight(membership, isCounted) > float64(len(membership.Zones))+roundingMargin
+}
+
+// computeStorageWeight returns the sum of computeShare over the zones.
+func computeStorageWeight(membership *topology.Membership, isCounted func(topology.NodeID) bool) float64 {
 	weight := 0.0
 	for _, zone := range membership.Zones {
 		weight += computeShare(zone.StorageNodes, isCounted)
 	}
-	return 2*weight > float64(len(membership.Zones))+roundingMargin
+	return weight
+}
+
+// filterStorageNodes returns a copy of membership without the storage nodes that are not in nodes.
+func filterStorageNodes(membership *topology.Membership, nodes []topology.NodeID) *topology.Membership {
+	filtered := membership.CloneVT()
+	for _, zone := range filtered.Zones {
+		zone.StorageNodes = slices.DeleteFunc(zone.StorageNodes, func(node topology.NodeID) bool { return !slices.Contains(nodes, node) })
+	}
+	return filtered
 }
 
 // canRenewKeyLease reports whether the nodes for which isCounted holds can renew a lease without the controller.

@@ -191,6 +191,7 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	case loaded != nil && !stored.isIncludedIn(base) && !isRootRebuiltSince(loaded, root):
 		// The view is of a history that a rollback has lost, and lacks changes that the row has.
 		changed = loaded.CloneSharingShards()
+		keepLostRanges(changed, base)
 		supersedeLostMaps(changed, base.Version)
 	case isRootRebuiltSince(changed, root):
 		recordRootRebuild(changed, root)

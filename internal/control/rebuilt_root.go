@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/tyto-store/tyto/internal/journal"
@@ -47,6 +48,21 @@ func supersedeLostMaps(clusterMap *topology.Map, lostVersion uint64) {
 	clusterMap.LastNodeId += rebuildNodeIDStep
 	clusterMap.LastDiskId += rebuildDiskIDStep
 	clusterMap.Epoch, clusterMap.EpochAgeNanoseconds = clusterMap.Epoch+rebuildEpochStep, 0
+}
+
+// keepLostRanges copies the splits and merges of lost to restored, if lost is too many versions ahead for its nonces to
+// show whether it descends from restored. As with a known descendant, 'tyto recover' then finds those that no replica has.
+func keepLostRanges(restored, lost *topology.Map) {
+	if lost.Version < restored.Version+uint64(len(lost.VersionNonces)) {
+		return
+	}
+	restored.LastShardId = max(restored.LastShardId, lost.LastShardId)
+	for _, shard := range lost.Shards {
+		start, end := findOverlap(restored.Shards, shard)
+		if start == end || restored.Shards[start].Id != shard.Id || !bytes.Equal(restored.Shards[start].EndKey, shard.EndKey) {
+			updateDirectory(restored, shard)
+		}
+	}
 }
 
 // hasForeignMap reports whether the sender of heartbeat, which may be nil, has a map that clusterMap neither includes

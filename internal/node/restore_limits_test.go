@@ -61,7 +61,7 @@ func (c *testCluster) putAroundSplitKey() []byte {
 }
 
 // rollBackRangeChange restores all journal disks to before changeRange and a later write of "key". It requires
-// that the key stays unavailable while no operator accepts the loss.
+// that "below" is readable, and that "key" stays unavailable while no operator accepts the loss.
 func (c *testCluster) rollBackRangeChange(changeRange func()) {
 	snapshots := c.stopNodes(nineNodes)
 	c.startNodes(snapshots)
@@ -88,6 +88,7 @@ func (c *testCluster) rollBackRangeChange(changeRange func()) {
 		require.True(c.t, shard.IsRangeRolledBack)
 		require.False(c.t, shard.IsRebuilt)
 	}
+	require.Equal(c.t, "old", c.getContentOrError("c3", "bucket", "below"))
 	require.Contains(c.t, c.getContentOrError("c3", "bucket", "key"), "error: ")
 }
 
@@ -143,6 +144,22 @@ func TestRecoverRemovesARolledBackMergeFromTheMap(t *testing.T) {
 		for _, shard := range cluster.callRecover(t.Context(), admin.RecoverOptions{Confirm: true, AcceptDataLoss: true}) {
 			require.True(t, shard.IsRebuilt, shard.Error)
 		}
+		cluster.requireRestoredKeys()
+	})
+}
+
+func TestRecoverFindsARolledBackSplitAfterManyMapVersions(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		splitKey := cluster.putAroundSplitKey()
+		cluster.rollBackRangeChange(func() {
+			for index := range 20 {
+				cluster.createKey(fmt.Sprint("key-", index))
+			}
+			cluster.splitShard(splitKey, 1000)
+		})
+		shards := cluster.callRecover(t.Context(), admin.RecoverOptions{Confirm: true, AcceptDataLoss: true})
+		require.Len(t, shards, 1)
+		require.True(t, shards[0].IsRebuilt, shards[0].Error)
 		cluster.requireRestoredKeys()
 	})
 }

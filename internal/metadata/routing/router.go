@@ -65,6 +65,10 @@ func New(transport *rpc.Transport, view *topology.View) *Router {
 func (r *Router) Reset() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.resetLocked()
+}
+
+func (r *Router) resetLocked() {
 	if previous := r.table.Swap(&routeTable{routes: []*Route{r.newRoute(keys.Span{}, &topology.Shard{}, 0)}}); previous != nil {
 		for _, route := range previous.routes {
 			route.leader.Load().cancel()
@@ -95,6 +99,11 @@ func (r *Router) loadDirectory() *routeTable {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	table, snapshot := r.table.Load(), r.view.Snapshot()
+	if previous := table.snapshot; previous != nil && !snapshot.IncludesVersion(previous.Version, previous.GetNonce()) {
+		// The routes may have generations that a rollback has lost.
+		r.resetLocked()
+		table = r.table.Load()
+	}
 	if table.snapshot != snapshot {
 		table = &routeTable{snapshot, slices.Clone(table.routes)}
 		for _, shard := range snapshot.Shards {

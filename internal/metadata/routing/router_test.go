@@ -209,3 +209,26 @@ func TestStalledRouteFindsTheLeaderOfAnotherRebuild(t *testing.T) {
 		}))
 	})
 }
+
+func TestOnlyAMapOfAnotherHistoryResetsTheRoutes(t *testing.T) {
+	restored := &topology.Map{Shards: []*topology.Shard{makeShard(1, 1, "", "")}}
+	restored.AdvanceVersion()
+	view := topology.NewView(1, restored)
+	router := New(nil, view)
+	defer router.Close()
+	router.Find(nil)
+	router.Observe(&Hint{Shard: makeShard(2, 2, "m", "")})
+
+	descendant := restored.CloneVT()
+	descendant.AdvanceVersion()
+	view.Update(descendant)
+	leader := router.Find([]byte("z"))
+	require.EqualValues(t, 2, leader.Route.Shard().Id)
+
+	superseding := restored.CloneVT()
+	superseding.AdvanceVersion()
+	superseding.AdvanceVersion()
+	view.Update(superseding)
+	require.EqualValues(t, 1, router.Find([]byte("z")).Route.Shard().Id)
+	require.True(t, leader.IsReplaced())
+}

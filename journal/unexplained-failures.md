@@ -9,7 +9,7 @@ An independent tester (a model) tried to reproduce three observations of [the pr
 | A scrub repaired a replica after a pause | Pause eight nodes for 20 s during a scrub, three times | Not reproduced in two runs |
 
 The 503s of 120 nodes were [tried later](planned-changes-at-scale.md). Not tried again: the single failures of the promise test's rebuild
-episode and of [seed 302447](wider-fault-checks.md#the-long-runs), and the [faults that were fixed on an inferred cause](rare-faults.md).
+episode and of [seed 302447](wider-fault-checks.md#the-long-runs), and three of the [faults that were fixed on an inferred cause](rare-faults.md). The other three [were reproduced](inferred-extent-faults.md).
 
 ## A record of 42 minutes
 
@@ -26,7 +26,7 @@ Another independent tester (a model) ran 18 storage nodes and two gateways of co
 
 So the checker's verdict was a failure. The load of the machine is the likely cause of the 503s, but that was not shown.
 
-It was repeated on `0ddb12e` with the disks in memory and a raised CPU priority: 30 minutes, 201 faults and 3,622,567 operations. No request failed or was slow during a tolerated fault.
+It was repeated on `0ddb12e` with the disks in memory and a raised CPU priority: 30 minutes, 201 faults and 3,622,647 operations. No request failed or was slow during a tolerated fault.
 Its two failures came from the checker ([concurrent reads](record-concurrent-reads.md), [deleted fences](record-deleted-fences.md)); for the second that is inferred.
 
 ## 2,000 new seeds

@@ -20,7 +20,7 @@ run_test() {
 # These cases add over 5 minutes each under the race detector. The same tests run with nine nodes.
 export skipped_cases='JournalDisksWereFull/18_nodes|HistoryOfOneReturningVoter/12_nodes$'
 # These tests take minutes, so they start first.
-slow_tests='KeepsTheHistory|DateConditionsSeeANewer|ReturnsDuringARebuild|SeededFaults|RandomFaults|DivergedZoneKeepsItsData|FenceFilesOutlast|DisksWereFull|OnlyFullDisks|ListingEqualsASortedMap'
+slow_tests='KeepsTheHistory|DateConditionsSeeANewer|ReturnsDuringARebuild|SeededFaults|RandomFaults|DivergedZoneKeepsItsData|FenceFilesOutlast|DisksWereFull|OnlyFullDisks|ListingEqualsASortedMap|ExtentWasReclaimed|AReclaimedExtent|RestoreWithNewer'
 
 binary_directory=$(mktemp -d)
 trap 'rm -rf "$binary_directory"' EXIT

@@ -264,7 +264,7 @@ func (s *Service) restoreRow(ctx context.Context, id extent.ID, knownDisks []top
 		FormatVersion: extent.RowFormatVersion, Id: uint64(id), State: extent.State_STATE_SEALED, Stopped: true,
 		Disks: disks, UnexaminedDisks: disks, CreatedTime: now, ClosedTime: now,
 		// IsLengthFromReplicas keeps compaction from deleting the row before that scan.
-		IsLengthFromReplicas: true, NeedsReferenceScan: len(disks) == 0,
+		IsLengthFromReplicas: !failpoint.IsEnabled("restore-row-without-damaged-frame"), NeedsReferenceScan: len(disks) == 0,
 	}
 	verifiedPrefix{length: minLength}.record(row)
 	err := s.config.Table.CreateExtent(ctx, row)

@@ -111,3 +111,47 @@ func TestKnownIssueFourStoresRestoredWithTheirMarkersHideAWrite(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+// The second rebuild supersedes shard 1 of the first. It has no shard 2, so shard 2 of the first is not superseded.
+func TestKnownIssueShardSplitFromASupersededRebuildServes(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+		c.requireConvergence(1)
+		c.rebuildOnNodes(first, "first")
+		c.split(1, "m", 2)
+		c.rebuildOnNodes(second, "second")
+		c.restartEach(first)
+		time.Sleep(3 * journal.LostShardDelay)
+		var violation error
+		if leader := c.FindLeader(2); leader != nil {
+			if _, err := propose(leader.Store.Replica(2), "other=third"); err == nil {
+				violation = errors.New("shard 2 acknowledged a write to a key that shard 1 serves with an older value")
+			}
+		}
+		c.requireValue(1, "other", "second")
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// The polls of one voter of the second rebuild, which has no majority, supersede all voters of the first.
+func TestKnownIssueOneVoterOfALaterRebuildStopsTheShard(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+		c.requireConvergence(1)
+		c.rebuildOnNodes(first, "first")
+		c.rebuildOnNodes(second, "second")
+		c.killEach(second)
+		c.restartEach(first)
+		c.requireValue(1, "key", "first")
+		c.Restart(second[0])
+		time.Sleep(3 * journal.LostShardDelay)
+		var violation error
+		if len(c.findLostShards(first[0])) == 0 && c.FindLeader(1) == nil {
+			violation = errors.New("shard 1 has no leader, and FindLostShards does not return it")
+		}
+		knownissue.ExpectFailure(t, violation)
+		c.Kill(second[0])
+		time.Sleep(2 * journal.LostShardDelay)
+		c.requireValue(1, "key", "first")
+	})
+}

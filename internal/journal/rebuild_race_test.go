@@ -111,6 +111,9 @@ func TestRebuildChoosesItsOriginAfterTheFence(t *testing.T) {
 		c.Network.Heal()
 		time.Sleep(journal.LostShardDelay)
 		c.requireValue(1, "key", "value")
+		// The first read may reach a leader that the rebuilt shard has not yet replaced.
+		time.Sleep(30 * time.Second)
+		c.requireValue(1, "key", "value")
 	})
 }
 

@@ -12,3 +12,11 @@ The diverged nodes kept their records, but deleted their copies like any other n
 **Cost.** Such a node frees no space until its store is set aside. Bytes with no copy on a diverged node can still be reclaimed.
 
 **Test.** `TestDivergedNodesKeepBytesThatTheServingHistoryDoesNotReference` failed in 2 of 2 runs before, and passed 21. The flaky test passed 60 runs unchanged.
+
+## Without an open store
+
+An independent tester (a model) filled the diverged node's journal disk. The store failed, the refusal ended with it, and 10 of 10 objects were lost in 4 of 4 runs.
+A node now remembers the divergence of a store that has failed (`TestDivergedNodeDeletesNoReplicaAfterItsStoreHasFailed`).
+
+A restart without the store, or a new store, still ends the refusal (`TestKnownIssueDivergedNodeThatStartsWithoutItsStoreDeletesReplicas`).
+Refusing on every node without a store was rejected, because a full node must delete to reopen it. A mark on the data disks was not tried.

@@ -258,12 +258,13 @@ func (s *Store) ListDivergedShards() (shards []topology.ShardID) {
 }
 
 // HasDivergedReplica also counts a divergence from before the store's start that is not yet confirmed.
+// It keeps its result after the store has failed.
 func (s *Store) HasDivergedReplica() (found bool) {
-	s.update(func() {
-		for _, g := range s.groups {
-			found = found || g.divergence.isKnown()
-		}
-	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, g := range s.groups {
+		found = found || g.divergence.isKnown()
+	}
 	return found
 }
 

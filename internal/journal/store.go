@@ -51,7 +51,7 @@ type Store struct {
 	// stopOnce and closeOnce make the first failure and the first Close the ones that count.
 	stopOnce, closeOnce sync.Once
 
-	// mutex guards the fields below and the groups. It is taken only by update and stopGroups.
+	// mutex guards the fields below and the groups. It is taken only by update, stopGroups and HasDivergedReplica.
 	mutex sync.Mutex
 	// now was read after the mutex was taken, so after the arrival of the message being handled and
 	// before the departure of any message that it causes.

@@ -28,6 +28,8 @@ type services struct {
 	view *topology.View
 	// store is nil while no journal store is open.
 	store atomic.Pointer[journal.Store]
+	// wasStoreDiverged is whether the previous value of store had a diverged replica.
+	wasStoreDiverged atomic.Bool
 
 	metadataServer *metadataserver.Server
 	metadataClient *metadataclient.Client
@@ -77,8 +79,10 @@ func (s *services) startStorage() {
 		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk,
 		Logger:              logger, Registerer: registerer,
 		IsDeletionSuspended: func() bool {
-			journalStore := s.store.Load()
-			return journalStore != nil && journalStore.HasDivergedReplica()
+			if journalStore := s.store.Load(); journalStore != nil {
+				return journalStore.HasDivergedReplica()
+			}
+			return s.wasStoreDiverged.Load()
 		},
 	}))
 	s.extentWriter = writer.New(tune(n, writer.Config{
@@ -154,6 +158,9 @@ func (s *services) startDiskTasks() {
 }
 
 func (s *services) setStore(store *journal.Store) {
+	if previous := s.store.Load(); previous != nil {
+		s.wasStoreDiverged.Store(previous.HasDivergedReplica())
+	}
 	s.store.Store(store)
 	s.metadataServer.SetStore(store)
 }

@@ -23,3 +23,6 @@ repair treats it as not scanned and scans again, and the status reports an unche
 In a cluster that was ever rebuilt, a file whose deletion failed is read again. None of this was measured on a large cluster.
 
 **Tests.** `TestReferenceScanBeforeARebuildDoesNotJustifyADeletion`, and all in `internal/repair/outdated_scan_test.go`.
+
+**A regression.** Simulation seeds 9, 75 and 97 then stayed unhealthy for over 3 minutes. An outdated result was queued again only when it was taken, and its consumer stops at the first
+such result, so each extent cost a scan of its own. One scan now renews them all (`TestOneScanRenewsAllResultsThatPrecedeARebuild`).

@@ -102,3 +102,19 @@ func TestFailedDeletionBeforeARebuildProvesNoPrefixUnreferenced(t *testing.T) {
 		require.Contains(t, f.listDisksWithFile(id), disks[0])
 	})
 }
+
+func TestOneScanRenewsAllResultsThatPrecedeARebuild(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		scanner, replicas := newReferenceScanner(f.services[f.leader].config), []extent.Replica{{Extent: 1}, {Extent: 2}}
+		for _, replica := range replicas {
+			scanner.enqueueReplica(replica)
+		}
+		scanner.scanQueuedReplicas(t.Context())
+		f.raiseGeneration(journal.RebuildGenerationStep)
+		scanner.scanQueuedReplicas(t.Context())
+		for _, replica := range replicas {
+			_, state := scanner.takeResult(replica)
+			require.Equal(t, scanFinished, state)
+		}
+	})
+}

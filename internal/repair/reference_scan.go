@@ -31,6 +31,10 @@ type referenceResult struct {
 	rebuildHash  uint64
 }
 
+func (r referenceResult) needsScan(rebuildHash uint64) bool {
+	return r.state == scanQueued || r.state == scanFinished && r.rebuildHash != rebuildHash
+}
+
 // referenceScan is the progress of one pass over all records. Its slices, except ResumeKey, are parallel.
 type referenceScan struct {
 	Replicas      []extent.Replica `json:"replicas"`
@@ -82,9 +86,8 @@ func (r *referenceScanner) takeResult(replica extent.Replica) (referenceEnd uint
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := r.results[replica]
-	if result.state == scanFinished && result.rebuildHash != r.config.getRebuildHash() {
-		result = referenceResult{state: scanQueued}
-		r.results[replica] = result
+	if result.needsScan(r.config.getRebuildHash()) {
+		return 0, scanQueued
 	}
 	if result.referenceEnd > 0 {
 		delete(r.results, replica)
@@ -143,8 +146,9 @@ func (r *referenceScanner) startScan() bool {
 func (r *referenceScanner) listQueuedReplicas() (queued []extent.Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	rebuildHash := r.config.getRebuildHash()
 	for replica, result := range r.results {
-		if result.state == scanQueued {
+		if result.needsScan(rebuildHash) {
 			queued = append(queued, replica)
 		}
 	}

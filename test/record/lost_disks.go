@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"path/filepath"
@@ -14,22 +15,30 @@ import (
 const (
 	// maxSealSeconds bounds the time from a disk's fence until the extent's row records it.
 	maxSealSeconds = 30
+	// maxDetectionSeconds bounds the time for which writers start extents on a disk after its loss.
+	maxDetectionSeconds = 30
 	// maxOutageSeconds exceeds the duration of the longest fault.
 	maxOutageSeconds = 120
 )
 
 // dataDisk is one directory from its creation to its deletion. lossTime is 0 until then.
 type dataDisk struct {
-	path          string
-	lossTime      float64
-	isNodeRemoved bool
+	path                   string
+	creationTime, lossTime float64
+	isNodeRemoved          bool
+	// replicaTimes has the time at which each extent's replica first appeared.
+	replicaTimes map[*extentHistory]float64
 }
 
 type extentHistory struct {
 	// originalDisks had a replica before the first fence, so those are not copies that repair made.
-	originalDisks  map[*dataDisk]bool
-	fenceTimes     map[*dataDisk]float64
-	firstFenceTime float64
+	originalDisks                map[*dataDisk]bool
+	fenceTimes                   map[*dataDisk]float64
+	creationTime, firstFenceTime float64
+}
+
+func newDataDisk(path string, now float64) *dataDisk {
+	return &dataDisk{path: path, creationTime: now, replicaTimes: map[*extentHistory]float64{}}
 }
 
 // diskHistory observes the extent files during the run, because the final files do not show which disks a seal
@@ -45,7 +54,7 @@ var observedDisks *diskHistory
 func newDiskHistory(paths []string) *diskHistory {
 	history := &diskHistory{extents: map[string]*extentHistory{}}
 	for _, path := range paths {
-		history.disks = append(history.disks, &dataDisk{path: path})
+		history.disks = append(history.disks, newDataDisk(path, 0))
 	}
 	return history
 }
@@ -75,10 +84,11 @@ func (h *diskHistory) observeFiles(now float64) {
 		for _, file := range files {
 			name, isFence := strings.CutSuffix(file.Name(), ".fence")
 			if h.extents[name] == nil {
-				h.extents[name] = &extentHistory{map[*dataDisk]bool{}, map[*dataDisk]float64{}, math.Inf(1)}
+				h.extents[name] = &extentHistory{map[*dataDisk]bool{}, map[*dataDisk]float64{}, now, math.Inf(1)}
 			}
 			if extent := h.extents[name]; !isFence {
 				replicas[extent] = append(replicas[extent], disk)
+				disk.replicaTimes[extent] = cmp.Or(disk.replicaTimes[extent], now)
 			} else if extent.fenceTimes[disk] == 0 {
 				extent.fenceTimes[disk], extent.firstFenceTime = now, min(extent.firstFenceTime, now)
 			}
@@ -104,7 +114,7 @@ func (h *diskHistory) deleteDisks(path string, now float64, isNodeRemoved bool) 
 		}
 		disk.isNodeRemoved = disk.isNodeRemoved || isNodeRemoved
 		if disk.lossTime == 0 {
-			disk.lossTime, h.disks = now, append(h.disks, &dataDisk{path: disk.path})
+			disk.lossTime, h.disks = now, append(h.disks, newDataDisk(disk.path, now))
 		}
 	}
 	return os.RemoveAll(path)
@@ -121,7 +131,21 @@ func (h *diskHistory) mayAwaitLostDisk(name string) bool {
 		if disk.lossTime == 0 || disk.isNodeRemoved || isFenced && disk.lossTime > fenceTime+maxSealSeconds {
 			return false
 		}
-		// A disk of the row has no file if it has been unreachable since the first append.
-		return extent.originalDisks[disk] || len(extent.originalDisks) < 5 && math.Abs(disk.lossTime-extent.firstFenceTime) < maxOutageSeconds
+		return extent.originalDisks[disk] || extent.mayHaveMissedDisk(disk)
 	})
+}
+
+// mayHaveMissedDisk reports whether the extent's row may name a lost disk that has no file of the extent,
+// because the disk was unreachable from the first append until the seal.
+func (e *extentHistory) mayHaveMissedDisk(disk *dataDisk) bool {
+	if len(e.originalDisks) >= 5 || disk.creationTime > e.creationTime ||
+		disk.lossTime < e.creationTime-maxDetectionSeconds || disk.lossTime > e.firstFenceTime+maxOutageSeconds {
+		return false
+	}
+	for _, replicaTime := range disk.replicaTimes {
+		if replicaTime > e.creationTime+1 && replicaTime < e.firstFenceTime {
+			return false
+		}
+	}
+	return true
 }

@@ -52,3 +52,11 @@ func TestOnlyASealThatMissedALostDiskExemptsAnExtent(t *testing.T) {
 		})
 	}
 }
+
+func TestDiskWithoutAFileExemptsAnExtentOnlyIfItWasUnreachable(t *testing.T) {
+	extent := &extentHistory{creationTime: 100, firstFenceTime: 110}
+	require.True(t, extent.mayHaveMissedDisk(&dataDisk{lossTime: 99}))
+	require.False(t, extent.mayHaveMissedDisk(&dataDisk{lossTime: 60}), "lost long before the extent existed")
+	require.False(t, extent.mayHaveMissedDisk(&dataDisk{creationTime: 105, lossTime: 120}), "newer than the extent")
+	require.False(t, extent.mayHaveMissedDisk(&dataDisk{lossTime: 120, replicaTimes: map[*extentHistory]float64{{}: 105}}), "received another extent")
+}

@@ -41,6 +41,8 @@ type LostShard struct {
 	NewVoters []string `json:"new_voters"`
 	// AbsentVoters are the nodes for which the shard waits.
 	AbsentVoters []string `json:"absent_voters"`
+	// SupersededNodes hold another history of the shard's keys, and do not serve it while a survivor runs.
+	SupersededNodes []string `json:"superseded_nodes,omitempty"`
 	// If HasMajority is true, a rebuild loses a write only if the disk of one of UnrestoredSurvivors has lost it.
 	HasMajority         bool     `json:"has_majority"`
 	UnrestoredSurvivors []string `json:"unrestored_survivors"`
@@ -74,7 +76,7 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		shard := LostShard{
 			ID: lost.Shard.Id, VoterCount: len(lost.Shard.Voters), Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters),
 			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
-			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt,
+			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt, SupersededNodes: listNames(lost.SupersededStores),
 			AbsentVoters: listNames(lost.AbsentVoters), HasMajority: lost.HasMajority, UnrestoredSurvivors: listNames(lost.UnrestoredSurvivors),
 			RolledBackSurvivors: listNames(lost.RolledBackSurvivors), IsRangeRolledBack: lost.IsRangeRolledBack,
 		}
@@ -96,7 +98,7 @@ func listNodeNames(snapshot *topology.Snapshot, stores []topology.StoreID) (name
 // describeAbsentVoters names the nodes or disks for which the lost shards wait, or returns "" if there are none.
 func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 	var shards []topology.ShardID
-	var voters []topology.StoreID
+	var voters, superseding, superseded []topology.StoreID
 	var descriptions []string
 	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
 		if lost.IsRangeRolledBack {
@@ -105,13 +107,28 @@ func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 		} else if len(lost.AbsentVoters) > 0 {
 			shards, voters = append(shards, lost.Shard.Id), append(voters, lost.AbsentVoters...)
 		}
+		if len(lost.SupersededStores) > 0 {
+			superseding, superseded = append(superseding, lost.Survivors...), append(superseded, lost.SupersededStores...)
+		}
+	}
+	listNames := func(stores []topology.StoreID) []string {
+		return slices.Compact(slices.Sorted(slices.Values(listNodeNames(recoverer.View.Snapshot(), stores))))
 	}
 	if len(shards) > 0 {
-		names := slices.Compact(slices.Sorted(slices.Values(listNodeNames(recoverer.View.Snapshot(), voters))))
 		descriptions = append(descriptions,
-			fmt.Sprintf("shards %v wait for their voters on %s, which may hold acknowledged writes", shards, strings.Join(names, ", ")))
+			fmt.Sprintf("shards %v wait for their voters on %s, which may hold acknowledged writes", shards, strings.Join(listNames(voters), ", ")))
+	}
+	if len(superseding) > 0 {
+		descriptions = append(descriptions, DescribeSupersededNodes(listNames(superseding), listNames(superseded)))
 	}
 	return strings.Join(descriptions, "; ")
+}
+
+// DescribeSupersededNodes gives the operator's choices when survivors, which have no majority, stop the replicas on superseded.
+func DescribeSupersededNodes(survivors, superseded []string) string {
+	return fmt.Sprintf("a rebuild on %[1]s has superseded the replicas on %[2]s: to keep the writes of %[1]s, start the absent voters "+
+		"or run 'tyto recover --confirm --accept-data-loss'; to keep those of %[2]s, stop %[1]s (see \"Two rebuilds\" in docs/operations.md)",
+		strings.Join(survivors, ", "), strings.Join(superseded, ", "))
 }
 
 // addAbsentVoters extends the error of a call to the controller, whose own shard may be lost.

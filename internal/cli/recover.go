@@ -58,6 +58,9 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		if len(shard.RolledBackSurvivors) > 0 {
 			fmt.Fprintf(output, "  The journal disks of these nodes were rolled back or damaged: %s.\n", strings.Join(shard.RolledBackSurvivors, ", "))
 		}
+		if len(shard.SupersededNodes) > 0 && len(shard.Survivors) > 0 && !shard.IsRebuilt {
+			fmt.Fprintf(output, "  Note: %s.\n", admin.DescribeSupersededNodes(shard.Survivors, shard.SupersededNodes))
+		}
 		if shard.IsInterrupted {
 			fmt.Fprintln(output, "  An earlier rebuild has not finished.")
 		}

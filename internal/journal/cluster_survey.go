@@ -19,6 +19,8 @@ type ClusterSurvey struct {
 	stores, outdatedStores []topology.StoreID
 	replicas               map[topology.ShardID][]surveyedReplica
 	fences                 map[topology.ShardID][]*RebuildFence
+	// superseded are the replicas that a later rebuild has stopped. replicas and states omit them.
+	superseded []surveyedReplica
 	// states holds the newest known state of each shard, in key order.
 	states []*ShardState
 }
@@ -37,10 +39,6 @@ func SurveyCluster(ctx context.Context, transport *rpc.Transport, view *topology
 
 func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) *ClusterSurvey {
 	c := &ClusterSurvey{replicas: make(map[topology.ShardID][]surveyedReplica), fences: make(map[topology.ShardID][]*RebuildFence)}
-	newest := make(map[topology.ShardID]*ShardState)
-	for _, shard := range directory {
-		newest[shard.Id] = &ShardState{Shard: shard}
-	}
 	for _, response := range responses {
 		// A node can answer twice, if it now has the former address of another.
 		if response == nil || slices.Contains(c.stores, response.Store) {
@@ -53,10 +51,20 @@ func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) 
 			c.fences[fence.ShardId] = append(c.fences[fence.ShardId], fence)
 		}
 		for _, survey := range response.Replicas {
-			shard := survey.State.Shard
-			c.replicas[shard.Id] = append(c.replicas[shard.Id], surveyedReplica{survey, response.Store})
-			if shard.Generation >= newest[shard.Id].GetShard().GetGeneration() {
-				newest[shard.Id] = survey.State
+			c.replicas[survey.State.Shard.Id] = append(c.replicas[survey.State.Shard.Id], surveyedReplica{survey, response.Store})
+		}
+	}
+	c.separateSupersededReplicas()
+	newest := make(map[topology.ShardID]*ShardState)
+	for _, shard := range directory {
+		if !c.isSupersededEntry(shard) {
+			newest[shard.Id] = &ShardState{Shard: shard}
+		}
+	}
+	for id, replicas := range c.replicas {
+		for _, replica := range replicas {
+			if replica.State.Shard.Generation >= newest[id].GetShard().GetGeneration() {
+				newest[id] = replica.State
 			}
 		}
 	}
@@ -67,6 +75,52 @@ func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) 
 		return slices.ContainsFunc(states, func(other *ShardState) bool { return isMergedInto(state.Shard, other.Shard) })
 	})
 	return c
+}
+
+// separateSupersededReplicas moves replicas to c.superseded, since their generations may exceed those of the later rebuild.
+func (c *ClusterSurvey) separateSupersededReplicas() {
+	// The replicas of a shard usually have the same rebuild, so one for each limits the quadratic search.
+	var rebuilt []*ShardState
+	for id, replicas := range c.replicas {
+		committed := slices.DeleteFunc(slices.Clone(replicas), func(replica surveyedReplica) bool {
+			return replica.State.isTentative() || !replica.State.descendsFromRebuild()
+		})
+		if len(committed) > 0 {
+			rebuilt = append(rebuilt, slices.MaxFunc(committed, func(first, second surveyedReplica) int {
+				return cmp.Or(compareRebuilds(first.State, second.State, id), cmp.Compare(first.State.AppliedIndex, second.State.AppliedIndex))
+			}).State)
+		}
+	}
+	for id, replicas := range c.replicas {
+		c.replicas[id] = slices.DeleteFunc(replicas, func(replica surveyedReplica) bool {
+			isSuperseded := slices.ContainsFunc(rebuilt, func(state *ShardState) bool { return state.supersedes(replica.State) })
+			if isSuperseded {
+				c.superseded = append(c.superseded, replica)
+			}
+			return isSuperseded
+		})
+		if len(c.replicas[id]) == 0 {
+			delete(c.replicas, id)
+		}
+	}
+}
+
+// isSupersededEntry reports whether a directory entry describes the history of a superseded replica.
+func (c *ClusterSurvey) isSupersededEntry(entry *topology.Shard) bool {
+	return slices.ContainsFunc(c.superseded, func(replica surveyedReplica) bool {
+		return replica.State.Shard.Id == entry.Id && replica.State.Shard.Generation >= entry.Generation && slices.Contains(entry.Voters, replica.store)
+	})
+}
+
+// listSupersededStores returns the sorted stores with a superseded replica in the range of shard.
+func (c *ClusterSurvey) listSupersededStores(shard *topology.Shard) (stores []topology.StoreID) {
+	for _, replica := range c.superseded {
+		if haveOverlap(replica.State.Shard, shard) {
+			stores = append(stores, replica.store)
+		}
+	}
+	slices.Sort(stores)
+	return slices.Compact(stores)
 }
 
 // omitOutdatedStores returns a survey of shard in which the stores that cannot be fenced are unreachable.
@@ -89,7 +143,10 @@ func (c *ClusterSurvey) hasLeader(state *ShardState) bool {
 func (c *ClusterSurvey) ListForkedShards() (forked []topology.ShardID) {
 	for _, shard := range slices.Sorted(maps.Keys(c.replicas)) {
 		leaders := slices.DeleteFunc(slices.Clone(c.replicas[shard]), func(survey surveyedReplica) bool { return survey.LeaderlessNanoseconds != 0 })
-		if slices.ContainsFunc(leaders, func(leader surveyedReplica) bool {
+		hasSupersededLeader := len(leaders) > 0 && slices.ContainsFunc(c.superseded, func(replica surveyedReplica) bool {
+			return replica.LeaderlessNanoseconds == 0 && haveOverlap(replica.State.Shard, leaders[0].State.Shard)
+		})
+		if hasSupersededLeader || slices.ContainsFunc(leaders, func(leader surveyedReplica) bool {
 			return !leader.State.isMember(leaders[0].store) || !leaders[0].State.isMember(leader.store)
 		}) {
 			forked = append(forked, shard)

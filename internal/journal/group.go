@@ -69,7 +69,9 @@ type group struct {
 	offerAfter clock.Instant
 	// Until supersededUntil the replica is passive, because a rebuild or a merge has excluded it.
 	supersededUntil clock.Instant
-	// formerVoters are the results of listFormerVoters that may still have a replica, and lastAnnouncement is their last poll.
+	// supersededGeneration is the highest generation that a replica which this one supersedes has reported.
+	supersededGeneration uint64
+	// formerVoters may have a replica of another history in the shard's range, and lastAnnouncement is their last poll.
 	formerVoters     []topology.StoreID
 	lastAnnouncement clock.Instant
 

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -32,22 +31,6 @@ func (g *group) assignHistoryID(first *raftpb.Entry) {
 		historyID := uint64(g.store.config.Clock.Wall().Unix())<<32 | uint64(rand.Uint32())
 		first.Data = binary.BigEndian.AppendUint64([]byte{historyEntry}, max(1, historyID))
 	}
-}
-
-// compareRebuilds orders the last rebuilds of two states by number, and then by history ID. Any order is safe,
-// since all replicas use the same one. The wall time in an ID only makes it prefer the operator's later rebuild.
-func compareRebuilds(first, second *ShardState) int {
-	return cmp.Or(cmp.Compare(first.getRebuildNumber(), second.getRebuildNumber()), cmp.Compare(first.findRebuildID(), second.findRebuildID()))
-}
-
-// findRebuildID returns the history ID of the first entry after the last rebuild, or 0.
-func (s *ShardState) findRebuildID() uint64 {
-	for _, gap := range s.TermGaps {
-		if gap.LastIndex == getRebuildStart(s.getRebuildNumber()).index {
-			return gap.HistoryId
-		}
-	}
-	return 0
 }
 
 // decodeHistoryID returns 0 unless entry is a historyEntry.

@@ -181,6 +181,7 @@ func (g *group) tickLeader() {
 		}
 	}
 	g.removeAbandonedLearner()
+	g.raiseGeneration()
 	g.tickRoster()
 	g.sendRound()
 	if g.isRangeChangeSlow() && g.countHealthySuccessors() > 0 {

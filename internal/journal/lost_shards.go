@@ -31,6 +31,8 @@ type LostShard struct {
 	LastIndex uint64
 	// AbsentVoters are the other voters, for which the shard waits.
 	AbsentVoters []topology.StoreID
+	// SupersededStores hold replicas of the shard's keys that the last rebuild of the survivors has superseded.
+	SupersededStores []topology.StoreID
 	// UnrestoredSurvivors have no proof that their disks hold everything that they have acknowledged (I3).
 	UnrestoredSurvivors []topology.StoreID
 	// RolledBackSurvivors are those of them whose markers show that they have lost something.
@@ -158,6 +160,9 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 		if index+1 < len(survey.states) {
 			shard.next = survey.states[index+1]
 		}
+		// A superseded replica refuses the result of the rebuild, so its store could not vote.
+		shard.SupersededStores = survey.listSupersededStores(state.Shard)
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(store topology.StoreID) bool { return slices.Contains(shard.SupersededStores, store) })
 		if len(shard.Survivors) > 0 {
 			shard.NewVoters = chooseVoters(view.Snapshot(), slices.Concat(shard.Survivors, candidates))
 		}

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,8 @@ func (s *ShardState) changeMembers(change *raftpb.ConfChangeV2) {
 		s.OutgoingVoters = s.Shard.Voters
 	}
 	shard := s.Shard.CloneVT()
-	shard.Generation++
+	minGeneration, _ := binary.Uvarint(change.Context) // It is 0 unless the change is from raiseGeneration.
+	shard.Generation = max(shard.Generation+1, minGeneration)
 	for _, single := range change.Changes {
 		store := single.GetNodeId()
 		isChanged := func(member topology.StoreID) bool { return member == store }
@@ -90,15 +92,15 @@ func (r *Replica) ReplaceVoter(ctx context.Context, oldStore, newStore topology.
 		if g.divergence.peers[newStore] {
 			return true, fmt.Errorf("journal: store %d has a diverged replica of shard %d, and cannot catch up", newStore, g.id)
 		}
-		g.proposeChanges(g.planReplacement(oldStore, newStore))
+		g.proposeChanges(g.planReplacement(oldStore, newStore), nil)
 		return false, nil
 	})
 }
 
-func (g *group) proposeChanges(changes []*raftpb.ConfChangeSingle) {
+func (g *group) proposeChanges(changes []*raftpb.ConfChangeSingle, changeContext []byte) {
 	if len(changes) > 0 {
 		g.leadership.changeIndex = g.log.getLast().index + 1
-		_ = g.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes}) // A leader drops no proposal.
+		_ = g.node.ProposeConfChange(&raftpb.ConfChangeV2{Changes: changes, Context: changeContext}) // A leader drops no proposal.
 		g.processReady(nil)
 	}
 }
@@ -114,7 +116,7 @@ func (g *group) removeAbandonedLearner() {
 	learner := g.state.Shard.Learners[0]
 	isDraining := g.store.config.View.Snapshot().FindNode(topology.GetStoreNode(learner)).GetDraining()
 	if (isDraining || g.store.now > l.learnerDeadline) && g.isMembershipSettled() && l.suspension == nil {
-		g.proposeChanges([]*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &learner}})
+		g.proposeChanges([]*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &learner}}, nil)
 	}
 }
 

@@ -100,11 +100,13 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 				s.handlePing(envelope.FromStore, message)
 				continue
 			}
+			// KIND_MISSING ends the polls of a store that is not a member.
+			hasConflict := s.compareOverlappingShards(envelope.FromStore, message.State) && !message.State.isMember(s.ID())
 			group := s.groups[message.ShardId]
 			if group != nil {
 				group.handleMessage(envelope.FromStore, message)
 			}
-			if (group == nil || group.needsSnapshot) && (message.isRaft(raftpb.MsgHeartbeat) || message.Kind == Kind_KIND_POLL) {
+			if (group == nil || group.needsSnapshot) && !hasConflict && (message.isRaft(raftpb.MsgHeartbeat) || message.Kind == Kind_KIND_POLL) {
 				s.send(envelope.FromStore, s.describeMissing(message))
 			}
 		}

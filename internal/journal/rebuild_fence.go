@@ -164,7 +164,7 @@ func (g *group) acceptReportedState(reported *ShardState) bool {
 	if g.store.isFenced(reported) {
 		return false
 	}
-	if compareRebuilds(reported, g.state) <= 0 || reported.isMember(g.store.ID()) && !g.contradictsState(reported) {
+	if compareRebuilds(reported, g.state, g.id) <= 0 || reported.isMember(g.store.ID()) && !g.contradictsState(reported) {
 		return true
 	}
 	// The old membership has committed entries since that rebuild chose its origin, and the new one has not.
@@ -178,7 +178,7 @@ func (g *group) acceptReportedState(reported *ShardState) bool {
 // listFormerVoters returns the stores that may be voters of a group that a rebuild has left out. The state does not
 // record those groups, so the result has every store that is not a member now.
 func (g *group) listFormerVoters() (stores []topology.StoreID) {
-	if g.state.getRebuildNumber() == 0 || failpoint.IsEnabled("serve-after-rebuild") {
+	if !g.state.descendsFromRebuild() || failpoint.IsEnabled("serve-after-rebuild") {
 		return nil
 	}
 	for _, node := range g.store.config.View.Snapshot().Nodes {

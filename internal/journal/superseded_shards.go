@@ -1,0 +1,132 @@
+package journal
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// A rebuild knows nothing of the splits and merges of the history that it supersedes, so two shards with different
+// IDs can claim one key, and their generations do not order them. The rebuilds in their term gaps do.
+// See journal/split-of-superseded-rebuild-serves.md.
+
+// rebuildIdentity is the number of a rebuild and the history ID of its first entry. Each is 0 if it is absent.
+type rebuildIdentity struct{ number, historyID uint64 }
+
+// findLastRebuild returns the last rebuild of shard from which s descends.
+func (s *ShardState) findLastRebuild(shard topology.ShardID) (last rebuildIdentity) {
+	gaps := s.listTermGaps(shard)
+	if shard == s.Shard.Id {
+		last.number = s.getRebuildNumber()
+	} else {
+		for _, gap := range gaps {
+			if gap.isFromRebuild() {
+				last.number = max(last.number, gap.NextTerm/rebuildTermStep)
+			}
+		}
+	}
+	for _, gap := range gaps {
+		if gap.LastIndex == getRebuildStart(last.number).index {
+			last.historyID = gap.HistoryId
+		}
+	}
+	return last
+}
+
+// compareRebuilds orders the last rebuilds of shard in two states by number, and then by history ID. Any order is safe,
+// since all replicas use the same one. The wall time in an ID only makes it prefer the operator's later rebuild.
+func compareRebuilds(first, second *ShardState, shard topology.ShardID) int {
+	left, right := first.findLastRebuild(shard), second.findLastRebuild(shard)
+	return cmp.Or(cmp.Compare(left.number, right.number), cmp.Compare(left.historyID, right.historyID))
+}
+
+// descendsFromRebuild reports whether the shard, or one from which it has taken keys, was rebuilt.
+func (s *ShardState) descendsFromRebuild() bool {
+	return s.getRebuildNumber() > 0 || slices.ContainsFunc(s.InheritedTermGaps, (*TermGap).isFromRebuild)
+}
+
+// overlapsWithLaterRebuild reports whether s overlaps other, and descends from a later rebuild that lacks an entry on
+// which other depends: its last applied one, a split in its ancestry, or one that follows an inherited gap.
+func (s *ShardState) overlapsWithLaterRebuild(other *ShardState) bool {
+	if !s.descendsFromRebuild() || !haveOverlap(s.Shard, other.Shard) {
+		return false
+	}
+	isExcluded := func(shard topology.ShardID, entry position) bool {
+		gaps := s.listTermGaps(shard)
+		return compareRebuilds(s, other, shard) > 0 && (isInTermGap(entry, gaps) || haveConflictingGaps(gaps, other.listTermGaps(shard)))
+	}
+	return isExcluded(other.Shard.Id, other.getApplied()) ||
+		slices.ContainsFunc(other.listOrigins(), func(origin *SplitOrigin) bool {
+			return isExcluded(origin.ParentId, position{origin.Term, origin.Index})
+		}) ||
+		slices.ContainsFunc(other.InheritedTermGaps, func(gap *TermGap) bool {
+			return !gap.isFromRebuild() && isExcluded(gap.ShardId, gap.getNextEntry())
+		})
+}
+
+// supersedes reports whether other must stop serving because of s. A tentative s may still be replaced, and a frozen
+// one may be an outdated replica of a shard that other has absorbed.
+func (s *ShardState) supersedes(other *ShardState) bool {
+	return !s.isTentative() && (!s.IsFrozen || s.Shard.Id == other.Shard.Id) && s.overlapsWithLaterRebuild(other)
+}
+
+// compareOverlappingShards applies the state in a poll or a report to the local replicas. It returns true if
+// one of another shard conflicts with it, so that the sender must continue to poll.
+func (s *Store) compareOverlappingShards(from topology.StoreID, reported *ShardState) (hasConflict bool) {
+	if reported.GetShard() == nil {
+		return false
+	}
+	for _, g := range s.listOverlappingGroups(reported.Shard) {
+		if g.state.supersedes(reported) {
+			g.supersededGeneration = max(g.supersededGeneration, reported.Shard.Generation)
+		}
+		if g.id == reported.Shard.Id || !reported.overlapsWithLaterRebuild(g.state) && !g.state.overlapsWithLaterRebuild(reported) {
+			continue
+		}
+		if hasConflict = true; !slices.Contains(g.formerVoters, from) {
+			g.formerVoters = append(g.formerVoters, from)
+		}
+		if reported.supersedes(g.state) && !g.state.IsFrozen {
+			// Otherwise the rebuild may have kept the shard, and this replica may only have missed its merge.
+			if reported.excludesLineage(g.state) || g.mayHaveDiverged() {
+				g.divergence.isLineageExcluded = true
+			}
+			g.noteSuperseded(reported.Shard)
+		}
+	}
+	return hasConflict
+}
+
+// listOverlappingGroups avoids the linear search if the local replica of shard covers its range.
+func (s *Store) listOverlappingGroups(shard *topology.Shard) (groups []*group) {
+	if g := s.groups[shard.Id]; g != nil && !endsBefore(g.state.Shard, shard) {
+		return []*group{g}
+	}
+	for _, g := range s.groups {
+		if haveOverlap(shard, g.state.Shard) {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+// raiseGeneration makes the directory and the routers prefer the leader's shard to those that it supersedes. The step
+// of a rebuild also changes HashRebuilds, since other shards may keep the results of scans of the superseded history.
+func (g *group) raiseGeneration() {
+	step := uint64(RebuildGenerationStep)
+	if g.id == topology.RootShardID {
+		step = 1 // After a rebuild's step, the controller would continue from the newest map, even from a superseded one.
+	}
+	l, shard := g.leadership, g.state.Shard
+	if g.supersededGeneration == 0 || shard.Generation > g.supersededGeneration+step/2 || !g.isMembershipSettled() ||
+		l.suspension != nil || l.isHandingOver || !g.store.config.View.Snapshot().HasProtocolVersion(3) {
+		return
+	}
+	// Adding the last voter again changes no member. An empty change would end a joint configuration.
+	addition := &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(shard.Voters[len(shard.Voters)-1])}
+	g.proposeChanges([]*raftpb.ConfChangeSingle{addition}, binary.AppendUvarint(nil, g.supersededGeneration+step))
+}

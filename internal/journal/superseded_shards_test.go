@@ -1,0 +1,160 @@
+package journal_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// requireNoLeaderOn fails if one of nodes leads any shard within duration.
+func (c *testCluster) requireNoLeaderOn(nodes []*node, duration time.Duration) {
+	c.test.Helper()
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(50 * time.Millisecond) {
+		for _, node := range nodes {
+			for _, replica := range node.Store.Replicas() {
+				require.False(c.test, replica.Status().IsLeader, "node %s leads shard %d", node.Name, replica.ShardID())
+			}
+		}
+	}
+}
+
+// requireSupersededShard checks that holders keep and report their shard 2, and that owner's generation exceeds its.
+func (c *testCluster) requireSupersededShard(holders []*node, owner topology.ShardID) {
+	c.test.Helper()
+	for _, holder := range holders {
+		replica := holder.Store.Replica(2)
+		require.Contains(c.test, holder.Store.ListDivergedShards(), topology.ShardID(2), holder.Name)
+		require.Equal(c.test, "first", c.dump(replica)["right"], holder.Name)
+		require.Greater(c.test, c.getLeaderReplica(owner).Shard().Generation, replica.Shard().Generation)
+	}
+}
+
+func listStoreIDs(nodes []*node) (stores []topology.StoreID) {
+	for _, node := range nodes {
+		stores = append(stores, node.StoreID)
+	}
+	return stores
+}
+
+func TestShardSplitFromASupersededRebuildStops(t *testing.T) {
+	for _, variant := range []string{"return", "partition", "both split", "higher number"} {
+		t.Run(variant, func(t *testing.T) {
+			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+				first, second, owner := c.listZoneNodes('a'), c.listZoneNodes('c'), topology.ShardID(1)
+				c.requireConvergence(1)
+				if variant == "higher number" {
+					c.crashZones("ab")
+					require.NoError(t, c.findLostShards(second[0])[0].FenceSurvivors(t.Context(), second[0].Transport, second[0].View))
+				}
+				c.rebuildOnNodes(first, "first")
+				c.split(1, "x", 3)
+				c.split(1, "m", 2)
+				c.put(2, "right", "first")
+				time.Sleep(time.Second)
+				c.rebuildOnNodes(second, "second")
+				if variant == "both split" {
+					owner = 4
+					c.split(1, "l", owner)
+				}
+				if c.restartEach(first); variant == "partition" {
+					c.isolate(first...)
+					c.WaitForLeader(2)
+					c.Network.Heal()
+					time.Sleep(recoveryWait)
+				}
+				c.requireNoLeaderOn(first, 4*journal.LostShardDelay)
+				c.requireSupersededShard(first, owner)
+				c.requireValue(owner, "other", "second")
+				require.Empty(t, c.findLostShards(first[0]))
+				for _, node := range second {
+					require.Empty(t, node.Store.ListDivergedShards(), node.Name)
+				}
+			})
+		})
+	}
+}
+
+func TestShardSplitFromAMajorityThatARebuildExcludedStops(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
+		survivors := c.listZoneNodes('c')
+		holders := c.listOthers(survivors...)
+		c.requireConvergence(1)
+		c.killEach(survivors)
+		c.split(1, "m", 2)
+		c.put(2, "right", "first")
+		time.Sleep(time.Second)
+		c.rebuildOnNodes(survivors, "second")
+		c.restartEach(holders)
+		c.requireNoLeaderOn(holders, 4*journal.LostShardDelay)
+		c.requireSupersededShard(holders, 1)
+		c.requireValue(1, "other", "second")
+	})
+}
+
+func TestShardThatALaterRebuildHasAbsorbedStops(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
+		first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+		c.split(1, "z", 2)
+		c.requireConvergence(1)
+		c.rebuildOnNodes(first, "first")
+		c.put(2, "zone", "first")
+		time.Sleep(time.Second) // The logs store the commit index.
+		c.rebuildOnNodes(second, "second")
+		c.merge(1, 2)
+		c.restartEach(first)
+		c.requireNoLeaderOn(first, 4*journal.LostShardDelay)
+		require.Equal(c.test, "first", c.dump(first[0].Store.Replica(2))["zone"])
+		c.requireValue(1, "other", "second")
+	})
+}
+
+// The first rebuild has the higher generations, and the cluster map lists its shards.
+func TestOneVoterOfALaterRebuildIsReportedAsTheSurvivor(t *testing.T) {
+	for _, remedy := range []string{"stop the voter", "start the other voters", "rebuild"} {
+		t.Run(remedy, func(t *testing.T) {
+			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+				first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+				c.requireConvergence(1)
+				c.rebuildOnNodes(first, "first")
+				c.split(1, "m", 2)
+				c.rebuildOnNodes(second, "second")
+				c.killEach(second)
+				c.restartEach(first)
+				c.requireValue(1, "key", "first")
+				c.requireValue(2, "other", "first")
+				c.Restart(second[0])
+				c.publishDirectory()
+				time.Sleep(2 * journal.LostShardDelay)
+				lost := c.findLostShards(first[0])
+				require.Len(t, lost, 1)
+				require.Equal(t, listStoreIDs(second[:1]), lost[0].Survivors)
+				require.ElementsMatch(t, listStoreIDs(second[1:]), lost[0].AbsentVoters)
+				require.Equal(t, slices.Sorted(slices.Values(listStoreIDs(first))), lost[0].SupersededStores)
+				require.True(t, lost[0].MayLoseWrites)
+				switch remedy {
+				case "stop the voter":
+					c.Kill(second[0])
+					time.Sleep(2 * journal.LostShardDelay)
+					c.requireValue(1, "key", "first")
+					c.requireValue(2, "other", "first")
+					require.Empty(t, first[0].Store.ListDivergedShards())
+					return
+				case "start the other voters":
+					c.restartEach(second[1:])
+				case "rebuild":
+					require.NoError(t, lost[0].Rebuild(t.Context(), first[0].Transport, first[0].View))
+				}
+				c.requireNoLeaderOn(first, 2*journal.LostShardDelay)
+				c.requireValue(1, "key", "second")
+				c.requireValue(1, "other", "second")
+				require.Equal(t, "first", c.dump(first[0].Store.Replica(2))["other"])
+			})
+		})
+	}
+}

@@ -87,7 +87,7 @@ func (c *connection) serve() {
 
 // waitForFirstByte waits for a request without holding a buffer, and reports whether one has begun.
 func (c *connection) waitForFirstByte() bool {
-	if !c.enterIdle(time.Now(), c.server.config.IdleTimeout) || !c.socket.prefetchByte() || !c.leaveIdle() {
+	if !c.enterIdle(time.Now(), c.server.config.IdleTimeout) || c.socket.prefetchByte() != nil || !c.leaveIdle() {
 		return false
 	}
 	c.acquireInput()

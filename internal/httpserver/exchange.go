@@ -37,6 +37,8 @@ type Exchange struct {
 	chunks       io.Reader
 	// bodyErr is the permanent result of Read. It is io.EOF once the whole body has been read.
 	bodyErr error
+	// tlsInput is set by GetPeer on a TLS connection.
+	tlsInput *tlsInput
 
 	// head holds the response headers, after statusLineCapacity bytes of room for the status line.
 	head         []byte

@@ -81,6 +81,10 @@ func (s *testServer) connect(t *testing.T) *testClient {
 		conn, err = net.Dial("tcp", s.address)
 	}
 	require.NoError(t, err)
+	return newTestClient(t, conn)
+}
+
+func newTestClient(t *testing.T, conn net.Conn) *testClient {
 	t.Cleanup(func() { _ = conn.Close() })
 	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	return &testClient{t: t, conn: conn, reader: bufio.NewReader(conn)}

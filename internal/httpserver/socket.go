@@ -54,10 +54,18 @@ func (s *socket) setIdleDeadline(now time.Time, timeout time.Duration) error {
 	return s.conn.SetReadDeadline(s.idleDeadline)
 }
 
-func (s *socket) prefetchByte() bool {
-	_, err := io.ReadFull(s.conn, s.firstByte[:])
-	s.hasFirstByte = err == nil
-	return s.hasFirstByte
+func (s *socket) prefetchByte() (err error) {
+	if !s.hasFirstByte {
+		_, err = io.ReadFull(s.conn, s.firstByte[:])
+		s.hasFirstByte = err == nil
+	}
+	return err
+}
+
+// hasBufferedEOF reports whether the records that TLS has read ahead end the input. It does not block.
+func (s *socket) hasBufferedEOF() bool {
+	s.idleDeadline = time.Time{}
+	return s.conn.SetReadDeadline(time.Unix(1, 0)) == nil && errors.Is(s.prefetchByte(), io.EOF)
 }
 
 // Read counts only the time that it waits for the client, not the time between its calls.

@@ -233,3 +233,28 @@ func TestDeletionsOfTheSameSecondDoNotMarkANewKey(t *testing.T) {
 	shard.putAndDeleteMany(testStartTime+2000, maxTombstones/2)
 	require.LessOrEqual(t, len(shard.state.tombstones.times), maxTombstones)
 }
+
+func TestMergeDoesNotMarkANewKey(t *testing.T) {
+	for name, lead := range map[string]int64{"same second": 0, "clock ahead": 10 * 60 * 1000} {
+		shard := newMemoryShard(t)
+		for index := range maxTombstones + 1 {
+			shard.putAt(testStartTime+lead, fmt.Sprint(index))
+			shard.deleteAt(testStartTime, fmt.Sprint(index))
+		}
+		shard = shard.mergeIntoEmptyShard()
+		require.Equal(t, versionTime{testStartTime, false}, shard.putAt(testStartTime, "new"), name)
+		require.Equal(t, versionTime{testStartTime + lead, true}, shard.putAt(testStartTime, "0"), name)
+	}
+}
+
+func TestMergeEvictsTombstonesBeyondTheLimitOfTheirProtocolVersion(t *testing.T) {
+	for protocolVersion, limit := range map[uint32]int{0: maxTombstones, metadata.TimeFloorVersion: maxRecentTombstones} {
+		left, right := newMemoryShard(t), newMemoryShard(t)
+		left.protocolVersion, right.protocolVersion = protocolVersion, protocolVersion
+		left.putAndDeleteMany(testStartTime, limit/2+1)
+		right.putAndDeleteMany(testStartTime+1, limit/2)
+		require.NoError(t, left.state.MergeLocal(left, right))
+		require.Len(t, left.state.tombstones.times, limit/2)
+		require.Equal(t, testStartTime, left.state.tombstones.floor)
+	}
+}

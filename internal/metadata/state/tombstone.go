@@ -162,5 +162,19 @@ func (t *tombstoneSet) merge(batch journal.Batch, absorbed *tombstoneSet) error 
 	if err := t.setFloor(batch, max(t.floor, absorbed.floor)); err != nil {
 		return err
 	}
+	// A merge has no time that could bound the floor, so it leaves the eviction to add, unless a replica may run protocol version 2.
+	if len(t.times) <= maxRecentTombstones && t.hasBucketPrefix() {
+		return nil
+	}
 	return t.evictIfFull(batch, math.MaxInt64, math.MaxInt64)
+}
+
+// hasBucketPrefix reports whether a tombstone has a bucketPrefix, which implies that every node has protocol version 3.
+func (t *tombstoneSet) hasBucketPrefix() bool {
+	for _, stored := range t.times {
+		if stored.bucketPrefix != "" {
+			return true
+		}
+	}
+	return false
 }

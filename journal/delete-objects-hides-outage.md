@@ -11,3 +11,4 @@
 **Cost.** After such a failure the client does not learn which keys were deleted. Repeating the request is safe.
 
 **Test.** `TestDeleteObjectsFailsWithoutAMajority` replaces the test that expected the 200. The tester's script now passes.
+`TestDeleteObjectsFailsIfOneOfItsShardsIsUnreachable` cuts the gateway off from the leader of one of two shards: the request gets 503, the other key is deleted, and a retry deletes the rest. That needed no fix.

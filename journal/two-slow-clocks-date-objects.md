@@ -12,7 +12,10 @@ because weights by the full zone sizes would let the smallest zone set the time.
 The tester also noted that `confirmMap` could renew the key lease without a time of the majority. It now checks that on every return.
 This reproduced only in a unit test, with a response that has no wall clock.
 
-**Limit.** Wrong clocks with half of the reporting weight still set the time.
+**Limit.** Wrong clocks with half of the reporting weight still set the time: at least half if they are ahead, and more than half if they are behind.
+Nothing tells them from the correct ones. That time only dates objects, parts and uploads, and gives the age of a record to the caches. A shard orders a key's times itself, the expiry of an upload also counts epochs,
+and access keys and signatures use the node's own clock. So the dates are wrong, but no data is lost and no older version's date gives 304.
+`TestKnownIssueMajorityOfWrongClocksDatesObjects` shows the dates, and requires the content, the order and both date conditions, with two zones 1,000 hours ahead or behind.
 
 **Cost.** None. No format or message changes.
 

@@ -57,6 +57,11 @@ func (c *testCluster) startS3Node(config Config) {
 func (c *testCluster) getS3Status(name, keyID string) int {
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://host/bucket/key", nil)
 	require.NoError(c.t, err)
+	return c.sendS3Request(name, keyID, request)
+}
+
+// sendS3Request signs request with keyID, and returns the HTTP status from a node of startS3Node.
+func (c *testCluster) sendS3Request(name, keyID string, request *http.Request) int {
 	request.Header.Set("x-amz-content-sha256", sigv4.UnsignedPayload)
 	credentials := aws.Credentials{AccessKeyID: keyID, SecretAccessKey: "secret"}
 	require.NoError(c.t, v4.NewSigner().SignHTTP(c.t.Context(), credentials, request, sigv4.UnsignedPayload, "s3", DefaultRegion, c.getClock(name).Wall()))

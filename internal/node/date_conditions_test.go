@@ -1,12 +1,15 @@
 package node
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
@@ -88,4 +91,55 @@ func TestClockFarAheadIsCappedWithoutAController(t *testing.T) {
 		started := cluster.nodes[spares[0]].services.Load()
 		require.WithinDuration(t, cluster.getClock("b2").Wall(), started.cappedClock.Wall(), 2*time.Second)
 	})
+}
+
+// Nothing tells the wrong clocks from the correct ones. The order of a key's times and the date conditions must still hold.
+func TestKnownIssueMajorityOfWrongClocksDatesObjects(t *testing.T) {
+	for _, step := range []time.Duration{-1000 * time.Hour, 1000 * time.Hour} {
+		t.Run(step.String(), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+				var previous time.Time
+				putNewerVersion := func(name, content string) {
+					require.NoError(t, cluster.putObject(name, "bucket", "key", content))
+					output, actual := cluster.readObject("a2", "bucket", "key")
+					require.Equal(t, content, string(actual))
+					require.False(t, output.ModificationTime.Before(previous))
+					if !previous.IsZero() {
+						input := object.GetInput{Bucket: "bucket", Key: "key", Conditions: object.Conditions{IfModifiedSince: previous}}
+						_, err := cluster.getObjects("a2").GetObject(t.Context(), input)
+						require.NoError(t, err, "If-Modified-Since")
+						input.Conditions = object.Conditions{IfUnmodifiedSince: previous}
+						_, err = cluster.getObjects("a2").GetObject(t.Context(), input)
+						require.ErrorIs(t, err, object.ErrPreconditionFailed, "If-Unmodified-Since")
+					}
+					previous = output.ModificationTime
+				}
+				stepMajority := func(step time.Duration) {
+					for _, name := range slices.Concat(zoneB, zoneC) {
+						cluster.getClock(name).StepWall(step)
+					}
+					time.Sleep(2 * time.Second)
+				}
+				putNewerVersion("a1", "before")
+				stepMajority(step)
+				putNewerVersion("a1", "correct clock")
+				putNewerVersion("b1", "wrong clock")
+				// A correct clock is capped by a majority that is behind, and a clock that is ahead with the majority is not.
+				writer := "a1"
+				if step > 0 {
+					writer = "b1"
+				}
+				require.NoError(t, cluster.putObject(writer, "bucket", "new", ""))
+				output, _ := cluster.readObject("a2", "bucket", "new")
+				var violation error
+				if offset := output.ModificationTime.Sub(cluster.getClock("a2").Wall()); offset.Abs() > time.Hour {
+					violation = fmt.Errorf("the time of an object that was written through %s is wrong by %v", writer, offset)
+				}
+				stepMajority(-step)
+				putNewerVersion("a1", "after")
+				knownissue.ExpectFailure(t, violation)
+			})
+		})
+	}
 }

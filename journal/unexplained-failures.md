@@ -8,8 +8,31 @@ An independent tester (a model) tried to reproduce three observations of [the pr
 | Scrubs removed replicas that nobody had traced | List the files before and after a scrub | All were empty fence files: 120 of 120, and 115 of 115. They are no longer counted as orphans |
 | A scrub repaired a replica after a pause | Pause eight nodes for 20 s during a scrub, three times | Not reproduced in two runs |
 
-The 503s of 120 nodes were [tried later](planned-changes-at-scale.md). Not tried again: the single failures of the promise test's rebuild
-episode and of [seed 302447](wider-fault-checks.md#the-long-runs), and three of the [faults that were fixed on an inferred cause](rare-faults.md). The other three [were reproduced](inferred-extent-faults.md).
+The 503s of 120 nodes were [tried later](planned-changes-at-scale.md). Three of the [faults that were fixed on an inferred cause](rare-faults.md) [were reproduced](inferred-extent-faults.md) too.
+
+## The remaining observations
+
+A developer (a model) tried these on commit `667b28f`, on a machine that other tests shared. No product code changed. The original runs left no disks or logs, so a reproduced symptom does not prove their cause.
+
+| Observation | Attempt | Result |
+|---|---|---|
+| The promise test's `rebuild` episode [failed once](wider-fault-checks.md#detection), and another run [hung for 30 s](promise-test.md) | Seeds 1, 3, 5 and 7 with `-episodes rebuild -duration 2m`, disks in memory | Not reproduced: all four passed. That says little about the hang, which was in reads and writes of real files, and stays unexplained |
+| [Seed 302447](wider-fault-checks.md#the-long-runs) found no journal store while the status was healthy | Replay it 8 times with the former indexing | All passed |
+| The same | Restart a node with an empty journal disk, and poll the status every 10 ms | Without voters it was healthy during the 1 s without a store, 6 of 6 times. With voters it never was, in 6 restarts. So the inferred state exists, and no shard lacks a voter in it |
+| A revocation reported an unknown key | Lose the reply, and stop the controller after it has revoked the key | The former rule gives "does not exist", and today's succeeds (`TestRevocationSucceedsIfItsReplyIsLostAsTheControllerChanges`) |
+| An admin POST got EOF after a resume | Pause a real node for 11 s, send POSTs on 20 idle and 20 new connections, and resume it | Two idle ones were reset, and no new one. With a shared transport, `TestClientSendsNoRequestOnAnIdleConnection` gets the EOF |
+| A store was [still locked 40 s after `ENOSPC`](simulation.md#bugs-found) | Fill the disk during a compaction of 16 MB, and close the database | 20 s of virtual time with the former rule, and under 1 s today (`TestDatabaseClosesPromptlyIfTheDiskFillsDuringACompaction`) |
+
+The [rules whose removal random faults rarely detect](simulation.md#what-it-can-detect) were measured again, with seeds 1 to 20 of the simulation.
+
+| Failpoint | Failed seeds of 20 | Directed test |
+|---|---|---|
+| `vote-below-floor` | 1: seed 7 lost a write, and passed three times without the failpoint | Detects it |
+| `serve-during-earlier-lease` | 0 | Detects it |
+| `renew-after-gap` | 0 | Detects it |
+| `read-after-read-lease` | Not measured again | Detects it |
+
+So the evidence for these rules is still their directed tests. No fault was added to the simulation, and [its limits](../docs/testing.md#limits) remain.
 
 ## A record of 42 minutes
 

@@ -54,7 +54,8 @@ func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *
 	progress := progressConn{transport, server.config.ProgressTimeout}
 	c.socket = socket{conn: transport, config: &server.config, writer: progress}
 	if server.config.TLS != nil {
-		c.socket.conn = tls.Server(progress, server.config.TLS)
+		c.socket.recordReader.Conn = progress
+		c.socket.conn = tls.Server(&c.socket.recordReader, server.config.TLS)
 		c.socket.writer = c.socket.conn
 	}
 	c.isIdle.Store(true)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"time"
 )
@@ -27,6 +28,8 @@ type socket struct {
 	config *Config
 	// writer is conn, with a progressConn around it or beneath it.
 	writer io.Writer
+	// recordReader lies beneath TLS. It is unused without TLS.
+	recordReader countingConn
 	// descriptor is valid while hasDescriptor is set. Reads then never block.
 	descriptor    uintptr
 	hasDescriptor bool
@@ -41,6 +44,18 @@ type socket struct {
 	// waited and received accumulate since the client last made progress.
 	waited   time.Duration
 	received int
+}
+
+// countingConn counts the bytes that are read from a connection.
+type countingConn struct {
+	net.Conn
+	readBytes int
+}
+
+func (c *countingConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	c.readBytes += count
+	return count, err
 }
 
 // setIdleDeadline leaves a deadline that is nearly right alone, so that a request modifies no timer.
@@ -81,7 +96,13 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if err := s.conn.SetReadDeadline(s.recentTime.Add(s.config.ProgressTimeout - s.waited)); err != nil {
 		return 0, err
 	}
+	s.recordReader.readBytes = 0
 	count, err := s.conn.Read(buffer)
+	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) && s.received+s.recordReader.readBytes >= progressSize {
+		// TLS returns nothing of an incomplete record, and can continue after a read that timed out.
+		s.waited, s.received = 0, 0
+		return s.Read(buffer)
+	}
 	if s.received += count; s.received >= progressSize {
 		s.waited, s.received = 0, 0
 	} else {

@@ -34,6 +34,10 @@ type garbageEntry struct {
 	queuedAt time.Time
 	// retryDelay is the time after a failed measurement in which the extent has no priority.
 	retryDelay time.Duration
+	// isMeasured means that a measurement has succeeded.
+	isMeasured bool
+	// hasLostMove means that a record references a frame of the extent through a copy that the disks lack.
+	hasLostMove bool
 }
 
 // getSampledProgress returns the fraction of the bytes that had to die since the last measurement, for the extent to
@@ -48,6 +52,8 @@ type garbageTable struct {
 	entries map[extent.ID]garbageEntry
 	// lastPassStart is the queuedAt of new entries. Equal values give each new leader another, random order.
 	lastPassStart time.Time
+	// searchDeadline is the time until which chooseUnmeasuredExtent returns extents.
+	searchDeadline time.Time
 }
 
 // recordEstimate returns the dead share to act on. A measurement is a lower bound, because dead bytes stay dead.
@@ -80,7 +86,7 @@ func (g *garbageTable) keepEntry(id extent.ID) {
 func (g *garbageTable) recordMeasurement(id extent.ID, previousEstimate, deadShare float64) {
 	g.updateEntry(id, func(entry *garbageEntry) {
 		entry.measuredShare, entry.estimateAtMeasurement = max(entry.measuredShare, deadShare), previousEstimate
-		entry.measuredAt, entry.queuedAt, entry.retryDelay = time.Now(), time.Now(), 0
+		entry.measuredAt, entry.queuedAt, entry.retryDelay, entry.isMeasured = time.Now(), time.Now(), 0, true
 	})
 }
 
@@ -136,7 +142,10 @@ func (s *Service) measureContinuously() {
 		routineDebt, delay = max(0, routineDebt-delay), s.config.Interval
 		id, entry, isRoutine := s.garbage.chooseExtentByProgress(s.getThreshold(), math.Inf(1))
 		if wasRoutine || !isRoutineDue(entry) {
-			id, entry, isRoutine = s.garbage.chooseExtent(s.getThreshold())
+			isRoutine = false
+			if id, entry = s.garbage.chooseUnmeasuredExtent(); id == 0 {
+				id, entry, isRoutine = s.garbage.chooseExtent(s.getThreshold())
+			}
 		}
 		if id == 0 || isRoutine && !isRoutineDue(entry) {
 			continue
@@ -156,7 +165,7 @@ func (s *Service) measureContinuously() {
 	}
 }
 
-// measureDeadShare looks up every frame of an extent.
+// measureDeadShare looks up every frame of an extent, and sets hasLostMove in its entry if it finds one.
 func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes int, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, evacuationTimeout)
 	defer cancel()
@@ -170,10 +179,16 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 		return err
 	}, func(frames []*extent.Frame) error {
 		isLive, err := s.config.Metadata.FindLiveFrames(ctx, id, frames)
+		if err == nil {
+			err = s.extents.MarkLostRelocations(ctx, s.config.Metadata.GetExtent, frames, isLive)
+		}
 		if err != nil {
 			return err
 		}
 		for index, frame := range frames {
+			if isLive[index] && frame.Relocation != nil {
+				s.garbage.updateEntry(id, func(entry *garbageEntry) { entry.hasLostMove = true })
+			}
 			size := extent.GetFrameSize(int(frame.Length), len(frame.Owner.Key))
 			totalBytes, costBytes = totalBytes+size, costBytes+max(size, extent.Alignment)
 			if isLive[index] {

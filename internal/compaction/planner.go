@@ -41,10 +41,14 @@ var (
 
 // runPass starts to reclaim every mostly dead extent of the shards that this node leads.
 func (s *Service) runPass() {
-	startTime, isComplete := time.Now(), true
+	startTime, isComplete, hasUnreadableExtent := time.Now(), true, false
 	var deferred []candidate
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
 		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
+			if s.hasUnreadableBytes(row) {
+				hasUnreadableExtent = true
+				s.hasUnreadableExtent.Store(true) // A pass can take many minutes.
+			}
 			next, err := s.examineExtent(shard.Id, row)
 			if next == nil {
 				return err
@@ -62,6 +66,7 @@ func (s *Service) runPass() {
 	}
 	if isComplete {
 		s.garbage.dropEntriesBefore(startTime)
+		s.hasUnreadableExtent.Store(hasUnreadableExtent)
 	}
 	s.logFailure("cannot start an evacuation", s.startDeferred(deferred))
 }
@@ -81,7 +86,7 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 		s.garbage.keepEntry(extent.ID(row.Id))
 	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
-	if err != nil || deadShare < s.getThreshold() && !s.lacksIntactReplica(row) {
+	if err != nil || deadShare < s.getThreshold() && !s.lacksIntactReplica(row) && !s.garbage.hasLostMove(extent.ID(row.Id)) {
 		s.logFailure("cannot estimate the garbage of an extent", err, "extent", extent.ID(row.Id))
 		return nil, nil
 	}

@@ -98,6 +98,8 @@ type Service struct {
 	pins    *pinPoller
 	garbage garbageTable
 	metrics metrics
+	// hasUnreadableExtent means that the current or the last complete pass has found a row that hasUnreadableBytes.
+	hasUnreadableExtent atomic.Bool
 
 	estimateLimiter *rate.Limiter
 	// requestSlots bounds the evacuations that this node requests, and workerSlots those that it runs.
@@ -153,6 +155,7 @@ func NewService(config Config) *Service {
 	}, service.pins.countWaits)
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	evacuateMethod.Handle(config.Transport, service.serveEvacuate)
+	searchMethod.HandleInline(config.Transport, service.serveSearch)
 	return service
 }
 
@@ -163,10 +166,12 @@ func (s *Service) Run(ctx context.Context) {
 	s.workers.Go(func() { s.repeat(uploadSweepIntervals*interval, s.expireUploads) })
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
 	s.workers.Go(func() { s.repeat(fenceSweepIntervals*interval, s.raiseWatermarks) })
+	s.workers.Go(func() { s.repeat(interval, s.requestSearch) })
 	s.workers.Go(s.measureContinuously)
 	s.workers.Go(s.pollPins)
 	<-ctx.Done()
 	evacuateMethod.RemoveHandler(s.config.Transport)
+	searchMethod.RemoveHandler(s.config.Transport)
 	s.cancel()
 	s.workers.Wait()
 }

@@ -18,7 +18,7 @@ type Frame struct {
 	Start  uint64
 	Length uint32
 	// Relocation is the segment in another extent through which a record references the same bytes, or nil.
-	// A liveness check with a fence sets it.
+	// A liveness check sets it.
 	Relocation *Segment
 
 	payload []byte

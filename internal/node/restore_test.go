@@ -46,6 +46,40 @@ func TestRestoreWithNewerJournalsKeepsMovedObjects(t *testing.T) {
 	}
 }
 
+// The journals have the move of one small object, and lack the deletions that made compaction start.
+func TestRestoreWithALostMoveFromAMostlyLiveExtentKeepsTheObject(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		expected := map[string]string{"moved": strings.Repeat("x", 5000), "kept": strings.Repeat("y", 60_000)}
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		for _, key := range []string{"moved", "kept"} {
+			require.NoError(t, cluster.putObject("a1", "bucket", key, expected[key]))
+		}
+		require.NoError(t, cluster.scrubAllNodes()) // Closes the extent.
+		cluster.waitUntilHealthy()
+		sources := slices.Collect(maps.Keys(cluster.countReplicasByExtent()))
+		require.Len(t, sources, 1)
+
+		client := cluster.nodes["c3"].services.Load().metadataClient
+		row, err := client.GetExtent(t.Context(), sources[0])
+		require.NoError(t, err)
+		extents := extent.NewClient(cluster.nodes["c3"].transport, cluster.getView("c3"))
+		require.NoError(t, extents.ScanFrames(t.Context(), row, func(frame *extent.Frame) error {
+			if frame.Owner.Key != "moved" {
+				return nil
+			}
+			lostCopy := &extent.Segment{ExtentId: row.Id + 1, Length: frame.Length}
+			return client.MoveFrames(t.Context(), sources[0], []*extent.Frame{frame}, []*extent.Segment{lostCopy})
+		}))
+		cluster.startNodes(cluster.stopNodes(nineNodes))
+		time.Sleep(2 * time.Minute) // Covers the record check, the measurement and a compaction.
+		cluster.waitUntilReclaimed(sources[0])
+		for key, content := range expected {
+			require.True(t, content == cluster.getContentOrError("c3", "bucket", key), "object %q is unreadable", key)
+		}
+		cluster.waitUntilHealthy()
+	})
+}
+
 func (c *testCluster) waitUntilReclaimed(id extent.ID) {
 	c.t.Helper()
 	c.waitUntil(func() error {

@@ -25,13 +25,13 @@ const maxParallelShards = 16
 const maxUploadsPerEntry = 8
 
 // FindLiveFrames reports for each frame of extent id whether a record references it now. A frame
-// that is not live can still become so.
+// that is not live can still become so. If the frames have write IDs, it sets the Relocation of each.
 func (c *Client) FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
 	return c.checkFrames(ctx, id, frames, false)
 }
 
 // FenceAndFindLiveFrames is like FindLiveFrames, but first makes each frame's shard refuse new
-// references into the extent. So a frame that is not live never will be (I12). It sets the Relocation of each frame.
+// references into the extent. So a frame that is not live never will be (I12).
 func (c *Client) FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
 	return c.checkFrames(ctx, id, frames, true)
 }
@@ -44,7 +44,7 @@ func (c *Client) checkFrames(ctx context.Context, id extent.ID, frames []*extent
 	queries, indexes := make([]*metadata.FrameQuery, len(frames)), make(map[*metadata.FrameQuery]int, len(frames))
 	for index, frame := range frames {
 		queries[index] = &metadata.FrameQuery{Key: getOwnerKey(frame), Offset: frame.Offset}
-		if requiresFence {
+		if requiresFence || frame.Owner.WriteID != (extent.WriteID{}) {
 			queries[index].WriteId, queries[index].Start = frame.Owner.WriteID[:], frame.Start
 		}
 		indexes[queries[index]] = index

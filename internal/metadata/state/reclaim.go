@@ -105,7 +105,7 @@ func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (respons
 		for _, segment := range part.Segments {
 			if segment.ExtentId == request.ExtentId {
 				liveOffsets[segment.Offset] = true
-			} else if request.RequiresFence {
+			} else if len(request.Frames[0].WriteId) > 0 {
 				otherSegments[payloadID{string(part.WriteId), segment.Start}] = segment
 			}
 		}

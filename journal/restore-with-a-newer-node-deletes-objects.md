@@ -14,17 +14,10 @@ and compaction copies the frame again and moves the record off the lost segment.
 |---|---|
 | Require five copies of the destination | With a zone down, every returning node would restore the rows of its obsolete replicas. |
 | Read the destination frame | A returning node would read the live bytes of all its obsolete replicas over the network. |
-| Report an unhealthy status after a restart of all nodes, until all records are checked | A restore looks like a power loss, and the check can take hours. |
 
 **Cost.** New optional fields in the query and its response. A frame that was moved earlier costs one row lookup and at least two length requests for each destination and batch.
 
-**Left.**
+**Later.** This fix left [a mostly live source](mostly-live-source-of-lost-move.md), [a healthy status](healthy-after-restore.md), and
+[three ways to delete the source](unprotected-source-of-lost-move.md).
 
-- The status can be healthy while such an object is unreadable, until the record check that starts after a minute reaches it.
-- A second tester (a model) restored a newer shard with the moves beside an older one without the deletions. The source was then 20% dead, so nothing evacuated it, and 40 to 48 of 96
-  objects stayed unreadable (`TestKnownIssueSourceOfALostMoveIsNotEvacuatedWhileMostlyLive`). A sample has no write IDs, so finding such a source takes a read of every extent. No fix was tried yet.
-- A leader on protocol version 2 returns no such segment.
-- A reference scan compares locations only. So a source frame is not protected if its header or key is damaged everywhere, or if its extent has no complete, reachable replica.
-
-**Tests.** `TestRestoreWithNewerJournalsKeepsMovedObjects`, `TestMovedFrameIsCopiedAgainOnlyIfItsDestinationLacksTwoCopies`,
-`TestKnownIssueStatusIsHealthyAfterARestoreUntilTheRecordCheck`.
+**Tests.** `TestRestoreWithNewerJournalsKeepsMovedObjects`, `TestMovedFrameIsCopiedAgainOnlyIfItsDestinationLacksTwoCopies`.

@@ -93,6 +93,9 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 	if summary.HasUncheckedRebuild {
 		s.addProblem("the records have not been compared with the extents since 'tyto recover'")
 	}
+	if summary.HasUncheckedRestart {
+		s.addProblem("the records have not been compared with the extents since all nodes restarted")
+	}
 	if summary.UncheckedDiskCount > 0 {
 		s.addProblem("%d disks have not been checked since their node started", summary.UncheckedDiskCount)
 	}

@@ -194,6 +194,7 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 		onEvacuationEnd()
 		return errOutdatedScan
 	}
+	mayMissFrames := row.Length > 0 && len(s.listIntactDisks(row)) == 0 && len(s.listReachableDisks(row)) < len(row.Disks)
 	err := s.requestEvacuation(row, next.isExclusive)
 	onEvacuationEnd()
 	if err != nil {
@@ -210,6 +211,11 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 	}
 	if journal.HashRebuilds(s.config.View.Snapshot().Shards) != rebuildHash {
 		return errShardRebuilt
+	}
+	if mayMissFrames {
+		// A replica that was not read can have the source of a lost move. The orphan check reads it before it deletes it (I12).
+		_, err := s.deleteRow(row)
+		return err
 	}
 	return s.deleteExtent(row, rebuildHash)
 }
@@ -234,8 +240,8 @@ func (s *Service) checkFailedEvacuation(evacuated *extent.Row, cause error) erro
 // requestEvacuation prefers a node with a replica, which then reads the extent without the network.
 func (s *Service) requestEvacuation(row *extent.Row, isExclusive bool) error {
 	// A reference scan has fenced every shard and found nothing to move (I12). A rebuild from a diverged replica
-	// can restore a reference, so readable frames are checked again.
-	if row.IsUnreferenced() && (row.Length == 0 || len(s.listIntactDisks(row)) == 0) {
+	// can restore a reference, and the scan misses the source of a lost move, so readable frames are checked again.
+	if row.IsUnreferenced() && (row.Length == 0 || len(s.listReachableDisks(row)) == 0) {
 		return nil
 	}
 	address := s.config.Transport.Address()
@@ -253,13 +259,11 @@ func (s *Service) requestEvacuation(row *extent.Row, isExclusive bool) error {
 	return nil
 }
 
-// deleteExtent deletes the row before the replicas, so that repair never sees them as lost. Scrub
-// removes the replicas that are left after a crash in between, or that are unreachable now.
-func (s *Service) deleteExtent(evacuated *extent.Row, rebuildHash uint64) error {
+// deleteRow returns the row that it has deleted, or nil if there was none.
+func (s *Service) deleteRow(evacuated *extent.Row) (deleted *extent.Row, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
 	defer cancel()
-	var deleted *extent.Row
-	err := s.config.Metadata.UpdateExtent(ctx, extent.ID(evacuated.Id), func(row *extent.Row) (*extent.Row, error) {
+	err = s.config.Metadata.UpdateExtent(ctx, extent.ID(evacuated.Id), func(row *extent.Row) (*extent.Row, error) {
 		if row.Length != evacuated.Length || s.mayGrow(row) {
 			return nil, errRowChanged
 		}
@@ -267,11 +271,20 @@ func (s *Service) deleteExtent(evacuated *extent.Row, rebuildHash uint64) error 
 		return nil, nil
 	})
 	if errors.Is(err, extent.ErrNotFound) {
-		return nil
+		return nil, nil
 	}
-	if err != nil {
+	return deleted, err
+}
+
+// deleteExtent deletes the row before the replicas, so that repair never sees them as lost. Scrub
+// removes the replicas that are left after a crash in between, or that are unreachable now.
+func (s *Service) deleteExtent(evacuated *extent.Row, rebuildHash uint64) error {
+	deleted, err := s.deleteRow(evacuated)
+	if err != nil || deleted == nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
 	// The record check of a rebuild that is committed after this read finds the row absent. An earlier one may have
 	// passed, so the replicas are left to the orphan check, which restores the row if a record references them.
 	committed, err := s.config.ReadCommittedMap(ctx)

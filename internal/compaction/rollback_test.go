@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -121,5 +123,102 @@ func TestUnmeasuredExtentsHavePriorityOnlyWhileBytesAreUnreadable(t *testing.T) 
 		require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), 4, func(*extent.Row) (*extent.Row, error) { return nil, nil }))
 		time.Sleep(searchIntervals * testInterval)
 		requireChoice(0)
+	})
+}
+
+// writeScannedSourceOfALostMove returns an extent with the only copy of a frame, in which a reference scan has found
+// no segment. incompleteCount of its replicas are listed as incomplete.
+func (f *fixture) writeScannedSourceOfALostMove(incompleteCount int) *extent.Row {
+	source := f.putObject("moved", 5000)
+	f.waitUntilClosed(source)
+	f.moveToLostCopy(source, "moved")
+	require.NoError(f.t, f.extents.Table.UpdateExtent(f.t.Context(), source, func(row *extent.Row) (*extent.Row, error) {
+		row.NeedsReferenceScan, row.IncompleteDisks = true, row.Disks[:incompleteCount]
+		return row, nil
+	}))
+	f.runRequestedReferenceScan(source)
+	row := f.extents.GetRow(source)
+	require.True(f.t, row.IsUnreferenced())
+	return row
+}
+
+func TestSourceOfALostMoveIsEvacuatedWithoutACompleteReplica(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		row := f.writeScannedSourceOfALostMove(5)
+		require.NoError(t, f.newReclaimer().reclaimExtent(candidate{row: row}, func() {}))
+		require.Zero(t, f.countReplicas(extent.ID(row.Id)))
+		f.requireContent()
+	})
+}
+
+// The reachable replicas are empty, and the others return between the evacuation and the deletion.
+func TestReplicasThatAnEvacuationCouldNotReadAreLeftToTheOrphanCheck(t *testing.T) {
+	for _, reachableCount := range []int{0, 2} {
+		t.Run(fmt.Sprint(reachableCount), func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				row := f.writeScannedSourceOfALostMove(reachableCount)
+				id, unreachable := extent.ID(row.Id), row.Disks[reachableCount:]
+				for _, disk := range row.Disks[:reachableCount] {
+					f.extents.TruncateReplica(disk, id, 0)
+				}
+				f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, unreachable...)
+				require.NoError(t, f.newReclaimer().reclaimExtent(candidate{row: row}, func() {
+					f.extents.SetDiskState(topology.DiskState_DISK_STATE_ACTIVE, unreachable...)
+				}))
+				require.False(t, f.hasRow(id))
+				for _, disk := range unreachable {
+					require.Len(t, f.extents.ReadReplica(disk, id), int(row.Length))
+				}
+			})
+		})
+	}
+}
+
+// expectDeletedSource expects that service deletes the only copy of a moved frame without copying it.
+func (f *fixture) expectDeletedSource(service *Service, row *extent.Row) {
+	reclaimError := service.reclaimExtent(candidate{row: row}, func() {})
+	object, err := f.gateway.GetObject(f.t.Context(), bucketName, "moved")
+	require.NoError(f.t, err)
+	var violation error
+	if f.countReplicas(extent.ID(row.Id))+f.countReplicas(extent.ID(object.Parts[0].Segments[0].ExtentId)) == 0 {
+		violation = errors.Join(fmt.Errorf("extent %v had the only copy of a moved frame, and is deleted", extent.ID(row.Id)), reclaimError)
+	}
+	knownissue.ExpectFailure(f.t, violation)
+}
+
+func TestKnownIssueSourceOfALostMoveIsDeletedIfItsOwnerIsDamagedEverywhere(t *testing.T) {
+	for name, unitOffset := range map[string]int64{"header": 20, "key": 5054} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(_ *testing.T, f *fixture) {
+				row := f.writeScannedSourceOfALostMove(5)
+				for _, disk := range row.Disks {
+					require.NoError(f.t, f.extents.GetDisk(disk).FlipBits(f.extents.GetPath(disk, extent.ID(row.Id)), unitOffset))
+				}
+				f.expectDeletedSource(f.newReclaimer(), row)
+			})
+		})
+	}
+}
+
+// version2Metadata answers a liveness query as a leader on protocol version 2 does, without relocations.
+type version2Metadata struct{ Metadata }
+
+func (m version2Metadata) FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
+	isLive, err := m.Metadata.FenceAndFindLiveFrames(ctx, id, frames)
+	for _, frame := range frames {
+		frame.Relocation = nil
+	}
+	return isLive, err
+}
+
+func TestKnownIssueSourceOfALostMoveIsDeletedDuringUpgrade(t *testing.T) {
+	runInCluster(t, func(_ *testing.T, f *fixture) {
+		row, service := f.writeScannedSourceOfALostMove(0), f.newReclaimer()
+		for index := range f.extents.Nodes { // This replaces the worker of each node.
+			config := f.getConfig(index)
+			config.Metadata = version2Metadata{config.Metadata}
+			NewService(config)
+		}
+		f.expectDeletedSource(service, row)
 	})
 }

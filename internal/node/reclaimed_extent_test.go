@@ -34,24 +34,43 @@ func (c *testCluster) reclaimReferencedExtent() (restoreReplicas func()) {
 	c.waitUntilHealthy()
 	counts := c.countReplicasByExtent()
 	require.Len(c.t, counts, 1)
-	for id := range counts {
+	restartWithRename := func(oldName, newName string) {
+		configs := c.stopNodes(nineNodes)
+		renameDirectories(c.t, configs, oldName, newName)
+		c.startNodes(configs)
+	}
+	restartWithRename("extents", "saved-extents")
+	routineCheckTime := time.Now().Add(time.Minute)
+	time.Sleep(3 * time.Second)
+	// The row is deleted after the record check that follows the restart, which would restore it.
+	c.waitUntil(func() error { return c.checkStatusContains(`"unrecoverable_extents":1`) })
+	c.waitUntil(func() error {
+		if c.checkStatusContains("since all nodes restarted") == nil {
+			return errors.New("the record check has not ended")
+		}
+		return nil
+	})
+	c.deleteExtentRows(counts)
+	c.waitUntilHealthy()
+	require.Contains(c.t, c.getContentOrError("c3", "bucket", "key"), "error: ")
+	require.Greater(c.t, time.Until(routineCheckTime), 30*time.Second, "the routine record check would precede the caller's")
+	return func() { restartWithRename("saved-extents", "extents") }
+}
+
+func (c *testCluster) deleteExtentRows(replicaCounts map[extent.ID]int) {
+	for id := range replicaCounts {
 		client := c.nodes["c3"].services.Load().metadataClient
 		require.NoError(c.t, client.UpdateExtent(c.t.Context(), id, func(*extent.Row) (*extent.Row, error) { return nil, nil }))
 	}
-	renameDirectories := func(oldName, newName string) {
-		configs := c.stopNodes(nineNodes)
-		for _, config := range configs {
-			for _, device := range config.Disks {
-				require.NoError(c.t, device.FS().RemoveAll(device.Join(newName)))
-				require.NoError(c.t, device.FS().Rename(device.Join(oldName), device.Join(newName)))
-			}
+}
+
+func renameDirectories(t *testing.T, configs []Config, oldName, newName string) {
+	for _, config := range configs {
+		for _, device := range config.Disks {
+			require.NoError(t, device.FS().RemoveAll(device.Join(newName)))
+			require.NoError(t, device.FS().Rename(device.Join(oldName), device.Join(newName)))
 		}
-		c.startNodes(configs)
 	}
-	renameDirectories("extents", "saved-extents")
-	c.waitUntilHealthy()
-	require.Contains(c.t, c.getContentOrError("c3", "bucket", "key"), "error: ")
-	return func() { renameDirectories("saved-extents", "extents") }
 }
 
 func TestScrubReportsARecordWhoseExtentWasReclaimed(t *testing.T) {

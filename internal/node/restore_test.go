@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/extent"
 )
 
@@ -71,7 +72,7 @@ func TestRestoreWithALostMoveFromAMostlyLiveExtentKeepsTheObject(t *testing.T) {
 			return client.MoveFrames(t.Context(), sources[0], []*extent.Frame{frame}, []*extent.Segment{lostCopy})
 		}))
 		cluster.startNodes(cluster.stopNodes(nineNodes))
-		time.Sleep(2 * time.Minute) // Covers the record check, the measurement and a compaction.
+		time.Sleep(5 * time.Second)
 		cluster.waitUntilReclaimed(sources[0])
 		for key, content := range expected {
 			require.True(t, content == cluster.getContentOrError("c3", "bucket", key), "object %q is unreadable", key)
@@ -90,10 +91,34 @@ func (c *testCluster) waitUntilReclaimed(id extent.ID) {
 	})
 }
 
-// A restore of every node is no rebuild, so only the routine record check, a minute after the start, finds the record.
-func TestKnownIssueStatusIsHealthyAfterARestoreUntilTheRecordCheck(t *testing.T) {
-	runWithCluster(t, func(_ *testing.T, cluster *testCluster) {
-		cluster.reclaimReferencedExtent() // Requires a healthy status and a failed GET after the restart of all nodes.
-		cluster.waitUntil(func() error { return cluster.checkStatusContains(`"unrecoverable_extents":1`) })
-	})
+// The journals have a record whose bytes the data disks lack. Its extent has no row, or was open.
+func TestStatusIsNeverHealthyAfterARestoreWithAnUnreadableObject(t *testing.T) {
+	for _, hasRow := range []bool{false, true} {
+		t.Run(fmt.Sprint(hasRow), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+				require.NoError(t, cluster.putObject("a1", "bucket", "key", strings.Repeat("x", 20_000)))
+				if !hasRow {
+					require.NoError(t, cluster.scrubAllNodes()) // Closes the extent.
+					cluster.deleteExtentRows(cluster.countReplicasByExtent())
+				}
+				var configs []Config
+				for _, name := range nineNodes {
+					configs = append(configs, cloneDisks(cluster.configs[name]))
+				}
+				cluster.stopNodes(nineNodes)
+				renameDirectories(t, configs, "extents", "saved-extents")
+				cluster.startNodes(configs)
+				for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+					require.True(t, time.Now().Before(deadline), "the loss is not reported")
+					if status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"]); err == nil {
+						require.False(t, status.Healthy)
+						if status.Redundancy.UnrecoverableExtents > 0 {
+							break
+						}
+					}
+				}
+			})
+		})
+	}
 }

@@ -93,6 +93,7 @@ func (s *Summary) add(other *Summary) {
 	s.UnconfirmedCount += other.UnconfirmedCount
 	s.UnrecoverableCount += other.UnrecoverableCount
 	s.HasUncheckedRebuild = s.HasUncheckedRebuild || other.HasUncheckedRebuild
+	s.HasUncheckedRestart = s.HasUncheckedRestart || other.HasUncheckedRestart
 	s.BytesPerSecond += other.BytesPerSecond
 	s.UncheckedDiskCount = max(s.UncheckedDiskCount, other.UncheckedDiskCount)
 }

@@ -19,12 +19,17 @@ const (
 )
 
 // recordChecker restores missing rows without a scrub. The leader of the first shard of the extent table
-// makes a pass over all records after each rebuild, and otherwise once in each Config.ScrubPeriod.
+// makes a pass over all records after each rebuild and each restart of all nodes, and otherwise once in each Config.ScrubPeriod.
 type recordChecker struct {
 	*Service
 	// checkedHash is the journal.HashRebuilds of the last complete pass. Every storage node copies
 	// it from the leader and saves it, so that a new leader does not report the rebuild as unchecked.
 	checkedHash atomic.Uint64
+	// isRestartChecked is copied between running nodes and never saved, so a restart of all nodes clears it.
+	isRestartChecked atomic.Bool
+	// hasFinishedPass concerns this process. passSignal reports that it was set.
+	hasFinishedPass atomic.Bool
+	passSignal      chan struct{}
 
 	// The fields below belong to checkContinuously. resumeKey is of the pass that began at passHash.
 	passHash        uint64
@@ -58,7 +63,8 @@ func (r *recordChecker) advanceCheck(ctx context.Context) time.Duration {
 		(hash == *loadProgress[uint64](r.config.Store, checkedRebuildsName) || !isLeader && r.isCheckedByLeader(ctx, snapshot, hash)) {
 		r.recordCheckedHash(hash)
 	}
-	if !isLeader || hash == r.checkedHash.Load() && time.Now().Before(r.nextRoutinePass) {
+	isRoutine := hash == r.checkedHash.Load() && (r.isRestartChecked.Load() || r.hasFinishedPass.Load())
+	if !isLeader || isRoutine && time.Now().Before(r.nextRoutinePass) {
 		return scanInterval
 	}
 	if hash != r.passHash {
@@ -71,19 +77,28 @@ func (r *recordChecker) advanceCheck(ctx context.Context) time.Duration {
 		return scanInterval
 	}
 	if r.resumeKey = resumeKey; len(resumeKey) == 0 {
-		r.nextRoutinePass = time.Now().Add(max(r.config.ScrubPeriod, firstRecordCheckDelay))
+		if !time.Now().Before(r.nextRoutinePass) {
+			r.nextRoutinePass = time.Now().Add(max(r.config.ScrubPeriod, firstRecordCheckDelay))
+		}
 		r.recordCheckedHash(hash)
+		r.hasFinishedPass.Store(true)
+		notify(r.passSignal)
 	}
 	return time.Since(startTime) // As in a reference scan, a busy leader slows the pass.
 }
 
 func (r *recordChecker) isCheckedByLeader(ctx context.Context, snapshot *topology.Snapshot, hash uint64) bool {
+	leader := r.findLeader(snapshot)
+	return leader != nil && r.newWriterChecker().requestIncarnation(ctx, leader).GetCheckedRebuildHash() == hash
+}
+
+// findLeader returns the probable leader of the first shard of the extent table, or nil.
+func (r *recordChecker) findLeader(snapshot *topology.Snapshot) *topology.Node {
 	index := slices.IndexFunc(snapshot.Shards, isFirstExtentShard)
 	if index < 0 {
-		return false
+		return nil
 	}
-	leader := snapshot.FindNode(r.config.View.GetLeaderHint(snapshot.Shards[index].Id))
-	return leader != nil && r.newWriterChecker().requestIncarnation(ctx, leader).GetCheckedRebuildHash() == hash
+	return snapshot.FindNode(r.config.View.GetLeaderHint(snapshot.Shards[index].Id))
 }
 
 func (r *recordChecker) recordCheckedHash(hash uint64) {

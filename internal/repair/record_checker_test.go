@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +59,23 @@ func TestCheckedRebuildStaysCheckedUnderARestartedNewLeader(t *testing.T) {
 		service.records.advanceCheck(t.Context())
 		require.False(t, f.reportsUncheckedRebuild(service))
 	})
+}
+
+// The new services can read no page of records, so only another node can tell them that a restart is checked.
+func TestRestartIsUncheckedOnlyIfNoNodeHasKeptRunning(t *testing.T) {
+	for _, runningCount := range []int{0, 1} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.raiseGeneration(1)
+			f.advance(5 * time.Second)
+			others := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *extenttest.Node) bool { return node == f.leader })
+			for _, node := range others[runningCount:] {
+				f.newIdleLeader(node)
+			}
+			service := f.newIdleLeader(f.leader)
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			service.records.waitForRestartCheck(ctx)
+			require.Equal(t, runningCount == 0, service.coordinator.scanShards(t.Context()).summaries[testShardID].HasUncheckedRestart)
+		})
+	}
 }

@@ -51,6 +51,8 @@ type Summary struct {
 	UnconfirmedCount uint64 `protobuf:"varint,12,opt,name=unconfirmed_count,json=unconfirmedCount,proto3" json:"unconfirmed_count,omitempty"`
 	// A shard has been rebuilt since the records were last compared with the extent table.
 	HasUncheckedRebuild bool `protobuf:"varint,13,opt,name=has_unchecked_rebuild,json=hasUncheckedRebuild,proto3" json:"has_unchecked_rebuild,omitempty"`
+	// All storage nodes have restarted since then, possibly from a backup.
+	HasUncheckedRestart bool `protobuf:"varint,14,opt,name=has_unchecked_restart,json=hasUncheckedRestart,proto3" json:"has_unchecked_restart,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -176,6 +178,13 @@ func (x *Summary) GetHasUncheckedRebuild() bool {
 	return false
 }
 
+func (x *Summary) GetHasUncheckedRestart() bool {
+	if x != nil {
+		return x.HasUncheckedRestart
+	}
+	return false
+}
+
 type SummaryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Compare the length of every replica with the table first.
@@ -271,8 +280,11 @@ type IncarnationResponse struct {
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The journal.HashRebuilds with which the records were last compared with the extent table, as far as the node knows.
 	CheckedRebuildHash uint64 `protobuf:"fixed64,2,opt,name=checked_rebuild_hash,json=checkedRebuildHash,proto3" json:"checked_rebuild_hash,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node knows of no such comparison since all storage nodes last restarted. Protocol version 2 omits it,
+	// so a rolling upgrade counts as no restart.
+	HasUncheckedRestart bool `protobuf:"varint,3,opt,name=has_unchecked_restart,json=hasUncheckedRestart,proto3" json:"has_unchecked_restart,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *IncarnationResponse) Reset() {
@@ -317,6 +329,13 @@ func (x *IncarnationResponse) GetCheckedRebuildHash() uint64 {
 		return x.CheckedRebuildHash
 	}
 	return 0
+}
+
+func (x *IncarnationResponse) GetHasUncheckedRestart() bool {
+	if x != nil {
+		return x.HasUncheckedRestart
+	}
+	return false
 }
 
 // ScrubReport is the result of one pass over a node's disks.
@@ -421,7 +440,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xdd\x06\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\x91\a\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -437,7 +456,8 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	" \x01(\x04R\x0erebalanceBytes\x12k\n" +
 	"\x19draining_last_copy_counts\x18\v \x03(\v20.tyto.repair.Summary.DrainingLastCopyCountsEntryR\x16drainingLastCopyCounts\x12+\n" +
 	"\x11unconfirmed_count\x18\f \x01(\x04R\x10unconfirmedCount\x122\n" +
-	"\x15has_unchecked_rebuild\x18\r \x01(\bR\x13hasUncheckedRebuild\x1aH\n" +
+	"\x15has_unchecked_rebuild\x18\r \x01(\bR\x13hasUncheckedRebuild\x122\n" +
+	"\x15has_unchecked_restart\x18\x0e \x01(\bR\x13hasUncheckedRestart\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
@@ -450,10 +470,11 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2(.tyto.repair.SummaryResponse.ShardsEntryR\x06shards\x1aO\n" +
 	"\vShardsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.tyto.repair.SummaryR\x05value:\x028\x01\"i\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.tyto.repair.SummaryR\x05value:\x028\x01\"\x9d\x01\n" +
 	"\x13IncarnationResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
-	"\x14checked_rebuild_hash\x18\x02 \x01(\x06R\x12checkedRebuildHash\"\x90\x02\n" +
+	"\x14checked_rebuild_hash\x18\x02 \x01(\x06R\x12checkedRebuildHash\x122\n" +
+	"\x15has_unchecked_restart\x18\x03 \x01(\bR\x13hasUncheckedRestart\"\x90\x02\n" +
 	"\vScrubReport\x12#\n" +
 	"\rreplica_count\x18\x01 \x01(\x04R\freplicaCount\x12%\n" +
 	"\x0everified_bytes\x18\x02 \x01(\x04R\rverifiedBytes\x12%\n" +

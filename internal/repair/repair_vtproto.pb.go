@@ -37,6 +37,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.RebalanceBytes = m.RebalanceBytes
 	r.UnconfirmedCount = m.UnconfirmedCount
 	r.HasUncheckedRebuild = m.HasUncheckedRebuild
+	r.HasUncheckedRestart = m.HasUncheckedRestart
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -114,6 +115,7 @@ func (m *IncarnationResponse) CloneVT() *IncarnationResponse {
 	r := new(IncarnationResponse)
 	r.Incarnation = m.Incarnation
 	r.CheckedRebuildHash = m.CheckedRebuildHash
+	r.HasUncheckedRestart = m.HasUncheckedRestart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -217,6 +219,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.HasUncheckedRebuild != that.HasUncheckedRebuild {
 		return false
 	}
+	if this.HasUncheckedRestart != that.HasUncheckedRestart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -292,6 +297,9 @@ func (this *IncarnationResponse) EqualVT(that *IncarnationResponse) bool {
 		return false
 	}
 	if this.CheckedRebuildHash != that.CheckedRebuildHash {
+		return false
+	}
+	if this.HasUncheckedRestart != that.HasUncheckedRestart {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -370,6 +378,16 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUncheckedRestart {
+		i--
+		if m.HasUncheckedRestart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.HasUncheckedRebuild {
 		i--
@@ -606,6 +624,16 @@ func (m *IncarnationResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUncheckedRestart {
+		i--
+		if m.HasUncheckedRestart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.CheckedRebuildHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedRebuildHash))
@@ -749,6 +777,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.HasUncheckedRebuild {
 		n += 2
 	}
+	if m.HasUncheckedRestart {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -800,6 +831,9 @@ func (m *IncarnationResponse) SizeVT() (n int) {
 	}
 	if m.CheckedRebuildHash != 0 {
 		n += 9
+	}
+	if m.HasUncheckedRestart {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1323,6 +1357,26 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedRebuild = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1640,6 +1694,26 @@ func (m *IncarnationResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CheckedRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2345,6 +2419,26 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedRebuild = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2662,6 +2756,26 @@ func (m *IncarnationResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CheckedRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -126,7 +126,7 @@ func NewService(config Config) *Service {
 		recoveredReplicas: newCounter("recovered_replicas", "Replicas that the extent table lacked, and that this node has recorded again."),
 		rebalancedBytes:   newCounter("rebalanced_bytes", "Bytes of the replicas that this node has had copied to emptier disks."),
 	}
-	s.coordinator, s.records = newCoordinator(s), &recordChecker{Service: s}
+	s.coordinator, s.records = newCoordinator(s), &recordChecker{Service: s, passSignal: make(chan struct{}, 1)}
 	s.registerGauge("under_replicated_bytes", "Bytes with too few copies", (*Summary).GetUnderReplicatedBytes)
 	s.registerGauge("unrecoverable_extents", "Extents with a block that is missing or damaged in every copy", (*Summary).GetUnrecoverableCount)
 	s.registerGauge("rebalance_pending_bytes", "Bytes that are to move to emptier disks", (*Summary).GetRebalanceBytes)
@@ -139,7 +139,9 @@ func NewService(config Config) *Service {
 	summaryMethod.Handle(config.Transport, s.coordinator.serveSummary)
 	scrubMethod.Handle(config.Transport, s.serveScrub)
 	incarnationMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*IncarnationResponse, error)) {
-		reply(&IncarnationResponse{Incarnation: config.Incarnation, CheckedRebuildHash: s.records.checkedHash.Load()}, nil)
+		reply(&IncarnationResponse{
+			Incarnation: config.Incarnation, CheckedRebuildHash: s.records.checkedHash.Load(), HasUncheckedRestart: !s.records.isRestartChecked.Load(),
+		}, nil)
 	})
 	rotateMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*rpc.Empty, error)) {
 		config.RotateExtents()
@@ -163,7 +165,7 @@ func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously, s.references.run, s.checkOpenReplicasContinuously,
-		s.records.checkContinuously,
+		s.records.checkContinuously, s.records.waitForRestartCheck,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

@@ -63,8 +63,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	for previousMap := a.config.View.Snapshot().Map; ; {
 		request := a.describeNode()
 		baseMap := a.config.View.Snapshot().Map
-		if isRootRebuiltSince(previousMap, baseMap.Shards[0]) {
-			// No shard refuses a bucket whose creation the rebuild has lost.
+		if isRootRebuiltSince(previousMap, baseMap.Shards[0]) || !baseMap.IncludesVersion(previousMap.Version, previousMap.GetNonce()) {
+			// No shard refuses a bucket whose creation a rebuild has lost or superseded.
 			a.config.Metadata.ForgetBuckets()
 		}
 		previousMap = baseMap

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 var firstGroup, secondGroup = []string{"a1", "a2", "b1"}, []string{"b3", "c2", "c3"}
@@ -20,7 +22,7 @@ func (c *testCluster) rebuildInPartition(group []string) {
 	time.Sleep(20 * time.Second)
 	c.rebuildWithDataLoss(group[0])
 	time.Sleep(10 * time.Second)
-	// The nodes find the new leaders, so that no write waits in a blocked connection until the partition heals.
+	// The nodes find the new leaders, so that no write waits for a former one until the partition heals (a known issue).
 	for _, name := range group {
 		c.getContentOrError(name, "bucket", "key")
 	}
@@ -85,5 +87,77 @@ func TestShardsThatKeepDifferentHistoriesInvalidateTheScansOfBoth(t *testing.T) 
 			require.Equal(t, secondGroup[0], cluster.getContentOrError(name, "bucket", "key"), name)
 			require.NotContains(t, earlierHashes, getHash(name), name)
 		}
+	})
+}
+
+// createBucketInBothGroups gives "bucket" another ID in each of two rebuilds, and heals the partitions.
+func (c *testCluster) createBucketInBothGroups() {
+	for _, group := range [][]string{firstGroup, secondGroup} {
+		c.rebuildInPartition(group)
+		require.NoError(c.t, c.getObjects(group[0]).CreateBucket(c.t.Context(), "bucket"))
+		c.waitUntil(func() error { return c.putObject(group[0], "bucket", "key", group[0]) })
+	}
+	c.network.Heal()
+}
+
+func TestNodesOfASupersededRebuildForgetItsBuckets(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createBucketInBothGroups()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, cluster.putObject("a1", "bucket", "key", "new"))
+		for _, name := range nineNodes {
+			require.Equal(t, "new", cluster.getContentOrError(name, "bucket", "key"), name)
+		}
+	})
+}
+
+// The PUT starts after the first group's leaders have stopped, but before a1 has the cluster map of the second.
+func TestKnownIssueNodeOfASupersededRebuildWritesToItsOwnBucket(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createBucketInBothGroups()
+		time.Sleep(time.Second)
+		err := cluster.putObject("a1", "bucket", "key", "new")
+		var violation error
+		if content := cluster.getContentOrError("c3", "bucket", "key"); err == nil && content == secondGroup[0] {
+			violation = fmt.Errorf("c3 returned %q after an acknowledged PUT", content)
+		}
+		knownissue.AllowFailure(t, violation)
+	})
+}
+
+// The first attempt of the older PUT waits in the blocked connection to the leader, and the majority acknowledges the second.
+func TestKnownIssueDelayedWriteAppliesAgainAfterARebuild(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		shard := cluster.getView("a1").Snapshot().FindShard(cluster.putAroundSplitKey()).Id
+		getReplica := func(name string) *journal.Replica {
+			return cluster.nodes[name].services.Load().store.Load().Replica(shard)
+		}
+		moveLeader := func(voters []string) {
+			cluster.waitUntil(func() error {
+				for _, name := range voters {
+					if replica := getReplica(name); replica.Status().IsServing && name != "c3" {
+						_ = replica.TransferLeadership(t.Context(), cluster.getView(name).Snapshot().FindNodeByName("c3").StoreId)
+					}
+				}
+				if !getReplica("c3").Status().IsServing {
+					return fmt.Errorf("c3 does not lead shard %d", shard)
+				}
+				return nil
+			})
+		}
+		moveLeader(nineNodes)
+		require.NoError(t, cluster.putObject("a1", "bucket", "key", "old"))
+		cluster.rebuildInPartition(secondGroup)
+		moveLeader(secondGroup)
+		cluster.waitUntil(func() error { return cluster.putObject("c3", "bucket", "key", "old") })
+		cluster.waitUntil(func() error { return cluster.putObject("a1", "bucket", "key", "older") })
+		require.NoError(t, cluster.putObject("c3", "bucket", "key", "newer"))
+		cluster.network.Heal()
+		time.Sleep(5 * time.Second)
+		var violation error
+		if content := cluster.getContentOrError("c3", "bucket", "key"); content == "older" {
+			violation = fmt.Errorf("c3 returned %q after the PUT of a newer version", content)
+		}
+		knownissue.AllowFailure(t, violation)
 	})
 }

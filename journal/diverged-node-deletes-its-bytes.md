@@ -18,5 +18,13 @@ The diverged nodes kept their records, but deleted their copies like any other n
 An independent tester (a model) filled the diverged node's journal disk. The store failed, the refusal ended with it, and 10 of 10 objects were lost in 4 of 4 runs.
 A node now remembers the divergence of a store that has failed (`TestDivergedNodeDeletesNoReplicaAfterItsStoreHasFailed`).
 
-A restart without the store, or a new store, still ends the refusal (`TestKnownIssueDivergedNodeThatStartsWithoutItsStoreDeletesReplicas`).
-Refusing on every node without a store was rejected, because a full node must delete to reopen it. A mark on the data disks was not tried.
+A restart without the store, or a new store, still ended the refusal, and the node could delete the old store as replaced.
+Now every disk lists the diverged stores in `diverged-stores`, with their shards and the label of their disk. While the list has an entry, the node deletes
+no replica, keeps that store and is named in the status. An entry ends when the store is open and follows leaders, or when a start finds its disk without it.
+An absent disk proves nothing, because it may only be unmounted.
+
+**Cost.** If the disk of a diverged store is lost, an operator must delete the file. `b42705b` ignores it.
+
+**Tests.** `TestDivergedNodeThatStartsWithoutItsStoreDeletesNoReplica`, `TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside`.
+
+The time before the report has [its own fix](deletion-before-divergence-is-found.md).

@@ -73,7 +73,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()
 		request.UnreachableNodes = a.listUnreachableNodes()
 		if store := a.config.GetStore(); store != nil {
-			request.DivergedShards = store.ListDivergedShards()
+			request.DivergedShards = append(request.DivergedShards, store.ListDivergedShards()...)
 		}
 		request.WallUnixMilliseconds = a.config.Clock.Wall().UnixMilli()
 		requested := a.config.Clock.Now()

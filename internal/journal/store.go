@@ -51,7 +51,7 @@ type Store struct {
 	// stopOnce and closeOnce make the first failure and the first Close the ones that count.
 	stopOnce, closeOnce sync.Once
 
-	// mutex guards the fields below and the groups. It is taken only by update, stopGroups and HasDivergedReplica.
+	// mutex guards the fields below and the groups. It is taken only by update, stopGroups and CheckHistory.
 	mutex sync.Mutex
 	// now was read after the mutex was taken, so after the arrival of the message being handled and
 	// before the departure of any message that it causes.
@@ -71,6 +71,7 @@ type Store struct {
 	logQueue           logQueue
 	outbox             outbox
 	marker             marker
+	confirmations      confirmations
 	lastTick           clock.Instant
 	isDiskStalled      bool
 	declinesReadLeases bool
@@ -97,6 +98,7 @@ func Open(config Config) (*Store, error) {
 		logReadSlots:  make(chan struct{}, max(1, config.MaxOpenFiles/8)),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
 		latencyMeter:  newLatencyMeter(),
+		confirmations: confirmations{lastContacts: make(map[*group]clock.Instant)},
 	}
 	s.snapshotLimiter = newSnapshotLimiter()
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -350,6 +352,7 @@ func (s *Store) tick(isDiskStalled bool) {
 	for _, group := range s.groups {
 		group.tick(pause)
 	}
+	s.tickConfirmations(pause)
 	s.metrics.divergedReplicas.Set(float64(len(s.listDivergedShardsLocked())))
 }
 

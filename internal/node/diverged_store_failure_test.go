@@ -1,15 +1,26 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/knownissue"
 )
+
+// deleteUnlistedReplica asks b1 to delete a replica that has no row.
+func (c *testCluster) deleteUnlistedReplica() error {
+	view := c.getView("b1")
+	target := view.Snapshot().FindNode(view.SelfID()).Disks[0].Id
+	return extent.NewClient(c.nodes["b1"].transport, view).DeleteReplica(c.t.Context(), target, 1, 0)
+}
 
 // checkDeletionIsRefused waits until b1 has no open journal store, and asks it to delete a replica that has no row.
 func (c *testCluster) checkDeletionIsRefused() error {
@@ -19,14 +30,30 @@ func (c *testCluster) checkDeletionIsRefused() error {
 		}
 		return nil
 	})
-	view := c.getView("b1")
-	target := view.Snapshot().FindNode(view.SelfID()).Disks[0].Id
-	err := extent.NewClient(c.nodes["b1"].transport, view).DeleteReplica(c.t.Context(), target, 1, 0)
+	err := c.deleteUnlistedReplica()
 	if err == nil {
-		return fmt.Errorf("disk %d of a diverged node accepted a deletion", target)
+		return errors.New("a diverged node accepted a deletion")
 	}
 	require.ErrorContains(c.t, err, "STATUS_UNAVAILABLE")
 	return nil
+}
+
+// checkNoDeletionFor asks b1 for a deletion every 100 ms, from the moment at which it has joined.
+func (c *testCluster) checkNoDeletionFor(duration time.Duration) error {
+	for start := time.Now(); time.Since(start) < duration; time.Sleep(100 * time.Millisecond) {
+		if c.nodes["b1"].services.Load() != nil && c.deleteUnlistedReplica() == nil {
+			return fmt.Errorf("a diverged node accepted a deletion after %v", time.Since(start))
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) requireB1IsReportedAsDiverged() {
+	status, err := admin.GetStatus(c.t.Context(), c.nodes["a1"])
+	require.NoError(c.t, err)
+	require.True(c.t, slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
+		return node.Name == "b1" && len(node.DivergedShards) > 0
+	}), "%q", status.Problems)
 }
 
 func TestDivergedNodeDeletesNoReplicaAfterItsStoreHasFailed(t *testing.T) {
@@ -37,13 +64,73 @@ func TestDivergedNodeDeletesNoReplicaAfterItsStoreHasFailed(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDivergedNodeThatStartsWithoutItsStoreDeletesReplicas(t *testing.T) {
+func TestDivergedNodeThatStartsWithoutItsStoreDeletesNoReplica(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.divergeZoneBByTimeout()
 		config := cluster.stopNode("b1")
 		config.JournalDisk.SetFull(true)
 		cluster.startNode(config)
 		time.Sleep(10 * time.Second)
-		knownissue.ExpectFailure(t, cluster.checkDeletionIsRefused())
+		require.NoError(t, cluster.checkDeletionIsRefused())
+		cluster.requireB1IsReportedAsDiverged()
+	})
+}
+
+func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.divergeZoneBByRebuild() // No shard lists the diverged store then.
+		diverged := cluster.nodes["b1"].storeDirectory.Load().nonce
+		config := cluster.stopNode("b1")
+		journalDisk := config.JournalDisk
+		config.JournalDisk = disk.NewMemory() // An unmounted disk looks like this.
+		cluster.startNode(config)
+		require.NoError(t, cluster.checkNoDeletionFor(20*time.Second))
+		require.NotNil(t, cluster.nodes["b1"].services.Load().store.Load())
+		cluster.requireB1IsReportedAsDiverged()
+
+		config = cluster.stopNode("b1")
+		config.Disks, config.JournalDisk = append(config.Disks, config.JournalDisk), journalDisk
+		remounted := cluster.startNode(config)
+		require.NoError(t, cluster.checkNoDeletionFor(20*time.Second))
+		require.True(t, slices.ContainsFunc(remounted.listStoreDirectories(), func(directory *storeDirectory) bool { return directory.nonce == diverged }))
+
+		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB)))
+		time.Sleep(time.Second)
+		cluster.waitUntil(cluster.deleteUnlistedReplica)
+	})
+}
+
+// rebuildWithoutZoneB returns the stopped nodes of zone b, which have a write that the serving history lacks.
+func (c *testCluster) rebuildWithoutZoneB() []Config {
+	holders, others := c.commitOnlyOnZoneB()
+	c.startNodes(others)
+	time.Sleep(20 * time.Second)
+	c.rebuildWithDataLoss("a1")
+	time.Sleep(10 * time.Second)
+	return holders
+}
+
+func TestReturningNodeDeletesNoReplicaBeforeItFindsItsDivergence(t *testing.T) {
+	for name, isJournalDiskFull := range map[string]bool{"open store": false, "full journal disk": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				config := cluster.rebuildWithoutZoneB()[0]
+				config.JournalDisk.SetFull(isJournalDiskFull)
+				cluster.startNode(config)
+				require.NoError(t, cluster.checkNoDeletionFor(15*time.Second))
+				config.JournalDisk.SetFull(false)
+				require.NoError(t, cluster.checkNoDeletionFor(10*time.Second))
+				cluster.requireB1IsReportedAsDiverged()
+			})
+		})
+	}
+}
+
+func TestKnownIssueNodeThatReturnsWithoutItsDivergedStoreDeletesReplicas(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.rebuildWithoutZoneB()[0]
+		config.JournalDisk = disk.NewMemory()
+		cluster.startNode(config)
+		knownissue.ExpectFailure(t, cluster.checkNoDeletionFor(15*time.Second))
 	})
 }

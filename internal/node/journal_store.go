@@ -47,6 +47,7 @@ func (s *services) keepStoreOpen(ctx context.Context) {
 			continue
 		}
 		n.logger.Error("the journal store failed", "disk", directory.disk.Path(), "store", directory.getName(), "error", err)
+		s.isStoreOnFullDataDisk.Store(errors.Is(err, disk.ErrFull) && directory.disk.Disk != n.config.JournalDisk)
 		failures = slices.DeleteFunc(append(failures, time.Now()), func(failure time.Time) bool {
 			return time.Since(failure) > storeFailureWindow
 		})
@@ -131,6 +132,7 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 	}
 	s.setStore(store)
 	defer s.setStore(nil)
+	defer s.divergedStores.update(directory, store)
 	// A random interval keeps nodes that each have two needed stores from alternating in step.
 	reviews := time.NewTicker(storeReviewInterval + rand.N(storeReviewInterval))
 	defer reviews.Stop()
@@ -141,6 +143,7 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 		case <-store.Failed():
 			return store.Err()
 		case <-time.After(storeCheckInterval):
+			s.divergedStores.update(directory, store)
 			hasOldStores = hasOldStores && s.removeOldStores(ctx)
 		case <-reviews.C:
 			s.node.isStoreDown.Store(false)

@@ -13,15 +13,16 @@ func (s *services) getStoreID(directory *storeDirectory) topology.StoreID {
 	return topology.MakeStoreID(s.view.SelfID(), directory.nonce)
 }
 
-// removeOldStores deletes the closed stores that every shard has replaced, and reports whether any remain.
-// The map may be outdated, so it can only rule a deletion out.
+// removeOldStores deletes the closed stores that every shard has replaced and that have not diverged, and reports
+// whether any remain. The map may be outdated, so it can only rule a deletion out.
 func (s *services) removeOldStores(ctx context.Context) (remain bool) {
 	current, directories := s.node.storeDirectory.Load(), s.node.listStoreDirectories()
 	s.node.removeMovedCopies(current)
 	for _, directory := range directories {
 		storeID := s.getStoreID(directory)
 		isListed := slices.ContainsFunc(s.view.Snapshot().Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, storeID) })
-		if directory.nonce != current.nonce && !isListed && journal.SurveyCluster(ctx, s.node.transport, s.view).IsStoreReplaced(storeID) {
+		_, isDiverged := s.divergedStores.getAll()[directory.nonce]
+		if directory.nonce != current.nonce && !isListed && !isDiverged && journal.SurveyCluster(ctx, s.node.transport, s.view).IsStoreReplaced(storeID) {
 			s.node.logger.Info("deleting a replaced journal store", "path", directory.getPath(), "error", directory.remove())
 		}
 	}

@@ -28,8 +28,9 @@ type services struct {
 	view *topology.View
 	// store is nil while no journal store is open.
 	store atomic.Pointer[journal.Store]
-	// wasStoreDiverged is whether the previous value of store had a diverged replica.
-	wasStoreDiverged atomic.Bool
+	// isStoreOnFullDataDisk is true if the store last failed for lack of space that a deletion of replicas can free.
+	isStoreOnFullDataDisk atomic.Bool
+	divergedStores        *divergedStores
 
 	metadataServer *metadataserver.Server
 	metadataClient *metadataclient.Client
@@ -48,6 +49,7 @@ type services struct {
 
 func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *services {
 	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock), cappedClock: &control.CappedClock{Clock: n.config.Clock}}
+	s.divergedStores = n.loadDivergedStores()
 	n.startLoop(s.retireOlderVersions)
 	s.startStorage()
 	s.startGateway()
@@ -78,12 +80,7 @@ func (s *services) startStorage() {
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk,
 		Logger:              logger, Registerer: registerer,
-		IsDeletionSuspended: func() bool {
-			if journalStore := s.store.Load(); journalStore != nil {
-				return journalStore.HasDivergedReplica()
-			}
-			return s.wasStoreDiverged.Load()
-		},
+		IsDeletionSuspended: s.isDeletionSuspended,
 	}))
 	s.extentWriter = writer.New(tune(n, writer.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
@@ -151,6 +148,7 @@ func (s *services) startDiskTasks() {
 	for _, watched := range n.listWorkingDisks() {
 		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, s.view, watched) })
 		n.startLoop(func(ctx context.Context) { n.keepLabelIntact(ctx, watched) })
+		n.startLoop(func(ctx context.Context) { s.keepDivergedStoresSaved(ctx, watched) })
 	}
 	for _, dataDisk := range n.dataDisks {
 		n.startLoop(func(ctx context.Context) { s.attachDisk(ctx, dataDisk) })
@@ -158,9 +156,6 @@ func (s *services) startDiskTasks() {
 }
 
 func (s *services) setStore(store *journal.Store) {
-	if previous := s.store.Load(); previous != nil {
-		s.wasStoreDiverged.Store(previous.HasDivergedReplica())
-	}
 	s.store.Store(store)
 	s.metadataServer.SetStore(store)
 }
@@ -174,6 +169,7 @@ func (s *services) scrubJournal(ctx context.Context) error {
 
 func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
+	request.DivergedShards = s.listClosedDivergedShards()
 	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
 	if device := s.node.config.JournalDisk; device != nil {
 		if _, err := s.node.disks[0].getRecentUsage(); err != nil {

@@ -36,7 +36,7 @@ type Config struct {
 	View      *topology.View
 	// Table is consulted before a replica is deleted.
 	Table extent.Table
-	// IsDeletionSuspended, if not nil, reports whether the node holds records that Table's history lacks.
+	// IsDeletionSuspended, if not nil, reports whether the node may hold records that Table's history lacks.
 	// They may reference any replica.
 	IsDeletionSuspended func() bool
 	// Cache is the node's block cache, from which the store answers other nodes too.
@@ -239,9 +239,6 @@ func (s *Store) serveLengths(ctx context.Context, _ rpc.Peer, request *extent.Le
 // serveDelete reads the row while it has exclusive access to the replica. Repair lists a disk in the
 // row before it restores the replica, so even a delayed request cannot delete a copy that counts (I12).
 func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent.ReplicaRequest, _ *extent.ReplicaResponse) error {
-	if s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended() {
-		return fmt.Errorf("%w: a diverged node deletes no replica", extent.ErrUnavailable)
-	}
 	id := extent.ID(request.ExtentId)
 	lookupContext, cancel := context.WithTimeout(ctx, extent.TableTimeout)
 	defer cancel()
@@ -251,6 +248,10 @@ func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent
 	}
 	if slices.Contains(row.GetDisks(), request.Disk) || slices.Contains(row.GetUnexaminedDisks(), request.Disk) {
 		return errReferenced
+	}
+	// This follows the lookup, so that it covers the history from which the row was read.
+	if s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended() {
+		return fmt.Errorf("%w: a node that may have diverged deletes no replica", extent.ErrUnavailable)
 	}
 	err = target.backgroundQueue.run(ctx, func() error { return target.remove(id, request.DeletableLength) })
 	if err == nil {

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// Every disk lists the node's diverged journal stores, because their records may reference any local replica,
+// also while they cannot be opened or their disk is absent.
+const divergedStoresFileName = "diverged-stores"
+
+type divergedStore struct {
+	// DiskLabel identifies the disk on which the store was last open.
+	DiskLabel string             `json:"disk_label"`
+	Shards    []topology.ShardID `json:"shards"`
+}
+
+// divergedStores is safe for concurrent use.
+type divergedStores struct {
+	mutex   sync.Mutex
+	byNonce map[uint64]divergedStore
+}
+
+func (d *divergedStores) getAll() map[uint64]divergedStore {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return maps.Clone(d.byNonce)
+}
+
+// update records what store, which may have failed, knows of its history. An entry stays until that is confirmed.
+func (d *divergedStores) update(directory *storeDirectory, store *journal.Store) {
+	shards, isConfirmed := store.CheckHistory()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if len(shards) > 0 {
+		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Shards: shards}
+	} else if isConfirmed {
+		delete(d.byNonce, directory.nonce)
+	}
+}
+
+// loadDivergedStores returns the entries of all disks, except those of the stores that the operator has set aside.
+func (n *Node) loadDivergedStores() *divergedStores {
+	stores := make(map[uint64]divergedStore)
+	for _, source := range n.listWorkingDisks() {
+		content, err := source.ReadChecksummedFile(source.Join(divergedStoresFileName))
+		if err == nil {
+			err = json.Unmarshal(content, &stores)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			n.logger.Warn("ignoring a damaged list of diverged journal stores", "disk", source.Path(), "error", err)
+		}
+	}
+	directories := n.listStoreDirectories()
+	maps.DeleteFunc(stores, func(nonce uint64, store divergedStore) bool {
+		return !slices.ContainsFunc(directories, func(directory *storeDirectory) bool { return directory.nonce == nonce }) &&
+			slices.ContainsFunc(n.listWorkingDisks(), func(candidate *nodeDisk) bool { return candidate.label.Label == store.DiskLabel })
+	})
+	return &divergedStores{byNonce: stores}
+}
+
+// keepDivergedStoresSaved runs for each disk, so that a stalled one delays no other.
+func (s *services) keepDivergedStoresSaved(ctx context.Context, target *nodeDisk) {
+	path := target.Join(divergedStoresFileName)
+	saved, err := target.ReadChecksummedFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		saved = []byte("{}")
+	}
+	for isRunning := true; isRunning && target.Err() == nil; isRunning = clock.Sleep(ctx, storeCheckInterval) {
+		content, err := json.Marshal(s.divergedStores.getAll())
+		if err == nil && !slices.Equal(content, saved) {
+			err = target.WriteChecksummedFile(path, content)
+		}
+		if saved = content; err != nil {
+			saved = nil
+			s.node.logger.Warn("cannot save the list of diverged journal stores", "disk", target.Path(), "error", err)
+		}
+	}
+}
+
+// listClosedDivergedShards returns the diverged shards of the stores that are not open.
+func (s *services) listClosedDivergedShards() (shards []topology.ShardID) {
+	open := s.store.Load()
+	for nonce, store := range s.divergedStores.getAll() {
+		if open == nil || open.ID() != topology.MakeStoreID(s.view.SelfID(), nonce) {
+			shards = append(shards, store.Shards...)
+		}
+	}
+	return shards
+}
+
+// isDeletionSuspended reports whether a store of the node may hold records that the serving history lacks. A closed
+// store that is not known to have diverged counts only while the node expects to open it without freeing space.
+func (s *services) isDeletionSuspended() bool {
+	store := s.store.Load()
+	if len(s.divergedStores.getAll()) > 0 {
+		return true
+	}
+	if store == nil {
+		return s.node.storeDirectory.Load() != nil && !s.node.isStoreDown.Load() && !s.isStoreOnFullDataDisk.Load()
+	}
+	_, isConfirmed := store.CheckHistory()
+	return !isConfirmed
+}

@@ -1,0 +1,20 @@
+# A returning node deleted bytes before it had found its divergence
+
+**Found by** a developer (a model), from a lead.
+
+**Symptom.** A node that returned with a diverged replica accepted deletions from its first 100 ms on.
+
+**Cause.** [The refusal](diverged-node-deletes-its-bytes.md) began with the report, some seconds after a start or a pause. It never began if the store could not be opened.
+
+**Fix.** A node deletes a replica only while each of its journal replicas has followed a leader within 2 s. Contacts in the 2 s after a pause do not count,
+because heartbeats may be queued, and a leader that was paused too still sends some. A node whose store is closed refuses too.
+
+**Cost.** A node frees no space while one of its shards has no leader, or for some seconds after a start, a pause or a split. The orphan check deletes those replicas in a later pass.
+
+**Tests.** `TestReturningNodeDeletesNoReplicaBeforeItFindsItsDivergence`, `TestHistoryIsConfirmedOnlyByARecentLeader`.
+
+## What remains
+
+A node that was never reported still deletes if it has no store or a new one, if the store is on a full data disk, or once it has given up on the store
+(`TestKnownIssueNodeThatReturnsWithoutItsDivergedStoreDeletesReplicas`). It cannot be told from a node whose journal disk has simply failed or filled up,
+and a full node must delete before it can open any store. By reading, a pause that stops the clock is not noticed, which leaves about 3 s after it.

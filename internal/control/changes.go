@@ -39,7 +39,7 @@ func (c mapChanges) isEmpty() bool {
 func (c mapChanges) apply(clusterMap *topology.Map) error {
 	// clusterMap was read after the heartbeat, so it includes every map that the root shard has not lost.
 	if hasForeignMap(c.foreignHeartbeat, clusterMap) {
-		supersedeLostMaps(clusterMap, c.foreignHeartbeat.MapVersion)
+		supersedeLostMaps(clusterMap, c.foreignHeartbeat.MapVersion, c.foreignHeartbeat.OldestEpoch)
 	}
 	clusterMap.EarlierMemberships = slices.DeleteFunc(clusterMap.EarlierMemberships, func(membership *topology.Membership) bool {
 		return slices.Contains(c.supersededVersions, membership.LastVersion)

@@ -192,7 +192,7 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 		// The view is of a history that a rollback has lost, and lacks changes that the row has.
 		changed = loaded.CloneSharingShards()
 		keepLostRanges(changed, base)
-		supersedeLostMaps(changed, base.Version)
+		supersedeLostMaps(changed, base.Version, base.Epoch)
 	case isRootRebuiltSince(changed, root):
 		recordRootRebuild(changed, root)
 	default:

@@ -37,17 +37,17 @@ func (c *Controller) fetchNewestMap(ctx context.Context) {
 
 // recordRootRebuild changes clusterMap so that it supersedes every lost map and reuses nothing of them.
 func recordRootRebuild(clusterMap *topology.Map, root *topology.Shard) {
-	supersedeLostMaps(clusterMap, clusterMap.Version)
+	supersedeLostMaps(clusterMap, clusterMap.Version, clusterMap.Epoch)
 	updateDirectory(clusterMap, root)
 }
 
 // supersedeLostMaps changes clusterMap so that it replaces the maps of a history that the root shard has lost, of
-// which one has lostVersion, and reuses none of their IDs and epochs.
-func supersedeLostMaps(clusterMap *topology.Map, lostVersion uint64) {
+// which one has lostVersion and at least lostEpoch, and reuses none of their IDs and epochs.
+func supersedeLostMaps(clusterMap *topology.Map, lostVersion uint64, lostEpoch uint32) {
 	clusterMap.Version = max(clusterMap.Version, lostVersion) + rebuildVersionStep
 	clusterMap.LastNodeId += rebuildNodeIDStep
 	clusterMap.LastDiskId += rebuildDiskIDStep
-	clusterMap.Epoch, clusterMap.EpochAgeNanoseconds = clusterMap.Epoch+rebuildEpochStep, 0
+	clusterMap.Epoch, clusterMap.EpochAgeNanoseconds = max(clusterMap.Epoch, lostEpoch)+rebuildEpochStep, 0
 }
 
 // keepLostRanges copies the splits and merges of lost to restored, if lost is too many versions ahead for its nonces to

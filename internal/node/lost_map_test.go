@@ -57,3 +57,32 @@ func TestMapOfALostHistoryIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// A node with the lost map can raise the fence watermarks of the restored shards until that map is replaced.
+func TestWritesSucceedAfterARollbackOfManyEpochs(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		snapshots := cluster.stopNodes(nineNodes)
+		var configs []Config
+		for _, config := range snapshots {
+			config.EpochInterval = time.Millisecond
+			configs = append(configs, config)
+		}
+		cluster.startNodes(configs)
+		cluster.waitUntilHealthy()
+		for cluster.getView("a1").Snapshot().Epoch < 80 {
+			time.Sleep(time.Second)
+		}
+		lostEpoch := cluster.getView("a1").Snapshot().Epoch
+		time.Sleep(time.Second)
+
+		configs = cluster.stopNodes(nineNodes)
+		for index, snapshot := range snapshots {
+			configs[index].JournalDisk, configs[index].EpochInterval = snapshot.JournalDisk, 0
+		}
+		cluster.startNodes(configs)
+		cluster.waitUntilHealthy()
+		require.NoError(t, cluster.nodes["a1"].services.Load().metadataClient.FenceEpochs(t.Context(), nil, lostEpoch))
+		require.NoError(t, cluster.putObject("a1", "bucket", "key", "value"))
+	})
+}

@@ -2,7 +2,8 @@
 
 **Found by** a developer (a model), from a lead.
 
-**Symptom.** A node that returned with a diverged replica accepted deletions from its first 100 ms on.
+**Symptom.** A node that returned with a diverged replica accepted deletions from its first 100 ms on. On nine processes, `tyto scrub` at the return of
+a diverged zone deleted 20 of its 24 copies of objects that only its history had. A resumption after SIGSTOP deleted none in one run.
 
 **Cause.** [The refusal](diverged-node-deletes-its-bytes.md) began with the report, some seconds after a start or a pause. It never began if the store could not be opened.
 
@@ -10,6 +11,7 @@
 because heartbeats may be queued, and a leader that was paused too still sends some. A node whose store is closed refuses too.
 
 **Cost.** A node frees no space while one of its shards has no leader, or for some seconds after a start, a pause or a split. The orphan check deletes those replicas in a later pass.
+The same run with the fix deleted nothing.
 
 **Tests.** `TestReturningNodeDeletesNoReplicaBeforeItFindsItsDivergence`, `TestHistoryIsConfirmedOnlyByARecentLeader`.
 

@@ -30,5 +30,8 @@ which leaves a gap without an ID.
 If both histories began before the upgrade was complete, neither has an ID (`TestKnownIssueHistoriesOfTheLastReleaseWithTheSameTermGapPassAsOne`).
 An ID that is assigned later cannot tell the other history from a replica that only lags.
 
-By reading, a replica that missed a merge is reported as diverged if `b42705b` has since dropped its gap from a full inherited list. It keeps its data.
-Exempting full lists, as that release did, would again delete a revived shard.
+A replica that missed a merge is reported as diverged if `b42705b` has since dropped its gap from a full inherited list
+(`TestKnownIssueAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged`, on states alone). It keeps its data. Its state and the list equal those of a revived shard,
+so exempting full lists, as that release did, would again delete one.
+
+A shard's own list is safe when cut to 32 gaps: two gaps of one history never conflict (`TestTruncatedTermGapsAgreeWithEveryStateOfTheirHistory`).

@@ -157,7 +157,10 @@ func (c *ClusterSurvey) ListForkedShards() (forked []topology.ShardID) {
 
 // checkDivergedRanges returns an error if only diverged replicas of a shard are reachable, and the newest states divide
 // its keys differently. correctRange would treat that as a missed split or merge, and delete keys of the diverged history.
-func (c *ClusterSurvey) checkDivergedRanges() error {
+//
+// Protocol version 2 neither stores a divergence nor reports it in a survey. So unless isUpgraded, any replica may have
+// diverged from a state that only the directory has.
+func (c *ClusterSurvey) checkDivergedRanges(isUpgraded bool) error {
 	replicas := slices.Concat(slices.Collect(maps.Values(c.replicas))...)
 	for _, id := range slices.Sorted(maps.Keys(c.replicas)) {
 		shard := slices.MaxFunc(c.replicas[id], func(first, second surveyedReplica) int {
@@ -177,6 +180,10 @@ func (c *ClusterSurvey) checkDivergedRanges() error {
 			slices.ContainsFunc(c.states, hasConflictingRange) {
 			return fmt.Errorf("journal: the two histories of diverged shard %d have different key ranges, so a rebuild would delete keys: "+
 				"start the other nodes and keep the serving history", id)
+		}
+		if !isUpgraded && slices.ContainsFunc(c.states, func(state *ShardState) bool { return state.AppliedIndex == 0 && hasConflictingRange(state) }) {
+			return fmt.Errorf("journal: shard %d and the cluster map have different key ranges, and until the upgrade is complete "+
+				"its replicas may have diverged, so a rebuild could delete keys: start the other nodes", id)
 		}
 	}
 	return nil

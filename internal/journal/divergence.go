@@ -257,17 +257,6 @@ func (s *Store) ListDivergedShards() (shards []topology.ShardID) {
 	return shards
 }
 
-// HasDivergedReplica also counts a divergence from before the store's start that is not yet confirmed.
-// It keeps its result after the store has failed.
-func (s *Store) HasDivergedReplica() (found bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, g := range s.groups {
-		found = found || g.divergence.isKnown()
-	}
-	return found
-}
-
 func (s *Store) listDivergedShardsLocked() (shards []topology.ShardID) {
 	for _, g := range s.groups {
 		if g.divergence.isReported {

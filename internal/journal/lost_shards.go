@@ -133,7 +133,7 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 	if len(lostRanges) > 0 {
 		survey = newClusterSurvey(responses, directory)
 	}
-	rangeConflict := survey.checkDivergedRanges()
+	rangeConflict := survey.checkDivergedRanges(snapshot.HasBuildVersion(3))
 	var lost []LostShard
 	for index, state := range survey.states {
 		shard, isLost := survey.assessShard(state)

@@ -1,7 +1,6 @@
 package journal_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -63,18 +61,20 @@ func (c *testCluster) rebuildAllLostShards(admin *node) []journal.LostShard {
 	return journal.RebuildLostShards(c.test.Context(), admin.Transport, admin.View, func(journal.LostShard) bool { return true })
 }
 
+var rangeChanges = map[string]func(*testCluster){
+	"split": (*testCluster).splitSecondShard,
+	"merge": func(c *testCluster) {
+		zoneB := c.listZoneNodes('b')
+		for index, replaced := range zoneB[:3] {
+			c.replaceVoter(2, replaced.StoreID, zoneB[3+index].StoreID)
+		}
+		time.Sleep(time.Second)
+		require.NoError(c.test, c.getLeaderReplica(2).Merge(c.test.Context(), journal.MaxMergeBytes))
+	},
+}
+
 func TestRebuildIsRefusedIfTheRangeOfADivergedShardHasChanged(t *testing.T) {
-	for name, changeRange := range map[string]func(*testCluster){
-		"split": (*testCluster).splitSecondShard,
-		"merge": func(c *testCluster) {
-			zoneB := c.listZoneNodes('b')
-			for index, replaced := range zoneB[:3] {
-				c.replaceVoter(2, replaced.StoreID, zoneB[3+index].StoreID)
-			}
-			time.Sleep(time.Second)
-			require.NoError(c.test, c.getLeaderReplica(2).Merge(c.test.Context(), journal.MaxMergeBytes))
-		},
-	} {
+	for name, changeRange := range rangeChanges {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
 				origin := c.divergeBeforeRangeChange(changeRange)
@@ -109,21 +109,39 @@ func TestRebuildAfterARestartKeepsTheRangeOfADivergedShard(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRebuildAfterAnUpgradeShrinksADivergedShard(t *testing.T) {
+// The origin has run protocol version 2, which logs no divergence, and has not reached a controller since its upgrade.
+func TestRebuildAfterAnUpgradeKeepsTheRangeOfADivergedShard(t *testing.T) {
+	for name, changeRange := range rangeChanges {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
+				origin := c.divergeBeforeRangeChange(changeRange)
+				clusterMap := origin.View.Snapshot().CloneVT()
+				clusterMap.Nodes[origin.ID-1].ProtocolVersion = 2
+				time.Sleep(time.Second) // No message of the other history is then in flight.
+				origin.Store.ClearDivergence()
+				time.Sleep(time.Second)
+				c.Restart(origin)
+				clusterMap.Version++
+				origin.View.Update(clusterMap)
+				outcomes := c.rebuildAllLostShards(origin)
+				require.NotNil(t, origin.Store.Replica(2))
+				require.Contains(t, c.dump(origin.Store.Replica(2)), "right")
+				require.NotEmpty(t, outcomes)
+				for _, outcome := range outcomes {
+					require.ErrorContains(t, outcome.Err, "different key ranges")
+				}
+			})
+		})
+	}
+}
+
+func TestRebuildDuringAnUpgradeKeepsADivergedHistoryWithTheSameRange(t *testing.T) {
 	runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
-		origin := c.divergeBeforeRangeChange((*testCluster).splitSecondShard)
-		clusterMap := origin.View.Snapshot().CloneVT()
-		time.Sleep(time.Second) // No message of the other history is then in flight.
-		origin.Store.ClearDivergence()
-		time.Sleep(time.Second)
-		c.Restart(origin)
-		origin.View.Update(clusterMap)
-		c.rebuildAllLostShards(origin)
-		var violation error
-		if _, found := c.dump(origin.Store.Replica(2))["right"]; !found {
-			violation = errors.New("the rebuild deleted a key of the diverged history")
-		}
-		knownissue.ExpectFailure(t, violation)
+		origin := c.divergeBeforeRangeChange(func(*testCluster) {})
+		c.publishProtocolVersion(2)
+		outcomes := c.rebuildAllLostShards(origin)
+		require.Len(t, outcomes, 3)
+		c.requireValue(2, "right", "version 2")
 	})
 }
 

@@ -1,10 +1,12 @@
 package journal
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -60,4 +62,41 @@ func TestInheritedTermGapDoesNotMatchOneWithAnotherHistoryID(t *testing.T) {
 	merged.inheritTermGaps(absorbed)
 	require.False(t, merged.lacksTermGapOf(absorbed))
 	require.True(t, merged.lacksTermGapOf(revived))
+}
+
+// releasedMaxTermGaps is the length to which release b42705b cut each list of gaps.
+const releasedMaxTermGaps = 32
+
+func TestTruncatedTermGapsAgreeWithEveryStateOfTheirHistory(t *testing.T) {
+	var terms []uint64
+	var states []*ShardState
+	for count := range uint64(releasedMaxTermGaps + 8) {
+		terms = append(terms, (count+2)*minTermGap)
+		complete, truncated := makeStateWithTerms(1, terms...), makeStateWithTerms(1, terms...)
+		truncated.TermGaps = truncated.TermGaps[max(0, len(terms)-releasedMaxTermGaps):]
+		states = append(states, complete, truncated)
+	}
+	for _, state := range states {
+		replica := &group{state: state, log: &shardLog{}}
+		replica.log.alignWithState(state.getApplied())
+		for _, other := range states {
+			require.False(t, replica.contradictsState(other), "indexes %d and %d", state.AppliedIndex, other.AppliedIndex)
+			require.False(t, state.excludesLineage(other), "indexes %d and %d", state.AppliedIndex, other.AppliedIndex)
+		}
+	}
+}
+
+func TestKnownIssueAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged(t *testing.T) {
+	merged, absorbed := makeStateWithTerms(1), makeStateWithTerms(2, 5000)
+	merged.inheritTermGaps(absorbed)
+	for count := range uint64(releasedMaxTermGaps) {
+		merged.inheritTermGaps(makeStateWithTerms(count+3, 5000))
+	}
+	require.False(t, merged.lacksTermGapOf(absorbed))
+	merged.InheritedTermGaps = merged.InheritedTermGaps[1:]
+	var violation error
+	if merged.lacksTermGapOf(absorbed) {
+		violation = errors.New("a replica that has only missed the merge counts as revived")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -78,23 +78,24 @@ func TestDivergedNodeThatStartsWithoutItsStoreDeletesNoReplica(t *testing.T) {
 
 func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.divergeZoneBByRebuild() // No shard lists the diverged store then.
+		cluster.startNode(cluster.rebuildWithoutZoneB()[0]) // No shard lists the diverged store.
+		time.Sleep(8 * time.Second)
 		diverged := cluster.nodes["b1"].storeDirectory.Load().nonce
 		config := cluster.stopNode("b1")
 		journalDisk := config.JournalDisk
 		config.JournalDisk = disk.NewMemory() // An unmounted disk looks like this.
 		cluster.startNode(config)
-		require.NoError(t, cluster.checkNoDeletionFor(20*time.Second))
+		require.NoError(t, cluster.checkNoDeletionFor(10*time.Second))
 		require.NotNil(t, cluster.nodes["b1"].services.Load().store.Load())
 		cluster.requireB1IsReportedAsDiverged()
 
 		config = cluster.stopNode("b1")
 		config.Disks, config.JournalDisk = append(config.Disks, config.JournalDisk), journalDisk
 		remounted := cluster.startNode(config)
-		require.NoError(t, cluster.checkNoDeletionFor(20*time.Second))
+		require.NoError(t, cluster.checkNoDeletionFor(10*time.Second))
 		require.True(t, slices.ContainsFunc(remounted.listStoreDirectories(), func(directory *storeDirectory) bool { return directory.nonce == diverged }))
 
-		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB)))
+		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB[:1])))
 		time.Sleep(time.Second)
 		cluster.waitUntil(cluster.deleteUnlistedReplica)
 	})

@@ -168,14 +168,12 @@ func (s *Service) checkTail(ctx context.Context, row *extent.Row, replica extent
 // checkTailReferences returns errLiveFrame if a record references a frame from start to end on disks, and
 // errUnknownOwner if that takes a reference scan. A frame whose header or key lies beyond end is a torn write.
 func (s *Service) checkTailReferences(ctx context.Context, row *extent.Row, disks []topology.DiskID, start, end uint64) error {
-	if row.ReferenceEnd != nil {
-		if *row.ReferenceEnd > start {
-			return errLiveFrame
-		}
-		return nil
+	if row.GetReferenceEnd() > start {
+		return errLiveFrame
 	}
+	// A reference scan compares locations only, so it misses the source of a lost relocation.
 	damageEnd, err := s.checkOwners(ctx, extent.ID(row.Id), disks, start, end)
-	if err == nil && damageEnd > 0 && damageEnd <= end && !failpoint.IsEnabled("restore-row-without-damaged-frame") {
+	if err == nil && row.ReferenceEnd == nil && damageEnd > 0 && damageEnd <= end && !failpoint.IsEnabled("restore-row-without-damaged-frame") {
 		return errUnknownOwner
 	}
 	return err

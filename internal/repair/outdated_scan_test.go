@@ -80,6 +80,8 @@ func TestRebuildRepeatsTheCheckOfAReplicaTail(t *testing.T) {
 		row := f.GetRow(id)
 		row.State, row.Length, row.ReferenceEnd = extent.State_STATE_SEALED, 8192, new(uint64)
 		f.replaceRow(id, row)
+		// With an intact header, the check would find the reference without a scan.
+		require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 8192+20))
 		checker := f.services[f.GetOwner(disks[0])].newOrphanChecker()
 		for rebuildCount := range 2 {
 			checker.checkReplicas(t.Context(), rate.NewLimiter(rate.Inf, 0), &ScrubReport{}, func(*extent.Row, extent.Replica) {})

@@ -22,7 +22,7 @@ const testShardID = 2
 
 type scannedTable struct {
 	*extenttest.Table
-	// committedOffsets has the offsets of the frames that a record references.
+	// committedOffsets has the offsets of the frames that a record references, or the segments that they have moved to.
 	committedOffsets *sync.Map
 	// describedExtents has the IDs of the extents that those offsets apply to in a reference scan. Standbys are not among them.
 	describedExtents *sync.Map
@@ -36,6 +36,7 @@ func (t scannedTable) FenceAndFindLiveFrames(_ context.Context, _ extent.ID, fra
 	for index, frame := range frames {
 		state, _ := t.committedOffsets.LoadOrStore(frame.Offset, errFencedFrame)
 		isLive[index] = state == nil
+		frame.Relocation, _ = state.(*extent.Segment)
 	}
 	return isLive, nil
 }

@@ -17,6 +17,6 @@ Nothing tells them from the correct ones. That time only dates objects, parts an
 and access keys and signatures use the node's own clock. So the dates are wrong, but no data is lost and no older version's date gives 304.
 `TestKnownIssueMajorityOfWrongClocksDatesObjects` shows the dates, and requires the content, the order and both date conditions, with two zones 1,000 hours ahead or behind.
 
-**Cost.** None. No format or message changes.
+**Cost.** It let [one of two zones lower the time](one-slow-zone-dates-objects.md). No format or message changes.
 
 **Tests.** `TestSoleReportersOfTwoZonesDoNotSetTheMajorityTime`, `TestVotersOfTheSmallestZoneDoNotSetTheMajorityTime`, `TestVotersConfirmTheMapOnlyWithTheirWallClocks`. The tester's script passes (one run).

@@ -90,10 +90,12 @@ func (o *observations) computeMajorityTime(snapshot *topology.Snapshot, now cloc
 func findMajorityTime(membership *topology.Membership, nodeTimes map[topology.NodeID]int64, isComplete bool, now clock.Instant) *wallReading {
 	times := slices.Sorted(maps.Values(nodeTimes))
 	// A reporter does not inherit the weight of the silent nodes in its zone.
-	reportedWeight := computeStorageWeight(membership, func(node topology.NodeID) bool { return nodeTimes[node] != 0 })
+	hasReported := func(node topology.NodeID) bool { return nodeTimes[node] != 0 }
+	reportedWeight, hasTwoZones := computeStorageWeight(membership, hasReported), countZones(membership, hasReported) == 2
 	index := sort.Search(len(times), func(index int) bool {
-		isCounted := func(node topology.NodeID) bool { return nodeTimes[node] != 0 && nodeTimes[node] <= times[index] }
-		return 2*computeStorageWeight(membership, isCounted) > reportedWeight+roundingMargin
+		isCounted := func(node topology.NodeID) bool { return hasReported(node) && nodeTimes[node] <= times[index] }
+		// The clocks of a zone can share one wrong source, so one of two zones does not lower the time of the other.
+		return 2*computeStorageWeight(membership, isCounted) > reportedWeight+roundingMargin && (!hasTwoZones || countZones(membership, isCounted) == 2)
 	})
 	if index == len(times) {
 		return nil
@@ -105,4 +107,14 @@ func findMajorityTime(membership *topology.Membership, nodeTimes map[topology.No
 		return nil
 	}
 	return &wallReading{wall, now}
+}
+
+// countZones returns the number of zones with a storage node for which isCounted holds.
+func countZones(membership *topology.Membership, isCounted func(topology.NodeID) bool) (zoneCount int) {
+	for _, zone := range membership.Zones {
+		if slices.ContainsFunc(zone.StorageNodes, isCounted) {
+			zoneCount++
+		}
+	}
+	return zoneCount
 }

@@ -39,6 +39,19 @@ func TestSoleReportersOfTwoZonesDoNotSetTheMajorityTime(t *testing.T) {
 	}
 }
 
+func TestOneOfTwoReportingZonesDoesNotLowerTheMajorityTime(t *testing.T) {
+	membership := &topology.Membership{Zones: []*topology.ZoneMembership{
+		{StorageNodes: []topology.NodeID{1, 2, 3}}, {StorageNodes: []topology.NodeID{4, 5, 6}}, {StorageNodes: []topology.NodeID{7, 8, 9}},
+	}}
+	const behind, correct, ahead = 1000, 1 << 40, 1 << 41
+	for _, nodeTimes := range []map[topology.NodeID]int64{
+		{1: behind, 2: behind, 3: behind, 4: correct, 5: correct},
+		{1: correct, 2: correct, 3: correct, 4: correct, 5: ahead},
+	} {
+		require.Equal(t, &wallReading{wall: time.UnixMilli(correct)}, findMajorityTime(membership, nodeTimes, true, 0))
+	}
+}
+
 func TestVotersConfirmTheMapOnlyWithTheirWallClocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		transport, err := rpc.NewTransport(rpc.Config{AdvertiseAddress: "voter", Token: "token"})

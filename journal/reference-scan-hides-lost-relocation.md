@@ -11,7 +11,7 @@ Every restored or sealed row gets such a scan. So a seal, a returning replica an
 **Fix.** The owners of the tail are checked in any case. The scan decides only for frames whose header or key verifies nowhere.
 
 **Failed attempt.** With that change alone, compaction deleted the lengthened extent unread, since it had no intact replica and no reference. That lost the object.
-So the fix depends on compaction reading such an extent first, which another developer (a model) was adding.
+So the fix depends on [compaction reading such an extent first](unprotected-source-of-lost-move.md).
 
 **`cutLostLastBatch` is unchanged.** It ignores relocations too, since the keys in a row have no write IDs. But it changes only the row, and no disk deletes a file that is longer than
 the length that was proven. The check of the tail then lengthens the row again. Before this fix it did not after a reference scan.

@@ -19,12 +19,14 @@ An independent tester (a model) filled the diverged node's journal disk. The sto
 A node now remembers the divergence of a store that has failed (`TestDivergedNodeDeletesNoReplicaAfterItsStoreHasFailed`).
 
 A restart without the store, or a new store, still ended the refusal, and the node could delete the old store as replaced.
+Another tester (a model) showed both with a stall of the journal disk for 38 s, after which a running node replaces its store.
 Now every disk lists the diverged stores in `diverged-stores`, with their shards and the label of their disk. While the list has an entry, the node deletes
 no replica, keeps that store and is named in the status. An entry ends when the store is open and follows leaders, or when a start finds its disk without it.
 An absent disk proves nothing, because it may only be unmounted. On nine processes, a node with an unmounted journal disk kept 0 of 8 copies before, and 8 of 8 after.
 
 **Cost.** If the disk of a diverged store is lost, an operator must delete the file. `b42705b` ignores it.
 
-**Tests.** `TestDivergedNodeThatStartsWithoutItsStoreDeletesNoReplica`, `TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside`.
+**Tests.** `TestDivergedNodeThatStartsWithoutItsStoreDeletesNoReplica`, `TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside`,
+`TestRunningDivergedNodeDeletesNoReplicaAfterItHasReplacedItsStore`.
 
 The time before the report has [its own fix](deletion-before-divergence-is-found.md).

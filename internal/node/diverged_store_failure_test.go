@@ -101,6 +101,20 @@ func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t
 	})
 }
 
+// A stall of 30 s fails the disk in the same way.
+func TestRunningDivergedNodeDeletesNoReplicaAfterItHasReplacedItsStore(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.rebuildWithoutZoneB()[0]
+		running := cluster.startNode(config)
+		time.Sleep(8 * time.Second)
+		diverged := running.GetStore().ID()
+		config.JournalDisk.Fail()
+		require.NoError(t, cluster.checkNoDeletionFor(10*time.Second))
+		require.NotEqual(t, diverged, running.GetStore().ID())
+		cluster.requireB1IsReportedAsDiverged()
+	})
+}
+
 // rebuildWithoutZoneB returns the stopped nodes of zone b, which have a write that the serving history lacks.
 func (c *testCluster) rebuildWithoutZoneB() []Config {
 	holders, others := c.commitOnlyOnZoneB()

@@ -26,7 +26,7 @@ const (
 	movedProbeTimeout = 3 * time.Second
 )
 
-var probeMethod = rpc.NewMethod[ProbeRequest, ProbeResponse](0x0405, rpc.ClassJoin)
+var probeMethod = rpc.NewMethod[ProbeRequest, ProbeResponse](0x0405, rpc.ClassJoin).WithMinVersion(3)
 
 func newDuplicateRefusal(name, address string) error {
 	return newRefusal("node name %q is in use by the running node at %s", name, address)

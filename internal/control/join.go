@@ -175,7 +175,7 @@ func (j *Joiner) askSeeds(ctx context.Context, request *JoinRequest) (*topology.
 	for range addresses {
 		switch answer := <-answers; {
 		case answer.err != nil:
-			failure = answer.err
+			failure = errors.Join(failure, answer.err)
 		case answer.response.Refusal != "":
 			return nil, &RefusalError{Reason: answer.response.Refusal}
 		case answer.response.UnusedName != "":

@@ -57,6 +57,22 @@ func TestOnlyMembersOfOneClusterExchangeMessages(t *testing.T) {
 	})
 }
 
+func TestOlderPeerLacksANewJoinMethodWhicheverEndIsAMember(t *testing.T) {
+	for _, clusterIDs := range [][2]string{{"", "x"}, {"x", ""}, {"x", "x"}, {"", ""}} {
+		synctest.Test(t, func(t *testing.T) {
+			_, dialer, listener := startMemoryPair(t)
+			listener.helloVersion = 0
+			dialer.SetIdentity(Identity{ClusterID: clusterIDs[0]})
+			listener.SetIdentity(Identity{ClusterID: clusterIDs[1]})
+			countDeliveries(listener)
+			_, err := NewMethod[blob, blob](0x7fff, ClassJoin).WithMinVersion(3).Call(t.Context(), dialer, "b", &blob{})
+			require.ErrorIs(t, err, ErrNoHandler, "cluster IDs %q", clusterIDs)
+			_, err = joinEchoMethod.Call(t.Context(), dialer, "b", &blob{})
+			require.NoError(t, err, "the join request that follows the probe")
+		})
+	}
+}
+
 func TestCallForOneNodeIsNotAnsweredByAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, a, b := startMemoryPair(t)

@@ -15,6 +15,8 @@ type MethodID uint16
 type Method[Request, Response any] struct {
 	id    MethodID
 	class Class
+	// minVersion is the first protocol version that has the method, or 0.
+	minVersion uint32
 }
 
 type messagePointer[T any] interface {
@@ -32,6 +34,13 @@ func NewMethod[Request, Response any, _ messagePointer[Request], _ messagePointe
 // WithClass returns the same method in another class. One handler serves all classes.
 func (m Method[Request, Response]) WithClass(class Class) Method[Request, Response] {
 	m.class = class
+	return m
+}
+
+// WithMinVersion declares that peers below protocol version, which must be at least 3, lack the method. Call and CallNode
+// then fail with ErrNoHandler even if one end has not joined a cluster, where such a peer closes the connection instead.
+func (m Method[Request, Response]) WithMinVersion(version uint32) Method[Request, Response] {
+	m.minVersion = version
 	return m
 }
 
@@ -81,10 +90,10 @@ func (m Method[Request, Response]) Call(ctx context.Context, t *Transport, addre
 // CallNode is Call for a response that describes the node that sends it. It discards the response of
 // another member, which may have taken over the address and has then run the handler. Node 0 matches any.
 func (m Method[Request, Response]) CallNode(ctx context.Context, t *Transport, node uint32, address string, request *Request) (*Response, error) {
-	return decode[Response](t.call(ctx, node, address, m.class, m.id, any(request).(encodable)))
+	return decode[Response](t.call(ctx, node, address, m.class, m.id, m.minVersion, any(request).(encodable)))
 }
 
-func (t *Transport) call(ctx context.Context, node uint32, address string, class Class, id MethodID, request encodable) ([]byte, error) {
+func (t *Transport) call(ctx context.Context, node uint32, address string, class Class, id MethodID, minVersion uint32, request encodable) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, wrapNotSent(err)
 	}
@@ -109,6 +118,9 @@ func (t *Transport) call(ctx context.Context, node uint32, address string, class
 		result = <-results
 	}
 	if result.err != nil {
+		if c := caller.connection.Load(); c != nil && c.remoteVersion < minVersion && t.identity.Load().checkPeer(c.remote, ClassControl) != nil {
+			return nil, ErrNoHandler
+		}
 		return nil, result.err
 	}
 	if actual := caller.connection.Load().remote.NodeID; node != 0 && actual != 0 && actual != node && !failpoint.IsEnabled("accept-response-of-other-node") {

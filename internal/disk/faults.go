@@ -135,6 +135,9 @@ func (d *Disk) MakeUnreadable(path string, offsets ...int64) error {
 	})
 }
 
+// DisableRemapping keeps the sectors of MakeUnreadable unreadable after a write, which succeeds. It needs a memory disk.
+func (d *Disk) DisableRemapping() { d.backend.(*memoryFS).isRemappingDisabled.Store(true) }
+
 // FailReads makes every read of a file fail with an I/O error, while other operations succeed. It needs a memory disk.
 func (d *Disk) FailReads() { d.backend.(*memoryFS).failsReads.Store(true) }
 

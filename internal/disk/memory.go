@@ -86,7 +86,7 @@ type memoryFS struct {
 	root  *inode
 	locks map[string]bool
 
-	failsReads, lacksDescriptors, lacksInodes, isReadOnly atomic.Bool
+	failsReads, lacksDescriptors, lacksInodes, isReadOnly, isRemappingDisabled atomic.Bool
 	// usageDelay is a time.Duration.
 	usageDelay atomic.Int64
 	// capacity replaces memoryCapacity unless it is 0, and foreignBytes count as used. Both are under mutex.

@@ -185,7 +185,7 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 		count = copy(f.node.data[offset:], data)
 		f.node.markDirty(int(offset), end)
 		f.node.unreadableSectors = slices.DeleteFunc(f.node.unreadableSectors, func(sector int64) bool {
-			return offset <= sector && sector+Alignment <= int64(end)
+			return !f.owner.isRemappingDisabled.Load() && offset <= sector && sector+Alignment <= int64(end)
 		})
 	})
 	return count, err

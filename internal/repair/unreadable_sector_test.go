@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,5 +42,22 @@ func TestUnreadableSectorWithoutAnotherCopyIsNeitherServedNorOverwritten(t *test
 		require.NotZero(t, f.getSummary().UnderReplicatedBytes)
 		_, err = device.ReadFile(path)
 		require.ErrorIs(t, err, disk.ErrUnreadable)
+	})
+}
+
+func TestSectorThatStaysUnreadableAfterAWriteMovesTheReplica(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, content := f.describe(f.writeClosed(5 * extent.BlockSize))
+		f.waitUntilRepaired(5*time.Second, id, content)
+		damaged := disks[0]
+		f.GetDisk(damaged).DisableRemapping()
+		require.NoError(t, f.GetDisk(damaged).MakeUnreadable(f.GetPath(damaged, id), 8192))
+		report := &ScrubReport{}
+		f.services[f.GetOwner(damaged)].scrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: damaged}, report)
+		require.Zero(t, report.RepairedCount)
+		require.EqualValues(t, 1, report.FailedCount)
+		f.WaitUntil(passInterval+time.Minute, func() bool { return !slices.Contains(f.GetRow(id).Disks, damaged) })
+		f.waitUntilRepaired(5*time.Second, id, content)
+		require.NoError(t, f.GetDisk(damaged).Err(), "the disk stays in use")
 	})
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -150,7 +152,10 @@ func (r *restorer) flush(ctx context.Context, level syncLevel) error {
 		addedBytes := max(r.offset+uint64(len(data)), r.localLength) - max(r.offset, r.localLength)
 		if err := r.target.backgroundQueue.run(ctx, func() error {
 			r.detectDamage(data)
-			return r.target.space.runWrite(addedBytes, r.isFenced, func() error { return r.target.write(r.id, int64(r.offset), data, level) })
+			if err := r.target.space.runWrite(addedBytes, r.isFenced, func() error { return r.target.write(r.id, int64(r.offset), data, level) }); err != nil {
+				return err
+			}
+			return r.verifyOverwrite(data)
 		}); err != nil {
 			return err
 		}
@@ -165,11 +170,28 @@ func (r *restorer) detectDamage(verified []byte) {
 	if len(verified) == 0 || r.local.HasDamage {
 		return
 	}
-	err := r.target.read(r.id, int64(r.offset), len(verified), true, func(data []byte, _ bool) error {
+	r.local.HasDamage = r.compareLocalBytes(verified) != nil
+}
+
+// verifyOverwrite reads written back if it has replaced damaged bytes, because a device can accept a write to a sector
+// that stays unreadable. The error has the status of a failed disk, so that repair chooses another one for this replica.
+func (r *restorer) verifyOverwrite(written []byte) error {
+	if len(written) == 0 || !r.local.HasDamage || r.offset >= r.localLength {
+		return nil
+	}
+	err := r.compareLocalBytes(written)
+	if errors.Is(err, extent.ErrCorrupt) {
+		return fmt.Errorf("%w: extent %v is still damaged after a write of %d bytes at offset %d", disk.ErrFailed, r.id, len(written), r.offset)
+	}
+	return err
+}
+
+// compareLocalBytes returns extent.ErrCorrupt unless the device has verified at r.offset. It bypasses the page cache.
+func (r *restorer) compareLocalBytes(verified []byte) error {
+	return r.target.read(r.id, int64(r.offset), len(verified), true, func(data []byte, _ bool) error {
 		if !bytes.Equal(data, verified) {
 			return extent.ErrCorrupt
 		}
 		return nil
 	})
-	r.local.HasDamage = err != nil
 }

@@ -71,12 +71,18 @@ func NewHandler(config Config) http.Handler {
 		private.Handle("POST /v1/fault", handleJSON(s.injectFault))
 	}
 
-	public := http.NewServeMux()
-	public.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	public := newProcessRoutes(config.Gatherer)
 	public.HandleFunc("GET /readyz", s.serveReadiness)
-	public.Handle("GET /metrics", promhttp.HandlerFor(config.Gatherer, promhttp.HandlerOpts{}))
 	public.Handle("/", requirePassword(config.Token, map[string]http.Handler{UserName: s.requireCluster(private), ConsoleUserName: console}))
 	return http.NewCrossOriginProtection().Handler(public)
+}
+
+// newProcessRoutes returns the routes that need no Backend.
+func newProcessRoutes(gatherer prometheus.Gatherer) *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	routes.Handle("GET /metrics", promhttp.HandlerFor(gatherer, promhttp.HandlerOpts{}))
+	return routes
 }
 
 // handleJSON adapts a function with a JSON request body, which may be absent, and a JSON response.

@@ -229,14 +229,16 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	setTimerSlack(serverTimerSlack)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 
+	// node.Start waits for a stalled disk for longer than a liveness probe does.
+	adminServer := admin.StartServer(adminListener, o.config.Descriptors.AdminConnections, registry)
+	defer adminServer.Close()
 	server, err := node.Start(o.config)
 	if err != nil {
 		return err
 	}
-	adminServer := admin.StartServer(adminListener, o.config.Descriptors.AdminConnections, admin.Config{
+	adminServer.SetHandler(admin.NewHandler(admin.Config{
 		Backend: server, Token: o.config.Token, Gatherer: registry, FaultInjection: o.faultInjection,
-	})
-	defer adminServer.Close()
+	}))
 
 	stopped := make(chan error, 1)
 	select {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -66,4 +68,32 @@ func TestServerIgnoresSIGHUP(t *testing.T) {
 
 func TestServerAcceptsTheMinimumHardDescriptorLimit(t *testing.T) {
 	checkCleanStop(t, startLoneServer(t, "ulimit -Sn 512 && ulimit -Hn 1024 &&", t.Output()))
+}
+
+func TestProbesAnswerWhileADiskIsStalledAtTheStart(t *testing.T) {
+	diskPath := t.TempDir()
+	require.NoError(t, syscall.Mkfifo(filepath.Join(diskPath, "label"), 0o600)) // Opening it blocks.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	adminAddress := listener.Addr().String()
+	require.NoError(t, listener.Close())
+	server := exec.CommandContext(t.Context(), clustertest.Binary, "server", "--zone", "a", "--disk", diskPath,
+		"--join", adminAddress, "--s3-listen", "127.0.0.1:0", "--listen", "127.0.0.1:0", "--admin-listen", adminAddress)
+	server.Env, server.Stderr = append(os.Environ(), "TYTO_TOKEN=the token of a cluster that does not exist", "RUNTIME_DIRECTORY="+t.TempDir()), t.Output()
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // It reports the kill.
+	clustertest.WaitUntil(t, func() error {
+		connection, err := net.Dial("tcp", adminAddress)
+		if err == nil {
+			err = connection.Close()
+		}
+		return err
+	})
+	client := http.Client{Timeout: 15 * time.Second} // Half of the stall timeout.
+	for path, expected := range map[string]int{"/livez": http.StatusOK, "/metrics": http.StatusOK, "/readyz": http.StatusServiceUnavailable} {
+		response, err := client.Get("http://" + adminAddress + path)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode, path)
+	}
 }

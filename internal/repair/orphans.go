@@ -152,6 +152,9 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	}
 	if err = o.client.DeleteReplica(ctx, replica.Disk, replica.Extent, length); err == nil && length > 0 {
 		report.OrphanCount++
+	} else if extent.HasStatus(err, extent.Status_STATUS_REFERENCED) { // The replica was listed or has grown since its check.
+		report.SkippedCount++
+		return nil
 	}
 	return err
 }

@@ -186,3 +186,18 @@ func TestRowOfAnExtentWithLargeFramesIsRestored(t *testing.T) {
 		f.waitUntilRepaired(5*time.Second, id, content)
 	})
 }
+
+func TestReplicaThatIsListedDuringItsCheckIsNoFailure(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, content := f.describe(f.writeReferencedSecondBatch())
+		f.stops[f.leader]()
+		checkedRow, row, destination := f.GetRow(id).CloneVT(), f.GetRow(id).CloneVT(), getSiblingDisk(disks[0])
+		require.NoError(t, f.GetDisk(destination).WriteFileAtomic(f.GetPath(destination, id), content))
+		row.Disks = append(row.Disks, destination)
+		f.replaceRow(id, row)
+		report, checker := &ScrubReport{}, &orphanChecker{Service: f.services[f.GetOwner(destination)]}
+		require.NoError(t, checker.checkReplica(t.Context(), checkedRow, extent.Replica{Disk: destination, Extent: id}, report))
+		require.EqualValues(t, 1, report.SkippedCount)
+		require.Equal(t, content, f.ReadReplica(destination, id))
+	})
+}

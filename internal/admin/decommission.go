@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 
 	"github.com/tyto-store/tyto/internal/control"
@@ -16,6 +17,8 @@ import (
 type DrainProgress struct {
 	Voters  int    `json:"voters"`
 	Extents uint64 `json:"extents"`
+	// LacksVoterTarget is true while no running node of the zone can take one of the voters.
+	LacksVoterTarget bool `json:"lacks_voter_target"`
 	// Removed is true once the node is no longer part of the cluster.
 	Removed bool `json:"removed"`
 	// Cancelled is true if the node is no longer draining.
@@ -79,6 +82,7 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	}
 	summary, err := getSummary(request.Context(), s.Backend, reports)
 	progress = DrainProgress{NodeID: id, Voters: control.CountVoters(reports.Map, id), Extents: summary.GetDrainingReplicaCounts()[id]}
+	progress.LacksVoterTarget = lacksVoterTarget(reports, node)
 	if count := summary.GetDrainingLastCopyCounts()[id]; count > 0 {
 		return progress, &control.RefusalError{Reason: fmt.Sprintf(
 			"node %s is down or has a failed disk, and may have the only copy of objects in %d extents: "+
@@ -89,6 +93,16 @@ func (s *server) decommissionNode(request *http.Request, _ struct{}) (progress D
 	}
 	progress.Removed = true
 	return progress, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_RemoveNode{RemoveNode: node.Id}})
+}
+
+// lacksVoterTarget reports whether a shard has a voter on node that no running node of its zone can take.
+func lacksVoterTarget(reports *control.ReportsResponse, node *topology.Node) bool {
+	return slices.ContainsFunc(reports.Map.Shards, func(shard *topology.Shard) bool {
+		return slices.Contains(shard.Voters, node.StoreId) && !slices.ContainsFunc(reports.Map.Nodes, func(target *topology.Node) bool {
+			return target.Zone == node.Zone && target.StoreId != 0 && !target.Draining &&
+				reports.Heartbeats[target.Id] != nil && !slices.Contains(shard.Voters, target.StoreId)
+		})
+	})
 }
 
 func (s *server) cancelDecommission(request *http.Request, _ struct{}) (struct{}, error) {

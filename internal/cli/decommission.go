@@ -49,6 +49,9 @@ func newDecommissionCommand() *cobra.Command {
 				}
 				if progress != previous {
 					fmt.Fprintf(command.OutOrStdout(), "Node %s still holds %d voters and %d extents.\n", name, progress.Voters, progress.Extents)
+					if progress.LacksVoterTarget {
+						fmt.Fprintln(command.OutOrStdout(), "No running node can take some of those voters. Start or add a storage node in its zone.")
+					}
 					previous = progress
 				}
 				// A call can scan the extent table, so a large cluster is polled less often.

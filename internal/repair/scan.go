@@ -94,9 +94,9 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 		page = page[:0]
 		watchdog.Reset(scanTimeout)
 	}
-	rebuildHash := s.coordinator.config.getRebuildHash()
+	rebuildHash, mayRequestScan := s.coordinator.config.getRebuildHash(), s.plan.snapshot.HasProtocolVersion(referenceScanVersion)
 	err := s.coordinator.config.Table.ScanExtents(ctx, shard, func(row *extent.Row) error {
-		if discardOutdatedScan(row, rebuildHash) {
+		if discardOutdatedScan(row, rebuildHash, mayRequestScan) {
 			summary.HasUncheckedRebuild = true
 		}
 		if page = append(page, row); len(page) == pageSize {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -50,12 +51,29 @@ func describeKey(key *topology.AccessKey) Key {
 	return described
 }
 
+// checkGrantCanMatch returns an error if grant covers no valid bucket name or key. It applies only to new keys.
+func checkGrantCanMatch(grant *topology.Grant) error {
+	if strings.HasSuffix(grant.Bucket, ":") && strings.HasPrefix(grant.Prefix, "/") {
+		return fmt.Errorf("omit the scheme, as in %q", strings.Replace(topology.FormatGrant(grant), grant.Bucket+"//", "", 1))
+	}
+	if err := object.CheckBucketName(grant.Bucket); err != nil && grant.Bucket != topology.AllBuckets {
+		return fmt.Errorf("no bucket can have the name %q: %w", grant.Bucket, err)
+	}
+	if len(grant.Prefix) > object.MaxKeyLength {
+		return fmt.Errorf("the prefix has %d bytes, and a key has at most %d", len(grant.Prefix), object.MaxKeyLength)
+	}
+	return nil
+}
+
 // restrictKey applies the grants and the expiry time of options to key.
 func restrictKey(key *topology.AccessKey, options KeyOptions) error {
 	for _, text := range options.Grants {
 		grant, err := topology.ParseGrant(text)
 		if err != nil {
 			return err
+		}
+		if err := checkGrantCanMatch(grant); err != nil {
+			return fmt.Errorf("grant %q can never match: %w", text, err)
 		}
 		key.Grants = append(key.Grants, grant)
 	}

@@ -8,9 +8,8 @@ import (
 
 // CreateBucket creates an empty bucket.
 func (s *Service) CreateBucket(ctx context.Context, name string) error {
-	if !isValidBucketName(name) {
-		return ErrInvalidBucketName.withMessage("A bucket name has 3 to 63 lower-case letters, digits, hyphens and " +
-			"dots, has a letter or digit at both ends of each dot-separated label, and is not an IP address.")
+	if err := CheckBucketName(name); err != nil {
+		return err
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()

@@ -29,6 +29,15 @@ func isValidBucketName(name string) bool {
 	return err != nil
 }
 
+// CheckBucketName returns ErrInvalidBucketName if no bucket can have name.
+func CheckBucketName(name string) error {
+	if !isValidBucketName(name) {
+		return ErrInvalidBucketName.withMessage("A bucket name has 3 to 63 lower-case letters, digits, hyphens and " +
+			"dots, has a letter or digit at both ends of each dot-separated label, and is not an IP address.")
+	}
+	return nil
+}
+
 // CheckKeyLength returns ErrKeyTooLong if key has more than MaxKeyLength bytes.
 func CheckKeyLength(key string) error {
 	if len(key) > MaxKeyLength {

@@ -131,8 +131,11 @@ func DescribeSupersededNodes(survivors, superseded []string) string {
 		strings.Join(survivors, ", "), strings.Join(superseded, ", "))
 }
 
-// addAbsentVoters extends the error of a call to the controller, whose own shard may be lost.
+// addAbsentVoters extends the error of a call to the controller, whose own shard may be lost. This node cannot
+// tell that from being on the minority side of a partition, where a rebuild would fork the shards.
 func addAbsentVoters(ctx context.Context, backend Backend, cause error) error {
+	cause = fmt.Errorf("this node cannot reach the controller, and may be cut off from a working cluster: run 'tyto status' on the "+
+		"other nodes, and if it works there, repair the network and do not run 'tyto recover' here. As seen from this node, %w", cause)
 	if recoverer, err := backend.GetRecoverer(); err == nil && ctx.Err() == nil {
 		if description := describeAbsentVoters(ctx, recoverer); description != "" {
 			return fmt.Errorf("%w; %s", cause, description)

@@ -55,6 +55,9 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		if len(shard.AbsentVoters) > 0 {
 			fmt.Fprintf(output, "  It waits for %s.\n", strings.Join(shard.AbsentVoters, ", "))
 		}
+		if 2*len(shard.AbsentVoters) > shard.VoterCount {
+			fmt.Fprintln(output, "  They are a majority, and may still serve it behind a partition: check 'tyto status' on them.")
+		}
 		if len(shard.RolledBackSurvivors) > 0 {
 			fmt.Fprintf(output, "  The journal disks of these nodes were rolled back or damaged: %s.\n", strings.Join(shard.RolledBackSurvivors, ", "))
 		}

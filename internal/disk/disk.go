@@ -28,8 +28,8 @@ var (
 	ErrFailed = errors.New("disk failed")
 	// ErrFull matches an error that is due to a lack of space. The disk stays usable.
 	ErrFull = errors.New("disk full")
-	// ErrUnreadable matches a media error in the read of a file. The disk stays usable, and a write to
-	// the sector usually makes it readable again.
+	// ErrUnreadable matches a media error in the read of a file, or of the block that an append extends.
+	// The disk stays usable, and a write of the whole sector usually makes it readable again.
 	ErrUnreadable = errors.New("unreadable sector")
 )
 
@@ -213,12 +213,16 @@ var harmlessErrors = []error{
 // mediaErrors are what drivers and checksumming file systems return for a bad sector.
 var mediaErrors = []error{syscall.EIO, syscall.ENODATA, syscall.EBADMSG, syscall.EILSEQ}
 
+func isMediaError(err error) bool {
+	return slices.ContainsFunc(mediaErrors, func(target error) bool { return errors.Is(err, target) })
+}
+
 func (d *Disk) classifyError(kind operationKind, err error) error {
 	matches := func(target error) bool { return errors.Is(err, target) }
 	switch {
 	case err == nil || slices.ContainsFunc(harmlessErrors, matches):
 		return err
-	case kind&readsData != 0 && slices.ContainsFunc(mediaErrors, matches) && !failpoint.IsEnabled("read-error-fails-disk"):
+	case (kind&readsData != 0 || matches(errUnreadableLastBlock)) && isMediaError(err) && !failpoint.IsEnabled("read-error-fails-disk"):
 		d.readErrorCount.Add(1)
 		return fmt.Errorf("%w: %s: %w", ErrUnreadable, d.path, err)
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"syscall"
 	"unsafe"
@@ -107,8 +108,28 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.transfer(transfers|readsData, buffer, offset, func() (int, error) { return f.File.ReadAt(buffer, offset) })
 }
 
+// Write is used to append. The kernel first reads a partial last block that is not in the page cache, and returns
+// the error of that read from the write.
 func (f *file) Write(data []byte) (int, error) {
-	return f.transfer(transfers|needsSpace, data, 0, func() (int, error) { return f.File.Write(data) })
+	return f.transfer(transfers|needsSpace, data, 0, func() (int, error) {
+		count, err := f.File.Write(data)
+		if count == 0 && isMediaError(err) && f.endsInUnreadableBlock() {
+			err = fmt.Errorf("%w: %w", errUnreadableLastBlock, err)
+		}
+		return count, err
+	})
+}
+
+var errUnreadableLastBlock = errors.New("the partial last block cannot be read")
+
+// endsInUnreadableBlock reports whether the last block is partial and gives a media error. It runs inside the gate.
+func (f *file) endsInUnreadableBlock() bool {
+	info, err := f.File.Stat()
+	if err != nil || info.Size()%Alignment == 0 {
+		return false
+	}
+	_, err = f.File.ReadAt(make([]byte, 1), info.Size()-1)
+	return isMediaError(err)
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"io"
 	"io/fs"
 	"maps"
@@ -191,7 +192,13 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
+// Write first reads a partial block that it extends, as the kernel does if that is not in the page cache.
 func (f *memoryFile) Write(data []byte) (int, error) {
+	if f.position%Alignment != 0 {
+		if _, err := f.ReadAt(make([]byte, 1), f.position-1); errors.Is(err, syscall.EIO) {
+			return 0, err
+		}
+	}
 	count, err := f.WriteAt(data, f.position)
 	f.position += int64(count)
 	return count, err

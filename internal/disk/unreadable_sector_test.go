@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,5 +38,35 @@ func TestWriteAndSyncErrorsFailTheDisk(t *testing.T) {
 		device := newDiskWithIOErrors(t, kind)
 		require.ErrorIs(t, device.WriteFileAtomic(device.Join("damaged"), []byte("content")), ErrFailed)
 		require.ErrorIs(t, device.WriteFileAtomic(device.Join("intact"), []byte("content")), ErrFailed)
+	}
+}
+
+func TestFailedAppendSparesTheDiskOnlyIfItStartsInAnUnreadableBlock(t *testing.T) {
+	for name, test := range map[string]struct {
+		length    int
+		readError error
+		expected  error
+	}{
+		"unreadable partial block": {Alignment + 1, syscall.EIO, ErrUnreadable},
+		"readable partial block":   {Alignment + 1, nil, ErrFailed},
+		"other error of the read":  {Alignment + 1, syscall.ENOMEM, ErrFailed},
+		"unreadable full block":    {Alignment, syscall.EIO, ErrFailed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			injectedErrors := make(map[errorfs.OpKind]error)
+			device := newDisk(t.TempDir(), errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				return injectedErrors[operation.Kind]
+			})))
+			target, err := device.OpenFile(device.Join("manifest"), Create)
+			require.NoError(t, err)
+			defer target.Close()
+			_, err = target.Write(make([]byte, test.length))
+			require.NoError(t, err)
+			injectedErrors[errorfs.OpFileWrite], injectedErrors[errorfs.OpFileReadAt] = syscall.EIO, test.readError
+			_, err = target.Write([]byte("record"))
+			require.ErrorIs(t, err, test.expected)
+			require.Equal(t, errors.Is(test.expected, ErrFailed), device.Err() != nil)
+			require.Equal(t, device.Err() == nil, device.GetReadErrorCount() == 1, "a read error starts the check of the labels")
+		})
 	}
 }

@@ -71,3 +71,19 @@ func TestDatabaseClosesPromptlyIfTheDiskFillsDuringACompaction(t *testing.T) {
 		require.NoError(t, db.close())
 	})
 }
+
+func TestAppendToAnUnreadableManifestStopsTheDatabaseAndSparesTheDisk(t *testing.T) {
+	memory, failures := disk.NewMemory(), make(chan error, 16)
+	config := &Config{Disk: memory, Directory: memory.Join("journal"), Logger: slog.New(slog.DiscardHandler), MemtableBytes: 1 << 20, MaxOpenFiles: 100}
+	db, err := openDatabase(config, func(err error) { failures <- err })
+	require.NoError(t, err)
+	manifest := db.fs.syncedManifest.Load()
+	require.NoError(t, memory.MakeUnreadable(manifest.path, manifest.length-1))
+	require.NoError(t, db.Set([]byte{tablePrefix, 1}, nil, pebble.NoSync))
+	require.NoError(t, db.Flush())
+	require.NotEmpty(t, failures, "the failure precedes the end of the flush")
+	require.ErrorIs(t, classifyError(<-failures), ErrCorrupt)
+	require.True(t, db.fs.isDiscarding.Load())
+	require.NoError(t, memory.Err())
+	require.NoError(t, db.close())
+}

@@ -129,3 +129,29 @@ func TestReferenceScanResumesAfterARestart(t *testing.T) {
 		require.Equal(t, []string{"", "second", "second", "", "second"}, table.startKeys, "a finished scan is not resumed")
 	})
 }
+
+func TestUnreadableProgressFileOnlyRestartsTheScanAndIsReplacedByTheNextSave(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
+		config, replica := f.services[f.GetOwner(disks[0])].config, extent.Replica{Extent: id}
+		table := &interruptedScanTable{Table: slowScanTable{config.Table}}
+		config.Table = table
+		device := findProgressDisk(config.Store)
+		path := device.Join(rowScanProgressName)
+		runScan := func() (uint64, referenceScanState) {
+			scanner := newReferenceScanner(config)
+			scanner.progressName = rowScanProgressName
+			scanner.enqueueReplica(replica)
+			scanner.scanQueuedReplicas(t.Context())
+			return scanner.takeResult(replica)
+		}
+		runScan()
+		require.NoError(t, device.MakeUnreadable(path, 0))
+		referenceEnd, state := runScan()
+		require.Equal(t, scanFinished, state)
+		require.Greater(t, referenceEnd, uint64(8192))
+		require.Equal(t, []string{"", "second", "", "second"}, table.startKeys)
+		_, err := device.ReadChecksummedFile(path)
+		require.NoError(t, err)
+	})
+}

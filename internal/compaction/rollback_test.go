@@ -222,3 +222,33 @@ func TestKnownIssueSourceOfALostMoveIsDeletedDuringUpgrade(t *testing.T) {
 		f.expectDeletedSource(service, row)
 	})
 }
+
+func TestMovedFrameIsUndecidedWhileItsDestinationStallsAndLiveOnceThatHasFailed(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		source, service := f.putObject("key", 5000), f.newReclaimer()
+		f.waitUntilClosed(source)
+		row := f.extents.GetRow(source)
+		var frames []*extent.Frame
+		require.NoError(t, service.extents.ScanFrames(t.Context(), row, func(frame *extent.Frame) error {
+			frames = append(frames, frame)
+			return nil
+		}))
+		require.NoError(t, service.evacuateFrames(t.Context(), source, frames))
+		_, err := f.records.FindLiveFrames(t.Context(), source, frames)
+		require.NoError(t, err)
+		destination := extent.ID(frames[0].Relocation.ExtentId)
+		f.waitUntilClosed(destination)
+		stalled := f.extents.GetRow(destination).Disks[1:]
+		for _, disk := range stalled {
+			f.extents.GetDisk(disk).Stall()
+			defer f.extents.GetDisk(disk).Resume()
+		}
+		_, err = service.fenceAndListLiveFrames(t.Context(), source, frames)
+		require.ErrorIs(t, err, extent.ErrUnavailable)
+
+		f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, stalled...)
+		liveFrames, err := service.fenceAndListLiveFrames(t.Context(), source, frames)
+		require.NoError(t, err)
+		require.Len(t, liveFrames, 1)
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // minRelocationCopies is the number of copies that remain after the loss of a zone and a disk. So a tolerated
@@ -12,7 +14,8 @@ import (
 const minRelocationCopies = 2
 
 // MarkLostRelocations sets isLive for each of frames whose Relocation is not confirmed by minRelocationCopies complete
-// replicas. After a restore, a journal can have a move whose destination the disks lack (I12).
+// replicas. After a restore, a journal can have a move whose destination the disks lack (I12). If replicas that are
+// up but have not answered could still confirm a frame, the result is ErrUnavailable, and the lost frames are marked.
 func (c *Client) MarkLostRelocations(ctx context.Context, getRow func(context.Context, ID) (*Row, error), frames []*Frame, isLive []bool) error {
 	requiredLengths := make(map[ID]uint64)
 	for _, frame := range frames {
@@ -21,21 +24,28 @@ func (c *Client) MarkLostRelocations(ctx context.Context, getRow func(context.Co
 			requiredLengths[id] = max(requiredLengths[id], frame.getRelocationEnd())
 		}
 	}
-	confirmedLengths := make(map[ID]uint64)
+	confirmedLengths, possibleLengths := make(map[ID]uint64), make(map[ID]uint64)
 	for id, requiredLength := range requiredLengths {
 		switch row, err := getRow(ctx, id); {
 		case err == nil:
-			confirmedLengths[id] = c.confirmLength(ctx, row, requiredLength)
+			confirmedLengths[id], possibleLengths[id] = c.confirmLength(ctx, row, requiredLength)
 		case !errors.Is(err, ErrNotFound):
 			return fmt.Errorf("read the row of destination extent %v: %w", id, err)
 		}
 	}
+	var err error
 	for index, frame := range frames {
-		if frame.Relocation != nil && frame.getRelocationEnd() > confirmedLengths[ID(frame.Relocation.ExtentId)] {
+		if frame.Relocation == nil {
+			continue
+		}
+		switch id, end := ID(frame.Relocation.ExtentId), frame.getRelocationEnd(); {
+		case end > possibleLengths[id]:
 			isLive[index] = true
+		case end > confirmedLengths[id]:
+			err = fmt.Errorf("confirm the length %d of destination extent %v: %w", end, id, ErrUnavailable)
 		}
 	}
-	return ctx.Err()
+	return errors.Join(err, ctx.Err())
 }
 
 func (f *Frame) getRelocationEnd() uint64 {
@@ -43,19 +53,33 @@ func (f *Frame) getRelocationEnd() uint64 {
 }
 
 // confirmLength returns a length that minRelocationCopies complete replicas of row have. It asks no further
-// disk once that reaches requiredLength.
-func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uint64) (confirmedLength uint64) {
-	var lengths []uint64
+// disk once that reaches requiredLength. possibleLength also counts the disks that are up but have not answered.
+func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uint64) (confirmedLength, possibleLength uint64) {
+	var lengths, assumedLengths []uint64
 	for _, disk := range c.SortByDistance(c.view.SelfID(), row.Disks) {
 		if confirmedLength >= requiredLength || slices.Contains(row.IncompleteDisks, disk) {
 			continue
 		}
 		if response, err := c.GetLengths(ctx, disk, []uint64{row.Id}); err == nil {
 			lengths = append(lengths, response[0])
+		} else if c.isReportedUp(disk) {
+			assumedLengths = append(assumedLengths, requiredLength)
 		}
-		if slices.Sort(lengths); len(lengths) >= minRelocationCopies {
-			confirmedLength = lengths[len(lengths)-minRelocationCopies]
-		}
+		confirmedLength = findCommonLength(lengths)
 	}
-	return confirmedLength
+	return confirmedLength, findCommonLength(slices.Concat(lengths, assumedLengths))
+}
+
+// findCommonLength returns the highest length that minRelocationCopies of lengths reach, or 0. It sorts lengths.
+func findCommonLength(lengths []uint64) uint64 {
+	if slices.Sort(lengths); len(lengths) < minRelocationCopies {
+		return 0
+	}
+	return lengths[len(lengths)-minRelocationCopies]
+}
+
+// isReportedUp is like IsReachable, but uses the cluster's liveness instead of this node's connections.
+func (c *Client) isReportedUp(id topology.DiskID) bool {
+	disk, node := c.view.Snapshot().FindDisk(id)
+	return disk != nil && disk.State != topology.DiskState_DISK_STATE_FAILED && c.view.GetDowntime(node.Id) == 0
 }

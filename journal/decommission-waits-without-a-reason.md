@@ -13,4 +13,4 @@ A first version reported fewer than three running nodes in the zone. That was wr
 
 **Cost.** One field in the response.
 
-**Test.** `TestDecommissionReportsThatItsZoneLacksARunningNode`.
+**Test.** `TestDecommissionReportsThatItsZoneLacksARunningNode`. The tester's script expects the command to exit, so it still fails; its last line is now the reason.

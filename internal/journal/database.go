@@ -66,6 +66,8 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// With the default of 4 KiB, long keys make a top-level index that is too large for the cache (journal/long-keys-stall-a-shard.md).
+	options.Levels[0].IndexBlockSize = 64 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Without a write-ahead log, an ingestion that is queued behind memtables is not durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }

@@ -1,0 +1,18 @@
+# Many rows with long keys stalled a shard
+
+**Found by** the lead developer (a model). The script of [the upload clean-up](upload-cleanup-crash-loop.md) writes 2 million parts of one key that takes 2 KiB in a row,
+and twice reached only about 850,000 in its 800 s. That was first put down to the machine's load, but a raised CPU priority changed nothing.
+
+**Symptom.** With no fault, the rate fell from 2,700 to about 700 parts/s in three of five runs, and thousands of requests got `ServiceUnavailable`. The three runs of `b42705b`,
+which has the same settings of Pebble, did not fall that far.
+
+**Cause.** An index block of 4 KiB holds about three such keys, so a table's top-level index reached megabytes: 5.2 MB for 91,000 rows. Pebble does not cache a block that is larger than
+one shard of its cache. The profile of a voter showed 70% of its CPU time in reading and decompressing that block again for each lookup.
+
+**Fix.** Index blocks of 64 KiB. The top-level index of 100,000 such rows has 0.37 MB. The format is the same, and existing tables change at their next compaction.
+
+**Cost.** An index block that is not cached costs a read of up to 64 KiB.
+
+**Limit.** The top-level index still grows with a table. It takes over ten times as many such rows in one table to reach the same state.
+
+**Test.** `TestRepeatedReadOfALongKeyIsServedFromTheCache`.

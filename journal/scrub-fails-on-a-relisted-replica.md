@@ -7,6 +7,9 @@ and the error was not logged, so the cause of that run is inferred.
 
 **Fix.** Such a replica counts as skipped. The next pass checks it again.
 
+**The same kind.** Since 89b23fd a node defers deletions briefly after its start. A scrub at that moment counted each orphan as failed, and exited with 1
+(two of two runs on real processes). Such an orphan counts as skipped too.
+
 **Cost.** None.
 
-**Test.** `TestReplicaThatIsListedDuringItsCheckIsNoFailure` forces that order, and failed before.
+**Tests.** `TestReplicaThatIsListedDuringItsCheckIsNoFailure` forces that order, and `TestOrphanWhoseDeletionIsSuspendedDoesNotFailAScrub` the deferral. Both failed before.

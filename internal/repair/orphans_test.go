@@ -201,3 +201,17 @@ func TestReplicaThatIsListedDuringItsCheckIsNoFailure(t *testing.T) {
 		require.Equal(t, content, f.ReadReplica(destination, id))
 	})
 }
+
+func TestOrphanWhoseDeletionIsSuspendedDoesNotFailAScrub(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, content := f.describe(f.writeReferencedSecondBatch())
+		orphanDisk := getSiblingDisk(disks[0])
+		require.NoError(t, f.GetDisk(orphanDisk).WriteFileAtomic(f.GetPath(orphanDisk, id), content))
+		for expectedOrphanCount, isSuspended := range []bool{true, false} {
+			f.IsDeletionSuspended.Store(isSuspended)
+			failureCount, orphanCount := f.scrubCluster()
+			require.Zero(t, failureCount)
+			require.EqualValues(t, expectedOrphanCount, orphanCount)
+		}
+	})
+}

@@ -37,6 +37,8 @@ type Cluster struct {
 	Network *rpc.MemoryNetwork
 	Table   *Table
 	Nodes   []*Node
+	// IsDeletionSuspended makes every store refuse deletions.
+	IsDeletionSuspended atomic.Bool
 
 	t          testing.TB
 	clusterMap *topology.Map
@@ -186,7 +188,7 @@ func (n *Node) Start() {
 	var err error
 	n.Transport, err = rpc.NewTransport(rpc.Config{Network: n.host, ListenAddress: n.Name, Token: "extenttest"})
 	require.NoError(c.t, err)
-	n.Store = store.New(store.Config{Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1})
+	n.Store = store.New(store.Config{Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1, IsDeletionSuspended: c.IsDeletionSuspended.Load})
 	for id, device := range n.Disks {
 		if device.Err() == nil {
 			require.NoError(c.t, n.Store.AddDisk(id, device))

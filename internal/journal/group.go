@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -377,6 +378,12 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 	// half of all messages, and the next append or heartbeat carries the commit index anyway.
 	if message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
 		(cause == nil || cause.isRaft(raftpb.MsgAppResp) && !cause.Reject) {
+		return
+	}
+	// A learner at the start of a rebuild holds the tentative result of another one with the same number, and so other data.
+	if message.GetType() == raftpb.MsgApp && message.GetIndex() == getRebuildStart(g.state.getRebuildNumber()).index &&
+		slices.Contains(g.state.Shard.Learners, message.GetTo()) {
+		g.startSnapshot(message.GetTo())
 		return
 	}
 	converted := convertMessageFromRaft(g.id, message)

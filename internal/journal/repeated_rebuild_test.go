@@ -101,3 +101,33 @@ func TestOnlyTheLaterOfTwoIndependentRebuildsServes(t *testing.T) {
 		})
 	}
 }
+
+// Both rebuilds have number 1, so the log of the second starts at the position of the first one's tentative replica.
+func TestLearnerWithTheTentativeResultOfAnotherRebuildGetsASnapshot(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+		c.put(1, "origin", "both")
+		c.requireConvergence(1)
+		c.killEach(second)
+		c.put(1, "origin", "first")
+		time.Sleep(time.Second)
+		c.crashZones("b")
+		lost := c.findLostShards(first[0])[0]
+		origin := c.getOrigin(lost)
+		origin.Store.StallSnapshots()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_ = lost.Rebuild(ctx, first[0].Transport, first[0].View)
+		require.Len(t, origin.Store.Replica(1).Shard().Voters, 3)
+
+		c.rebuildOnNodes(second, "second")
+		ctx, cancel = context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		time.AfterFunc(time.Second, func() { c.Restart(origin) })
+		require.NoError(t, c.getLeaderReplica(1).ReplaceVoter(ctx, 0, origin.StoreID))
+		time.Sleep(time.Second)
+		leader := c.getLeaderReplica(1)
+		require.Equal(t, c.dump(leader), c.dump(origin.Store.Replica(1)))
+		require.Equal(t, leader.Shard().Voters, origin.Store.Replica(1).Shard().Voters)
+	})
+}

@@ -12,7 +12,16 @@ generation, and no shard refuses a bucket ID that it has never seen.
 
 **Cost.** A node that misses 16 or more versions of the map reads each bucket again.
 
-**Remainder.** The node can reach the winner's object shards before it has that map, and a request may have resolved its bucket already. In 4 of 4 runs, a PUT that
-started 1 s after the partitions healed was lost. The same interval should follow a single rebuild. Closing it needs shards that refuse the buckets of another root history, which was not tried.
+**Second fix.** The node can reach the winner's object shards before it has that map. In 4 of 4 runs, a PUT that started 1 s after the partitions healed was lost.
+A write now [names its shard's rebuilds](delayed-write-after-rebuild.md). If the node learned of one of them after it read the bucket, it asks the root shard again before the attempt.
+That also covers a request that had already resolved its bucket. Emptying the cache instead would make every bucket need the root shard at each such discovery.
 
-**Tests.** `TestNodesOfASupersededRebuildForgetItsBuckets` and `TestKnownIssueNodeOfASupersededRebuildWritesToItsOwnBucket`.
+**Its cost.** A node's first write to a bucket after it learns of a rebuild needs the root shard's leader, also after a rebuild that lost nothing.
+
+**Remainder.** Until the node has the winner's map:
+
+- Its reads use the superseded bucket. Leases and follower reads would have to name a history too, which was not tried.
+- From reading the code, a write is still lost if its shard was not rebuilt, or if the superseded root shard still serves and confirms the bucket.
+  In the first case no message of the write shows the rebuild, so only a read of the root shard for every write would find it.
+
+**Tests.** `TestNodesOfASupersededRebuildForgetItsBuckets`, `TestNodeOfASupersededRebuildWritesToTheBucketOfTheWinner` and `TestKnownIssueNodeOfASupersededRebuildReadsItsOwnBucket`.

@@ -18,6 +18,8 @@ type Replica struct {
 	machine StateMachine
 	shard   atomic.Pointer[topology.Shard]
 	lease   atomic.Pointer[lease]
+	// rebuilds is nil while the state is tentative.
+	rebuilds atomic.Pointer[RebuildSet]
 	// readLease is nil unless the replica is a follower with one.
 	readLease       atomic.Pointer[readLease]
 	roster          atomic.Pointer[[]topology.NodeID]
@@ -30,6 +32,7 @@ type Replica struct {
 func newReplica(g *group, shard *topology.Shard) *Replica {
 	r := &Replica{group: g}
 	r.shard.Store(shard)
+	r.rebuilds.Store(g.state.listRebuilds())
 	r.lease.Store(&lease{replaced: make(chan struct{})})
 	r.setRoster(nil)
 	return r

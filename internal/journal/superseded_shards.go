@@ -29,12 +29,18 @@ func (s *ShardState) findLastRebuild(shard topology.ShardID) (last rebuildIdenti
 			}
 		}
 	}
+	last.historyID = findRebuildID(gaps, last.number)
+	return last
+}
+
+// findRebuildID returns the history ID of the first entry after the rebuild with number, or 0.
+func findRebuildID(gaps []*TermGap, number uint64) (historyID uint64) {
 	for _, gap := range gaps {
-		if gap.LastIndex == getRebuildStart(last.number).index {
-			last.historyID = gap.HistoryId
+		if gap.LastIndex == getRebuildStart(number).index {
+			historyID = gap.HistoryId
 		}
 	}
-	return last
+	return historyID
 }
 
 // compareRebuilds orders the last rebuilds of shard in two states by number, and then by history ID. Any order is safe,

@@ -265,6 +265,9 @@ func (w *worker) applyCommands(entries []*raftpb.Entry) (int, error) {
 }
 
 func (g *group) noteApplied(state *ShardState, entries []*raftpb.Entry) {
+	if g.replica != nil && g.replica.rebuilds.Load() == nil {
+		g.replica.rebuilds.Store(state.listRebuilds())
+	}
 	if g.state = state; g.node == nil {
 		return
 	}

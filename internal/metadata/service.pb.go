@@ -125,7 +125,10 @@ func (Query) EnumDescriptor() ([]byte, []int) {
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A CommandBatch, for the shard that owns its first key.
-	Batch         []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	Batch []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The hash of the journal.RebuildSet for which the batch is meant. A shard with another refuses it with
+	// STATUS_NOT_LEADER. Protocol version 2 omits and ignores it.
+	RebuildsHash  uint64 `protobuf:"fixed64,2,opt,name=rebuilds_hash,json=rebuildsHash,proto3" json:"rebuilds_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +170,13 @@ func (x *CommitRequest) GetBatch() []byte {
 	return nil
 }
 
+func (x *CommitRequest) GetRebuildsHash() uint64 {
+	if x != nil {
+		return x.RebuildsHash
+	}
+	return 0
+}
+
 type CommitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each command.
@@ -177,7 +187,9 @@ type CommitResponse struct {
 	SessionFloor uint64 `protobuf:"varint,3,opt,name=session_floor,json=sessionFloor,proto3" json:"session_floor,omitempty"`
 	// Empty, or one for each command: the modified_time of the version that it stored. It is 0 for other
 	// commands, and for a repetition, because a session keeps only the status.
-	StoredTimes   []int64 `protobuf:"varint,10,rep,packed,name=stored_times,json=storedTimes,proto3" json:"stored_times,omitempty"`
+	StoredTimes []int64 `protobuf:"varint,10,rep,packed,name=stored_times,json=storedTimes,proto3" json:"stored_times,omitempty"`
+	// Set if a leader has refused rebuilds_hash.
+	Rebuilds      *ShardRebuilds `protobuf:"bytes,11,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +252,58 @@ func (x *CommitResponse) GetStoredTimes() []int64 {
 	return nil
 }
 
+func (x *CommitResponse) GetRebuilds() *ShardRebuilds {
+	if x != nil {
+		return x.Rebuilds
+	}
+	return nil
+}
+
+// ShardRebuilds is a journal.RebuildSet.
+type ShardRebuilds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRebuilds) Reset() {
+	*x = ShardRebuilds{}
+	mi := &file_internal_metadata_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRebuilds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRebuilds) ProtoMessage() {}
+
+func (x *ShardRebuilds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRebuilds.ProtoReflect.Descriptor instead.
+func (*ShardRebuilds) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardRebuilds) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query Query                  `protobuf:"varint,1,opt,name=query,proto3,enum=tyto.metadata.Query" json:"query,omitempty"`
@@ -273,7 +337,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_metadata_service_proto_msgTypes[2]
+	mi := &file_internal_metadata_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +349,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_service_proto_msgTypes[2]
+	mi := &file_internal_metadata_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +362,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_service_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadRequest) GetQuery() Query {
@@ -448,7 +512,7 @@ type FrameQuery struct {
 
 func (x *FrameQuery) Reset() {
 	*x = FrameQuery{}
-	mi := &file_internal_metadata_service_proto_msgTypes[3]
+	mi := &file_internal_metadata_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +524,7 @@ func (x *FrameQuery) String() string {
 func (*FrameQuery) ProtoMessage() {}
 
 func (x *FrameQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_service_proto_msgTypes[3]
+	mi := &file_internal_metadata_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +537,7 @@ func (x *FrameQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FrameQuery.ProtoReflect.Descriptor instead.
 func (*FrameQuery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_service_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FrameQuery) GetKey() []byte {
@@ -536,7 +600,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_metadata_service_proto_msgTypes[4]
+	mi := &file_internal_metadata_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +612,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_service_proto_msgTypes[4]
+	mi := &file_internal_metadata_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +625,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_service_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadResponse) GetStatus() Status {
@@ -679,7 +743,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_internal_metadata_service_proto_msgTypes[5]
+	mi := &file_internal_metadata_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +755,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_service_proto_msgTypes[5]
+	mi := &file_internal_metadata_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +768,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_service_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -725,15 +789,19 @@ var File_internal_metadata_service_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"%\n" +
+	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"J\n" +
 	"\rCommitRequest\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\fR\x05batch\"\xbc\x01\n" +
+	"\x05batch\x18\x01 \x01(\fR\x05batch\x12#\n" +
+	"\rrebuilds_hash\x18\x02 \x01(\x06R\frebuildsHash\"\xf6\x01\n" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12!\n" +
 	"\fstored_times\x18\n" +
-	" \x03(\x03R\vstoredTimes\"\xe5\x04\n" +
+	" \x03(\x03R\vstoredTimes\x128\n" +
+	"\brebuilds\x18\v \x01(\v2\x1c.tyto.metadata.ShardRebuildsR\brebuilds\"!\n" +
+	"\rShardRebuilds\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\"\xe5\x04\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -821,43 +889,45 @@ func file_internal_metadata_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_service_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_metadata_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_metadata_service_proto_goTypes = []any{
 	(Query)(0),             // 0: tyto.metadata.Query
 	(*CommitRequest)(nil),  // 1: tyto.metadata.CommitRequest
 	(*CommitResponse)(nil), // 2: tyto.metadata.CommitResponse
-	(*ReadRequest)(nil),    // 3: tyto.metadata.ReadRequest
-	(*FrameQuery)(nil),     // 4: tyto.metadata.FrameQuery
-	(*ReadResponse)(nil),   // 5: tyto.metadata.ReadResponse
-	(*KeyValue)(nil),       // 6: tyto.metadata.KeyValue
-	nil,                    // 7: tyto.metadata.ReadResponse.RelocationsEntry
-	(Status)(0),            // 8: tyto.metadata.Status
-	(*routing.Hint)(nil),   // 9: tyto.metadata.routing.Hint
-	(*Upload)(nil),         // 10: tyto.metadata.Upload
-	(*Part)(nil),           // 11: tyto.metadata.Part
-	(*Object)(nil),         // 12: tyto.metadata.Object
-	(*LeaseProof)(nil),     // 13: tyto.metadata.LeaseProof
-	(*extent.Segment)(nil), // 14: tyto.extent.Segment
+	(*ShardRebuilds)(nil),  // 3: tyto.metadata.ShardRebuilds
+	(*ReadRequest)(nil),    // 4: tyto.metadata.ReadRequest
+	(*FrameQuery)(nil),     // 5: tyto.metadata.FrameQuery
+	(*ReadResponse)(nil),   // 6: tyto.metadata.ReadResponse
+	(*KeyValue)(nil),       // 7: tyto.metadata.KeyValue
+	nil,                    // 8: tyto.metadata.ReadResponse.RelocationsEntry
+	(Status)(0),            // 9: tyto.metadata.Status
+	(*routing.Hint)(nil),   // 10: tyto.metadata.routing.Hint
+	(*Upload)(nil),         // 11: tyto.metadata.Upload
+	(*Part)(nil),           // 12: tyto.metadata.Part
+	(*Object)(nil),         // 13: tyto.metadata.Object
+	(*LeaseProof)(nil),     // 14: tyto.metadata.LeaseProof
+	(*extent.Segment)(nil), // 15: tyto.extent.Segment
 }
 var file_internal_metadata_service_proto_depIdxs = []int32{
-	8,  // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
-	9,  // 1: tyto.metadata.CommitResponse.hint:type_name -> tyto.metadata.routing.Hint
-	0,  // 2: tyto.metadata.ReadRequest.query:type_name -> tyto.metadata.Query
-	4,  // 3: tyto.metadata.ReadRequest.frames:type_name -> tyto.metadata.FrameQuery
-	8,  // 4: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
-	9,  // 5: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
-	6,  // 6: tyto.metadata.ReadResponse.rows:type_name -> tyto.metadata.KeyValue
-	10, // 7: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
-	11, // 8: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
-	12, // 9: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
-	7,  // 10: tyto.metadata.ReadResponse.relocations:type_name -> tyto.metadata.ReadResponse.RelocationsEntry
-	13, // 11: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
-	14, // 12: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
+	10, // 1: tyto.metadata.CommitResponse.hint:type_name -> tyto.metadata.routing.Hint
+	3,  // 2: tyto.metadata.CommitResponse.rebuilds:type_name -> tyto.metadata.ShardRebuilds
+	0,  // 3: tyto.metadata.ReadRequest.query:type_name -> tyto.metadata.Query
+	5,  // 4: tyto.metadata.ReadRequest.frames:type_name -> tyto.metadata.FrameQuery
+	9,  // 5: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
+	10, // 6: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
+	7,  // 7: tyto.metadata.ReadResponse.rows:type_name -> tyto.metadata.KeyValue
+	11, // 8: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
+	12, // 9: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
+	13, // 10: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
+	8,  // 11: tyto.metadata.ReadResponse.relocations:type_name -> tyto.metadata.ReadResponse.RelocationsEntry
+	14, // 12: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
+	15, // 13: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_service_proto_init() }
@@ -874,7 +944,7 @@ func file_internal_metadata_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_service_proto_rawDesc), len(file_internal_metadata_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/object"
 )
 
 var firstGroup, secondGroup = []string{"a1", "a2", "b1"}, []string{"b3", "c2", "c3"}
@@ -22,7 +23,7 @@ func (c *testCluster) rebuildInPartition(group []string) {
 	time.Sleep(20 * time.Second)
 	c.rebuildWithDataLoss(group[0])
 	time.Sleep(10 * time.Second)
-	// The nodes find the new leaders, so that no write waits for a former one until the partition heals (a known issue).
+	// The nodes find the new leaders, so that no write waits for a former one.
 	for _, name := range group {
 		c.getContentOrError(name, "bucket", "key")
 	}
@@ -112,21 +113,30 @@ func TestNodesOfASupersededRebuildForgetItsBuckets(t *testing.T) {
 }
 
 // The PUT starts after the first group's leaders have stopped, but before a1 has the cluster map of the second.
-func TestKnownIssueNodeOfASupersededRebuildWritesToItsOwnBucket(t *testing.T) {
+func TestNodeOfASupersededRebuildWritesToTheBucketOfTheWinner(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.createBucketInBothGroups()
 		time.Sleep(time.Second)
-		err := cluster.putObject("a1", "bucket", "key", "new")
+		cluster.waitUntil(func() error { return cluster.putObject("a1", "bucket", "key", "new") })
+		require.Equal(t, "new", cluster.getContentOrError("c3", "bucket", "key"))
+	})
+}
+
+// Only a write names a history. The GET starts at the same time as the PUT of the previous test.
+func TestKnownIssueNodeOfASupersededRebuildReadsItsOwnBucket(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createBucketInBothGroups()
+		time.Sleep(time.Second)
 		var violation error
-		if content := cluster.getContentOrError("c3", "bucket", "key"); err == nil && content == secondGroup[0] {
-			violation = fmt.Errorf("c3 returned %q after an acknowledged PUT", content)
+		if content := cluster.getContentOrError("a1", "bucket", "key"); strings.Contains(content, object.ErrNoSuchKey.Error()) {
+			violation = fmt.Errorf("a1 returned %q for a key that both histories have", content)
 		}
 		knownissue.AllowFailure(t, violation)
 	})
 }
 
 // The first attempt of the older PUT waits in the blocked connection to the leader, and the majority acknowledges the second.
-func TestKnownIssueDelayedWriteAppliesAgainAfterARebuild(t *testing.T) {
+func TestDelayedWriteIsRefusedAfterARebuild(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		shard := cluster.getView("a1").Snapshot().FindShard(cluster.putAroundSplitKey()).Id
 		getReplica := func(name string) *journal.Replica {
@@ -154,10 +164,6 @@ func TestKnownIssueDelayedWriteAppliesAgainAfterARebuild(t *testing.T) {
 		require.NoError(t, cluster.putObject("c3", "bucket", "key", "newer"))
 		cluster.network.Heal()
 		time.Sleep(5 * time.Second)
-		var violation error
-		if content := cluster.getContentOrError("c3", "bucket", "key"); content == "older" {
-			violation = fmt.Errorf("c3 returned %q after the PUT of a newer version", content)
-		}
-		knownissue.AllowFailure(t, violation)
+		require.Equal(t, "newer", cluster.getContentOrError("c3", "bucket", "key"))
 	})
 }

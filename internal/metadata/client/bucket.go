@@ -33,24 +33,40 @@ const (
 type bucketCache struct {
 	// mutex serializes replacements of byName, an immutable map.
 	mutex  sync.Mutex
-	byName atomic.Pointer[map[string]*metadata.Bucket]
+	byName atomic.Pointer[map[string]cachedBucket]
 }
 
-func (c *bucketCache) find(name string) *metadata.Bucket {
+type cachedBucket struct {
+	bucket *metadata.Bucket
+	// rebuildCount is rebuildRegistry.getCount from before the root shard confirmed bucket.
+	rebuildCount int
+}
+
+func (c *bucketCache) findEntry(name string) cachedBucket {
 	if byName := c.byName.Load(); byName != nil {
 		return (*byName)[name]
 	}
-	return nil
+	return cachedBucket{}
+}
+
+func (c *bucketCache) find(name string) *metadata.Bucket { return c.findEntry(name).bucket }
+
+// getRebuildCount returns 0 unless the cache has the ID of bucket.
+func (c *bucketCache) getRebuildCount(bucket *metadata.Bucket) int {
+	if entry := c.findEntry(bucket.Name); entry.bucket.GetId() == bucket.Id {
+		return entry.rebuildCount
+	}
+	return 0
 }
 
 // set removes the entry if bucket is nil.
-func (c *bucketCache) set(name string, bucket *metadata.Bucket) {
+func (c *bucketCache) set(name string, bucket *metadata.Bucket, rebuildCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.find(name).EqualVT(bucket) {
+	if entry := c.findEntry(name); entry.bucket.EqualVT(bucket) && entry.rebuildCount >= rebuildCount {
 		return
 	}
-	byName := make(map[string]*metadata.Bucket)
+	byName := make(map[string]cachedBucket)
 	if previous := c.byName.Load(); previous != nil {
 		maps.Copy(byName, *previous)
 	}
@@ -62,7 +78,7 @@ func (c *bucketCache) set(name string, bucket *metadata.Bucket) {
 		delete(byName, other)
 	}
 	if bucket != nil {
-		byName[bucket.Name] = bucket
+		byName[bucket.Name] = cachedBucket{bucket, rebuildCount}
 	}
 	c.byName.Store(&byName)
 }
@@ -101,12 +117,13 @@ func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*met
 		bucket := &metadata.Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli(), TimeFloor: row.TimeFloor}
 		command := newRowSwap(keys.EncodeBucket(name), 0, bucket)
 		command.TimeFloor = bucket.TimeFloor
+		rebuildCount := c.rebuilds.getCount()
 		if err := c.commit(ctx, command); errors.Is(err, metadata.ErrConflict) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		c.buckets.set(name, bucket)
+		c.buckets.set(name, bucket, rebuildCount)
 		return bucket, nil
 	}
 }
@@ -159,7 +176,7 @@ func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Buck
 		return nil, 0, err
 	}
 	if version == 0 {
-		c.buckets.set(name, nil)
+		c.buckets.set(name, nil, 0)
 		return nil, 0, metadata.ErrNoSuchBucket
 	}
 	bucket := &metadata.Bucket{}
@@ -177,12 +194,13 @@ func (c *Client) advanceGeneration(ctx context.Context, bucket *metadata.Bucket,
 func (c *Client) refreshBucket(ctx context.Context, name string) (*metadata.Bucket, error) {
 	var lastVersion uint64
 	for pollCount := 0; ; pollCount++ {
+		rebuildCount := c.rebuilds.getCount()
 		bucket, version, err := c.readBucketRow(ctx, name)
 		if err != nil {
 			return nil, err
 		}
 		if !isBeingDeleted(bucket) {
-			c.buckets.set(name, bucket)
+			c.buckets.set(name, bucket, rebuildCount)
 			return bucket, nil
 		}
 		if version != lastVersion {
@@ -229,7 +247,7 @@ func (c *Client) runInBucket(ctx context.Context, name string, operation func(*m
 // commitInBucket commits a command whose frames name bucket.Id as their owner.
 func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
 	for {
-		if storedTime, err := c.commitVersion(ctx, command); !errors.Is(err, metadata.ErrBucketClosed) {
+		if storedTime, err := c.commitVersion(ctx, bucket, command); !errors.Is(err, metadata.ErrBucketClosed) {
 			return storedTime, err
 		}
 		current, err := c.reopenBucket(ctx, bucket)

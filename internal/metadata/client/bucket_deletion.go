@@ -50,7 +50,7 @@ func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
 	case err != nil:
 		return err
 	}
-	c.buckets.set(name, nil)
+	c.buckets.set(name, nil, 0)
 	command := newRowDeletion(keys.EncodeBucket(name), 0)
 	command.TimeFloor, command.GatewayTime = max(timeFloor, attempt.bucket.TimeFloor), c.clock.Wall().UnixMilli()
 	return attempt.swapRow(ctx, command)

@@ -45,6 +45,7 @@ type Client struct {
 	clock     clock.Clock
 	router    *routing.Router
 	buckets   bucketCache
+	rebuilds  rebuildRegistry
 	lookups   *lookupClient
 	leases    *leaseVerifier
 	// listEntries has the capacity maxListEntries.
@@ -62,6 +63,7 @@ func New(config Config) *Client {
 		view:      config.View,
 		clock:     config.Clock,
 		router:    routing.New(config.Transport, config.View),
+		rebuilds:  rebuildRegistry{numberByID: make(map[uint64]int)},
 		leases:    newLeaseVerifier(config),
 
 		listEntries:       semaphore.NewWeighted(maxListEntries),

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ import (
 // unavailable shard does not hold back the watermark, and enlarge the session row, of the others.
 type routeState struct {
 	sessions session.Pool
+	// history is nil until a leader has refused another one.
+	history atomic.Pointer[shardHistory]
 	// mutex guards queue.
 	mutex sync.Mutex
 	queue *commitQueue
@@ -46,6 +49,17 @@ type write struct {
 	mayBeApplied bool
 	// storedTime is the CommitResponse.stored_times element of a write with one command.
 	storedTime int64
+
+	// history is that of the next attempt. Once mayBeApplied is set, it only changes to a descendant.
+	history *shardHistory
+	// bucket is nil unless the commands are a client's, in that bucket. bucketRebuildCount is as in cachedBucket.
+	bucket             *metadata.Bucket
+	bucketRebuildCount int
+}
+
+// newWrite returns a write whose commandCount commands must all be sent.
+func newWrite(bucket *metadata.Bucket, commandCount int) *write {
+	return &write{statuses: slices.Repeat([]metadata.Status{metadata.Status_STATUS_NOT_LEADER}, commandCount), history: initialHistory, bucket: bucket}
 }
 
 // beginWrite numbers commands in one of the route's sessions other than expired.
@@ -64,13 +78,13 @@ func (w *write) finish() { w.session.Finish(w.firstSequence, len(w.commands)) }
 
 // commit applies one command, in a batch with those of concurrent callers.
 func (c *Client) commit(ctx context.Context, command *metadata.Command) error {
-	_, err := c.commitVersion(ctx, command)
+	_, err := c.commitVersion(ctx, nil, command)
 	return err
 }
 
 // commitVersion is commit that also returns the time of the version that command stored, or 0 if the
-// leader did not report one.
-func (c *Client) commitVersion(ctx context.Context, command *metadata.Command) (storedTime int64, err error) {
+// leader did not report one. bucket is as in write.
+func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
 	if err := CheckCancellation(ctx); err != nil {
 		return 0, fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
 	}
@@ -78,17 +92,20 @@ func (c *Client) commitVersion(ctx context.Context, command *metadata.Command) (
 	if leader.Route.IsRefusingCalls() {
 		return 0, errShardOutage
 	}
-	w := &write{commands: []*metadata.Command{command}, statuses: []metadata.Status{metadata.Status_STATUS_NOT_LEADER}}
+	w := newWrite(bucket, 1)
+	w.commands = []*metadata.Command{command}
 	c.beginWrite(w, leader.Route, nil)
 	defer w.finish()
-	c.sendBatched(ctx, leader, w)
+	if c.selectHistory(w, leader.Route) {
+		c.sendBatched(ctx, leader, w)
+	}
 	err = w.getError(0, c.sendUntilFinal(ctx, w))
 	return w.storedTime, err
 }
 
 // commitAll applies commands in any order, in one journal entry for each shard and each
-// maxBatchCommands, and returns the error of each.
-func (c *Client) commitAll(ctx context.Context, commands []*metadata.Command) []error {
+// maxBatchCommands, and returns the error of each. bucket is as in write.
+func (c *Client) commitAll(ctx context.Context, bucket *metadata.Bucket, commands []*metadata.Command) []error {
 	indexesByRoute := make(map[*routing.Route][]int)
 	for index, command := range commands {
 		route := c.router.Find(command.Key).Route
@@ -105,7 +122,7 @@ func (c *Client) commitAll(ctx context.Context, commands []*metadata.Command) []
 		}
 		group.Go(func() {
 			for indexes := range slices.Chunk(routeIndexes, maxBatchCommands) {
-				w := &write{statuses: slices.Repeat([]metadata.Status{metadata.Status_STATUS_NOT_LEADER}, len(indexes))}
+				w := newWrite(bucket, len(indexes))
 				for _, index := range indexes {
 					w.commands = append(w.commands, commands[index])
 				}
@@ -146,10 +163,23 @@ func (c *Client) sendUntilFinal(ctx context.Context, w *write) error {
 		if first < 0 {
 			return nil
 		}
-		err := c.callLeader(ctx, w.commands[first].Key, func(ctx context.Context, leader *routing.Leader) error {
-			return c.sendDirectly(ctx, leader, w, first)
+		if w.needsBucketConfirmation() {
+			if err := c.confirmBucket(ctx, w); err != nil {
+				return err
+			}
+			continue
+		}
+		var finalErr error
+		err := c.callLeader(ctx, w.commands[first].Key, func(ctx context.Context, leader *routing.Leader) (err error) {
+			if c.selectHistory(w, leader.Route) {
+				err = c.sendDirectly(ctx, leader, w, first)
+			}
+			if errors.Is(err, errHistoryChanged) {
+				finalErr, err = err, nil
+			}
+			return err
 		})
-		if err != nil {
+		if err = cmp.Or(err, finalErr); err != nil {
 			return err
 		}
 	}
@@ -178,11 +208,14 @@ func (c *Client) sendDirectly(ctx context.Context, leader *routing.Leader, w *wr
 			batch, indexes = metadata.AppendCommand(batch, command), append(indexes, index)
 		}
 	}
-	response, err := metadata.CommitMethod.Call(ctx, c.transport, leader.GetAddress(), &metadata.CommitRequest{Batch: batch})
-	for position, status := range c.getStatuses(response, err, len(indexes)) {
+	response, err := metadata.CommitMethod.Call(ctx, c.transport, leader.GetAddress(), &metadata.CommitRequest{Batch: batch, RebuildsHash: w.history.rebuilds.Hash()})
+	for position, status := range c.getStatuses(leader.Route, response, err, len(indexes)) {
 		w.setStatus(indexes[position], status)
 	}
 	w.storedTime = getStoredTime(response, 0)
+	if rebuilds := response.GetRebuilds(); rebuilds != nil && !w.mayUseHistory(rebuilds.Ids) {
+		return errHistoryChanged
+	}
 	if err == nil && w.statuses[first].NeedsOtherLeader() {
 		return metadata.ErrNotLeader
 	}
@@ -195,7 +228,7 @@ func (w *write) setStatus(index int, status metadata.Status) {
 }
 
 // getStatuses learns from the reply to a batch, and returns the status of each of its commands.
-func (c *Client) getStatuses(response *metadata.CommitResponse, err error, commandCount int) []metadata.Status {
+func (c *Client) getStatuses(route *routing.Route, response *metadata.CommitResponse, err error, commandCount int) []metadata.Status {
 	if errors.Is(err, rpc.ErrNotSent) {
 		return slices.Repeat([]metadata.Status{metadata.Status_STATUS_NOT_LEADER}, commandCount)
 	}
@@ -203,6 +236,9 @@ func (c *Client) getStatuses(response *metadata.CommitResponse, err error, comma
 		return slices.Repeat([]metadata.Status{metadata.Status_STATUS_OUTCOME_UNKNOWN}, commandCount)
 	}
 	c.router.Observe(response.Hint)
+	if response.Rebuilds != nil {
+		getRouteState(route).history.Store(c.rebuilds.addHistory(response.Rebuilds.Ids))
+	}
 	for floor := c.sessionFloor.Load(); floor < response.SessionFloor; floor = c.sessionFloor.Load() {
 		c.sessionFloor.CompareAndSwap(floor, response.SessionFloor)
 	}

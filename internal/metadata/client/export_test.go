@@ -47,7 +47,7 @@ func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
 		bucket := &metadata.Bucket{Id: firstID + offset, Generation: 1}
 		commands = append(commands, newCommand(bucket, metadata.Operation_OPERATION_CLOSE_BUCKET, ""))
 	}
-	if err := getFirstError(c.commitAll(ctx, commands)); err != nil {
+	if err := getFirstError(c.commitAll(ctx, nil, commands)); err != nil {
 		return err
 	}
 	span := keys.GetBucketContentSpan(firstID + state.MaxBucketMarkers)
@@ -63,7 +63,7 @@ func (c *Client) PutEmptyParts(ctx context.Context, bucket *metadata.Bucket, key
 		command.UploadId, command.PartNumber, command.Value = uploadID, index+1, metadata.EncodeRecord(&metadata.Part{Number: index + 1})
 		commands = append(commands, command)
 	}
-	return getFirstError(c.commitAll(ctx, commands))
+	return getFirstError(c.commitAll(ctx, nil, commands))
 }
 
 // ForgetSession makes the next write to the shard of key start a new session.

@@ -76,7 +76,7 @@ func (c *Client) commitByName(ctx context.Context, bucketName, key string, comma
 func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string, command *metadata.Command) (storedTime int64, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		command.Key, command.BucketGeneration, command.TimeFloor = keys.EncodeObject(bucket.Id, key), bucket.Generation, bucket.TimeFloor
-		storedTime, err = c.commitVersion(ctx, command)
+		storedTime, err = c.commitVersion(ctx, bucket, command)
 		return err
 	})
 	return storedTime, err
@@ -111,7 +111,7 @@ func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions
 				commands, indexes = append(commands, command), append(indexes, index)
 			}
 		}
-		for position, result := range c.commitAll(ctx, commands) {
+		for position, result := range c.commitAll(ctx, bucket, commands) {
 			if results[indexes[position]] = result; errors.Is(result, metadata.ErrBucketClosed) {
 				err = result
 			}

@@ -35,6 +35,7 @@ type commitQueue struct {
 type queuedCommand struct {
 	ctx     context.Context
 	session *session.Session
+	history *shardHistory
 	encoded []byte
 	// status has capacity one.
 	status chan metadata.Status
@@ -55,7 +56,7 @@ func (c *Client) getQueue(leader *routing.Leader) *commitQueue {
 // sendBatched makes one attempt for the only command of w.
 func (c *Client) sendBatched(ctx context.Context, leader *routing.Leader, w *write) {
 	queue := c.getQueue(leader)
-	command := &queuedCommand{ctx: ctx, session: w.session, encoded: metadata.AppendCommand(nil, w.commands[0]), status: make(chan metadata.Status, 1)}
+	command := &queuedCommand{ctx: ctx, session: w.session, history: w.history, encoded: metadata.AppendCommand(nil, w.commands[0]), status: make(chan metadata.Status, 1)}
 	leader.Route.BeginCall()
 	queue.add(command)
 	var status metadata.Status
@@ -115,7 +116,8 @@ func (q *commitQueue) takeBatchLocked() []*queuedCommand {
 		return nil
 	}
 	count, size := 0, 0
-	for count < min(len(q.waiting), maxBatchCommands) && size < maxBatchSize && q.waiting[count].session == q.waiting[0].session {
+	for count < min(len(q.waiting), maxBatchCommands) && size < maxBatchSize && q.waiting[count].session == q.waiting[0].session &&
+		q.waiting[count].history == q.waiting[0].history {
 		size += len(q.waiting[count].encoded)
 		count++
 	}
@@ -133,12 +135,12 @@ func (q *commitQueue) send(commands []*queuedCommand) {
 	for _, command := range commands {
 		size += len(command.encoded)
 	}
-	request := &metadata.CommitRequest{Batch: encodeBatchHeader(commands[0].session, size)}
+	request := &metadata.CommitRequest{Batch: encodeBatchHeader(commands[0].session, size), RebuildsHash: commands[0].history.rebuilds.Hash()}
 	for _, command := range commands {
 		request.Batch = append(request.Batch, command.encoded...)
 	}
 	metadata.CommitMethod.Go(q.client.transport, q.leader.GetAddress(), request, routing.AttemptTimeout, func(response *metadata.CommitResponse, err error) {
-		for index, status := range q.client.getStatuses(response, err, len(commands)) {
+		for index, status := range q.client.getStatuses(q.leader.Route, response, err, len(commands)) {
 			commands[index].storedTime.Store(getStoredTime(response, index))
 			commands[index].status <- status
 		}

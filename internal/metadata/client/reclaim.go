@@ -109,7 +109,7 @@ func (c *Client) MoveFrames(ctx context.Context, id extent.ID, frames []*extent.
 		command.Moves = append(command.Moves, move)
 		command.ExtentIds = append(command.ExtentIds, segments[index].ExtentId)
 	}
-	for index, err := range c.commitAll(ctx, commands) {
+	for index, err := range c.commitAll(ctx, nil, commands) {
 		if errors.Is(err, metadata.ErrConflict) {
 			err = c.moveInEachUpload(ctx, commands[index])
 		}
@@ -130,7 +130,7 @@ func (c *Client) moveInEachUpload(ctx context.Context, move *metadata.Command) e
 				command.UploadId = bytes.TrimPrefix(row.Key, keys.EncodeUpload(move.Key, nil))
 				commands = append(commands, command)
 			}
-			if err := getFirstError(c.commitAll(ctx, commands)); err != nil {
+			if err := getFirstError(c.commitAll(ctx, nil, commands)); err != nil {
 				return err
 			}
 		}
@@ -162,7 +162,7 @@ func (c *Client) ExpireUploads(ctx context.Context, shard *topology.Shard, idleS
 	err = c.readPages(ctx, request, func(response *metadata.ReadResponse) error {
 		commands, err := c.buildAborts(ctx, response.Rows, idleSince)
 		for chunk := range slices.Chunk(commands, maxUploadsPerEntry) {
-			for _, result := range c.commitAll(ctx, chunk) {
+			for _, result := range c.commitAll(ctx, nil, chunk) {
 				if result == nil {
 					abortedCount++
 				} else if !errors.Is(result, metadata.ErrConflict) && !errors.Is(result, metadata.ErrNoSuchUpload) {

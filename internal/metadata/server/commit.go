@@ -43,10 +43,11 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 	}
 	s.batchCount.Inc()
 	s.commandCount.Add(float64(commandCount))
+	var leaderRebuilds *metadata.ShardRebuilds
 	finish := func(result any, err error) {
 		response, _ := result.(*metadata.CommitResponse)
 		if err != nil {
-			response = &metadata.CommitResponse{Statuses: slices.Repeat([]metadata.Status{classifyJournalError(err)}, commandCount)}
+			response = &metadata.CommitResponse{Statuses: slices.Repeat([]metadata.Status{classifyJournalError(err)}, commandCount), Rebuilds: leaderRebuilds}
 		}
 		if slices.ContainsFunc(response.Statuses, metadata.Status.NeedsOtherLeader) {
 			response.Hint = s.getHint(firstKey)
@@ -55,6 +56,14 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 	}
 	shard := s.findShard(firstKey)
 	if shard == nil {
+		finish(nil, &journal.NotLeaderError{})
+		return
+	}
+	if rebuilds, isKnown := shard.replica.GetRebuilds(); request.RebuildsHash != 0 && (!isKnown || request.RebuildsHash != rebuilds.Hash()) {
+		// Another history may have acknowledged a later attempt, of which the sessions of this one know nothing (I2).
+		if isKnown && shard.replica.LeaderTerm() != 0 {
+			leaderRebuilds = &metadata.ShardRebuilds{Ids: rebuilds}
+		}
 		finish(nil, &journal.NotLeaderError{})
 		return
 	}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
+)
+
+// A rebuild behind a partition gives a shard two histories, and neither has the sessions or the buckets of the other.
+// So each attempt of a write names one history, and the leader of any other refuses it.
+// See journal/delayed-write-after-rebuild.md.
+
+var errHistoryChanged = errors.New("an earlier attempt was sent to another rebuild of the shard")
+
+// shardHistory is what a leader has reported of its shard. It is immutable.
+type shardHistory struct {
+	rebuilds journal.RebuildSet
+	// minRebuildCount is the lowest rebuildRegistry.getCount that covered all of rebuilds.
+	minRebuildCount int
+}
+
+// initialHistory is that of a shard that was never rebuilt.
+var initialHistory = &shardHistory{}
+
+// rebuildRegistry numbers the rebuilds of all shards from 1, in the order in which the client learns of them.
+type rebuildRegistry struct {
+	mutex      sync.Mutex
+	numberByID map[uint64]int
+}
+
+func (r *rebuildRegistry) getCount() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.numberByID)
+}
+
+func (r *rebuildRegistry) addHistory(rebuilds journal.RebuildSet) *shardHistory {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	history := &shardHistory{rebuilds: slices.Clone(rebuilds)}
+	for _, id := range rebuilds {
+		if r.numberByID[id] == 0 {
+			r.numberByID[id] = len(r.numberByID) + 1
+		}
+		history.minRebuildCount = max(history.minRebuildCount, r.numberByID[id])
+	}
+	return history
+}
+
+// mayUseHistory is false unless rebuilds descends from the history of every attempt with an unknown outcome. Otherwise it may be
+// superseded by one in which such an attempt applies after the acknowledgment (I2).
+func (w *write) mayUseHistory(rebuilds journal.RebuildSet) bool {
+	return !w.mayBeApplied || rebuilds.Includes(w.history.rebuilds)
+}
+
+// selectHistory sets w.history for an attempt on route. It returns false if confirmBucket must precede the attempt.
+func (c *Client) selectHistory(w *write, route *routing.Route) bool {
+	if history := getRouteState(route).history.Load(); history != nil && w.mayUseHistory(history.rebuilds) {
+		w.history = history
+	}
+	if w.needsBucketConfirmation() {
+		w.bucketRebuildCount = max(w.bucketRebuildCount, c.buckets.getRebuildCount(w.bucket))
+	}
+	return !w.needsBucketConfirmation()
+}
+
+// needsBucketConfirmation is true if the client read w.bucket before it knew of w.history. The root shard may have been
+// rebuilt too, and no shard refuses a bucket whose creation that has lost.
+func (w *write) needsBucketConfirmation() bool {
+	return w.bucket != nil && w.bucketRebuildCount < w.history.minRebuildCount
+}
+
+// confirmBucket reads w.bucket again. If the root shard lacks it, the commands without a final status are refused.
+func (c *Client) confirmBucket(ctx context.Context, w *write) error {
+	current, err := c.refreshBucket(ctx, w.bucket.Name)
+	switch {
+	case err != nil && !errors.Is(err, metadata.ErrNoSuchBucket):
+		return err
+	case err == nil && current.Id == w.bucket.Id:
+		w.bucketRebuildCount = w.history.minRebuildCount
+	case w.mayBeApplied:
+		return metadata.ErrBucketReplaced
+	default:
+		for index, status := range w.statuses {
+			if status.NeedsOtherLeader() {
+				w.statuses[index] = metadata.Status_STATUS_BUCKET_CLOSED
+			}
+		}
+	}
+	return nil
+}

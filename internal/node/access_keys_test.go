@@ -3,6 +3,7 @@ package node
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -106,9 +107,16 @@ func (c *testCluster) newGatewayConfig(name string) Config {
 	return config
 }
 
-func (c *testCluster) getControllerName() string {
-	view := c.getView("c3")
-	return view.Snapshot().FindNode(view.GetLeaderHint(topology.RootShardID)).Name
+// getControllerName waits for the leader hint, which a new controller lacks at first.
+func (c *testCluster) getControllerName() (name string) {
+	c.waitUntil(func() error {
+		view := c.getView("c3")
+		if name = view.Snapshot().FindNode(view.GetLeaderHint(topology.RootShardID)).GetName(); name == "" {
+			return errors.New("c3 knows no leader of the root shard")
+		}
+		return nil
+	})
+	return name
 }
 
 func TestRestartedNodeDoesNotUseItsSavedKeys(t *testing.T) {

@@ -1,8 +1,10 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/object"
@@ -18,6 +20,9 @@ var errAbandonedWrite = newError("ServiceUnavailable",
 // runWrite handles the request with a context that is canceled before a commit if the client has disconnected. That client
 // may have retried through another node and written again, and the commit would then replace a newer version.
 func (c *call) runWrite(parent context.Context) error {
+	if err := c.discardUnusedBody(); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	peer, clock, signedAt := c.exchange.GetPeer(), c.server.config.Clock, c.authorization.GetSigningTime()
@@ -32,4 +37,16 @@ func (c *call) runWrite(parent context.Context) error {
 		return errAbandonedWrite
 	}
 	return err
+}
+
+// discardUnusedBody reads the body of a write that has no use for one, because a TLS close_notify lies behind it.
+func (c *call) discardUnusedBody() error {
+	if c.exchange.ContentLength == 0 || !c.operation.ignoresBody() {
+		return nil
+	}
+	_, err := io.CopyN(io.Discard, &body{source: c.exchange, size: object.UnknownSize}, maxSmallDocumentSize+1)
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return cmp.Or[error](err, errDocumentTooLarge)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,4 +69,27 @@ func TestKnownIssueWriteThatIsAbandonedWithinTwoSecondsCommits(t *testing.T) {
 		violation = errors.New("the write was committed after its client had disconnected")
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+func TestWriteWithAnUnusedBodyWaitsForItsEnd(t *testing.T) {
+	store := &recordingStore{}
+	server := startServer(t, Config{Objects: store})
+	for _, request := range []testRequest{
+		{line: "DELETE /lake/key"},
+		{line: "PUT /lake/key", headers: []string{"x-amz-copy-source: lake/source"}},
+		{line: "POST /lake/key?uploads"},
+	} {
+		request = request.withHeaders("content-length: "+omitted, "transfer-encoding: chunked")
+		for body, expectedCode := range map[string]string{
+			"0\r\n\r\n":  "",
+			"1\r\nx\r\n": "IncompleteBody",
+			"10001\r\n" + strings.Repeat("x", maxSmallDocumentSize+1) + "\r\n0\r\n\r\n": "MaxMessageLengthExceeded",
+		} {
+			request.body = body
+			conn := server.start(request)
+			require.NoError(t, conn.CloseWrite())
+			require.Equal(t, expectedCode, server.receive(conn, "PUT").code, request.line)
+			require.Equal(t, expectedCode == "", len(store.takeCalls()) > 0, request.line)
+		}
+	}
 }

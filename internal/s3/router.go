@@ -41,6 +41,11 @@ type operation struct {
 // isWrite reports whether the operation can change anything.
 func (o *operation) isWrite() bool { return o.method != http.MethodGet && o.method != http.MethodHead }
 
+// ignoresBody reports whether the operation is a write without a request body.
+func (o *operation) ignoresBody() bool {
+	return o.method == http.MethodDelete || o.isCopy || o.method == http.MethodPost && o.selector == "uploads"
+}
+
 var (
 	readParameters = []string{
 		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",

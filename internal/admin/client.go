@@ -115,9 +115,12 @@ func (c Client) sendRequest(ctx context.Context, transport *http.Transport, meth
 	return responseBody, err
 }
 
-// CheckLive returns nil if the node's process answers.
-func (c Client) CheckLive(ctx context.Context) error {
-	_, err := c.Fetch(ctx, http.MethodGet, "/livez", nil)
+// CheckStarted returns nil if the node has opened its disks and serves the admin API. /livez answers before that.
+func (c Client) CheckStarted(ctx context.Context) error {
+	_, err := c.Fetch(ctx, http.MethodGet, clusterPath, nil)
+	if errors.Is(err, httpStatusError(http.StatusNotFound)) {
+		return nil // A node of b42705b or earlier answers only after its start.
+	}
 	return err
 }
 

@@ -47,9 +47,9 @@ func (c *Cluster) FindAdminClient(ctx context.Context) (admin.Client, error) {
 	})
 }
 
-// FindLiveAdminClient returns a client of any running node, for commands that need no controller.
+// FindLiveAdminClient returns a client of any node that has opened its disks, for commands that need no controller.
 func (c *Cluster) FindLiveAdminClient(ctx context.Context) (admin.Client, error) {
-	return c.probeNodes(ctx, "is running", admin.Client.CheckLive)
+	return c.probeNodes(ctx, "has started", admin.Client.CheckStarted)
 }
 
 // probeNodes returns a client of the first node that passes probe. condition describes probe in the error.

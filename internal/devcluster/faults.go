@@ -75,8 +75,8 @@ func (c *Cluster) Resume(_ context.Context, target string) error {
 	return c.withNodes(target, func(_ *Description, nodes []*Node) error { return c.signalProcesses(nodes, syscall.SIGCONT) })
 }
 
-// Restart kills the target nodes if they are running, and starts them. It returns when they answer
-// on the admin port; they are ready only once a majority is up.
+// Restart kills the target nodes if they are running, and starts them. It returns when they serve
+// the admin API; they are ready only once a majority is up.
 func (c *Cluster) Restart(ctx context.Context, target string) error {
 	return c.restartNodes(ctx, target, func(*Node) error { return nil })
 }
@@ -141,7 +141,7 @@ func (c *Cluster) restartNodes(ctx context.Context, target string, whileStopped 
 			if err := c.checkRunning(node.Name); err != nil {
 				return err
 			}
-			return c.GetAdminClient(*node).CheckLive(ctx)
+			return c.GetAdminClient(*node).CheckStarted(ctx)
 		})
 		if err != nil && (target == node.Name || !c.isRemoved(node.Name)) {
 			return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/devcluster"
 	"github.com/tyto-store/tyto/test/clustertest"
 )
 
@@ -96,4 +97,28 @@ func TestProbesAnswerWhileADiskIsStalledAtTheStart(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expected, response.StatusCode, path)
 	}
+}
+
+func TestNodeThatIsOpeningItsDisksDoesNotCountAsStarted(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Config{})
+	cluster.Apply(cluster.Kill, devcluster.AllNodes)
+	node := cluster.GetNodes("a1")[0]
+	labelPath := filepath.Join(node.Disks[0], "label")
+	require.NoError(t, os.Remove(labelPath))
+	require.NoError(t, syscall.Mkfifo(labelPath, 0o600)) // Opening it blocks.
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	restartResult := make(chan error, 1)
+	go func() { restartResult <- cluster.Restart(ctx, node.Name) }()
+	clustertest.WaitUntil(t, func() error {
+		_, err := cluster.GetAdminClient(node).Fetch(ctx, http.MethodGet, "/livez", nil)
+		return err
+	})
+	_, findError := cluster.FindLiveAdminClient(ctx)
+	time.Sleep(200 * time.Millisecond) // Restart polls every 20 ms.
+	cancel()
+	restartError := <-restartResult
+	cluster.Apply(cluster.Kill, node.Name)
+	require.ErrorIs(t, restartError, context.Canceled)
+	require.Error(t, findError)
 }

@@ -12,7 +12,9 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // deleteUnlistedReplica asks b1 to delete a replica that has no row.
@@ -93,6 +95,16 @@ func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t
 		config.Disks, config.JournalDisk = append(config.Disks, config.JournalDisk), journalDisk
 		remounted := cluster.startNode(config)
 		require.NoError(t, cluster.checkNoDeletionFor(10*time.Second))
+		// Only the divergence may keep the store from being deleted.
+		running := remounted.services.Load()
+		cluster.waitUntil(func() error {
+			storeID := topology.MakeStoreID(running.view.SelfID(), diverged)
+			if remounted.storeDirectory.Load().nonce == diverged || !journal.SurveyCluster(t.Context(), remounted.transport, running.view).IsStoreReplaced(storeID) {
+				return fmt.Errorf("store %d is open, or a shard has not replaced it", storeID)
+			}
+			return nil
+		})
+		require.NoError(t, cluster.checkNoDeletionFor(3*storeCheckInterval))
 		require.True(t, slices.ContainsFunc(remounted.listStoreDirectories(), func(directory *storeDirectory) bool { return directory.nonce == diverged }))
 
 		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB[:1])))

@@ -9,4 +9,4 @@ watermark of a restored shard to the lost map's value. The shard then refuses ev
 
 **Fix.** The controller skips from the higher of the two epochs. For a lost map that it knows only from a heartbeat, it takes the sender's oldest epoch.
 
-**Test.** `TestWritesSucceedAfterARollbackOfManyEpochs`.
+**Tests.** `TestWritesSucceedAfterARollbackOfManyEpochs`, and `TestEpochSkipsPastALostMapThatOnlyAHeartbeatReports` for the heartbeat.

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // The lost history has a higher version than the serving one, or one that the serving history has used too.
@@ -84,5 +87,27 @@ func TestWritesSucceedAfterARollbackOfManyEpochs(t *testing.T) {
 		cluster.waitUntilHealthy()
 		require.NoError(t, cluster.nodes["a1"].services.Load().metadataClient.FenceEpochs(t.Context(), nil, lostEpoch))
 		require.NoError(t, cluster.putObject("a1", "bucket", "key", "value"))
+	})
+}
+
+// No storage node has the lost map, so the controller learns of its epoch from the heartbeat of a gateway.
+func TestEpochSkipsPastALostMapThatOnlyAHeartbeatReports(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addGateway("g1")
+		gateway := cluster.nodes["g1"]
+		heartbeat, lost := gateway.services.Load().describeNode(), cluster.getView("g1").Snapshot().CloneVT()
+		lost.Version, lost.Epoch = lost.Version+1000, lost.Epoch+200
+		heartbeat.Registration.NodeId, heartbeat.MapVersion, heartbeat.OldestEpoch = cluster.getView("g1").SelfID(), lost.Version, lost.Epoch
+		cluster.waitUntil(func() error {
+			for _, name := range nineNodes { // All but the controller refuse it.
+				_, _ = rpc.NewMethod[control.HeartbeatRequest, control.HeartbeatResponse](0x0401, rpc.ClassControl).
+					Call(t.Context(), gateway.transport, name, heartbeat)
+			}
+			if version := cluster.getView("a1").Snapshot().Version; version <= lost.Version {
+				return fmt.Errorf("map version %d does not supersede %d", version, lost.Version)
+			}
+			return nil
+		})
+		require.Greater(t, cluster.getView("a1").Snapshot().Epoch, lost.Epoch)
 	})
 }

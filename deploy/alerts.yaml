@@ -29,7 +29,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A shard has {{ $value }} live voters of nine. It needs five, and can need more after a restart."}
       - alert: TytoReplicaDiverged
-        expr: tyto_journal_diverged_replicas > 0
+        expr: tyto_journal_diverged_replicas > 0 or tyto_node_closed_diverged_replicas > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} holds committed writes that {{ $value }} shards have lost."}
       - alert: TytoDiskFailed

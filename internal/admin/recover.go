@@ -19,6 +19,8 @@ const recoverHint = "if this persists and the missing voters will not return, ru
 type Recoverer struct {
 	Transport *rpc.Transport
 	View      *topology.View
+	// CheckDivergedStores returns an error if a rebuild with AcceptDataLoss could miss a diverged journal store.
+	CheckDivergedStores func(context.Context) error
 }
 
 // RecoverOptions is the request of the recover route.
@@ -67,6 +69,11 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		return nil, err
 	}
 	ctx, snapshot := request.Context(), recoverer.View.Snapshot()
+	if options.Confirm && options.AcceptDataLoss {
+		if err := recoverer.CheckDivergedStores(ctx); err != nil {
+			return nil, err
+		}
+	}
 	listNames := func(stores []topology.StoreID) []string { return listNodeNames(snapshot, stores) }
 	shards := []LostShard{}
 	mayRebuild := func(lost journal.LostShard) bool {

@@ -21,6 +21,8 @@ var (
 	liveVotersMetric    = prometheus.NewDesc("tyto_node_min_live_voters", "Fewest live voters of a shard that this node leads.", nil, nil)
 	heartbeatsMetric    = prometheus.NewDesc("tyto_node_heartbeats_total", "Heartbeats that the controller has accepted.", nil, nil)
 
+	closedDivergedMetric = prometheus.NewDesc("tyto_node_closed_diverged_replicas",
+		"Diverged replicas in this node's journal stores that are not open.", nil, nil)
 	crossZoneBytesMetric = prometheus.NewDesc("tyto_node_cross_zone_bytes_total",
 		"Bytes sent and received on the connections that this node opened to other zones.", nil, nil)
 	deviceBytesMetric = prometheus.NewDesc("tyto_node_device_written_bytes_total",
@@ -77,6 +79,7 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(metrics, knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
 	sendGauge(metrics, ledShardsMetric, float64(len(reports)))
 	sendGauge(metrics, liveVotersMetric, float64(liveVoters))
+	sendGauge(metrics, closedDivergedMetric, float64(len(c.listClosedDivergedShards())))
 }
 
 // costCollector exports the bytes that a node sends across zones and to its devices.

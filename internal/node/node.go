@@ -278,7 +278,7 @@ func (n *Node) GetInspector() (admin.Inspector, error) {
 // GetRecoverer implements admin.Backend.
 func (n *Node) GetRecoverer() (admin.Recoverer, error) {
 	if started := n.services.Load(); started != nil {
-		return admin.Recoverer{Transport: n.transport, View: started.view}, nil
+		return admin.Recoverer{Transport: n.transport, View: started.view, CheckDivergedStores: started.checkDivergedStores}, nil
 	}
 	return admin.Recoverer{}, errNotJoined
 }

@@ -55,6 +55,7 @@ func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *servi
 	s.startGateway()
 	s.startControl(joiner)
 	s.startDiskTasks()
+	checkStoresMethod.Handle(n.transport, s.handleCheckStores)
 	n.startLoop(s.logDescriptorShortage)
 	return s
 }

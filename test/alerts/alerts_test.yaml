@@ -42,6 +42,15 @@ tests:
       - expr: count by (alertname, path) (ALERTS{alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{alertname="TytoDiskFilling", path="/limited"}', value: 1}]
+  - name: a diverged store that is closed fires the alert
+    interval: 1m
+    input_series:
+      - {series: tyto_journal_diverged_replicas, values: 0x5}
+      - {series: tyto_node_closed_diverged_replicas, values: 2x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TytoReplicaDiverged", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: "{}", value: 1}]
   - name: every other alert fires
     interval: 1m
     input_series:

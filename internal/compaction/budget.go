@@ -25,6 +25,8 @@ type candidate struct {
 	liveBytes int64
 	// isExclusive means that liveBytes exceed the leader's share of the space.
 	isExclusive bool
+	// skipsDeletion means that the extent may grow, and is evacuated only because it has the source of a lost move.
+	skipsDeletion bool
 }
 
 // getCapacity returns how many bytes the disks can take by the map, if each keeps getReserve(its size) free.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // searchIntervals is the duration of the search that one request causes, as a multiple of Config.Interval.
@@ -15,6 +16,21 @@ var searchMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](0x0602, rpc.ClassMetadata
 
 func (s *Service) hasUnreadableBytes(row *extent.Row) bool {
 	return row.LacksReferencedBytes() || row.Length > 0 && len(s.listIntactDisks(row)) == 0
+}
+
+// examineGrowableExtent queues a row that mayGrow for measurement, and returns nil unless one has found a lost move.
+// It waits for a reference scan, which has fenced the extent in every shard, so that the evacuation fails no write.
+func (s *Service) examineGrowableExtent(shard topology.ShardID, row *extent.Row) *candidate {
+	if !row.HasFinalLength() || row.ReferenceEnd == nil || row.Length == 0 {
+		return nil
+	}
+	id := extent.ID(row.Id)
+	s.garbage.recordEstimate(id, 0)
+	s.garbage.updateEntry(id, func(entry *garbageEntry) { entry.isMeasured = entry.isMeasured && entry.measuredLength == row.Length })
+	if !s.garbage.hasLostMove(id) {
+		return nil
+	}
+	return &candidate{shard: shard, row: row, liveBytes: int64(row.Length), skipsDeletion: true}
 }
 
 // requestSearch has every leader measure its extents while this node has one with unreadable bytes. After a restore,

@@ -36,6 +36,8 @@ type garbageEntry struct {
 	retryDelay time.Duration
 	// isMeasured means that a measurement has succeeded.
 	isMeasured bool
+	// measuredLength is the length of the extent in that measurement.
+	measuredLength uint64
 	// hasLostMove means that a record references a frame of the extent through a copy that the disks lack.
 	hasLostMove bool
 }
@@ -173,9 +175,13 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 	if err != nil {
 		return 0, 0, err
 	}
+	disks := s.listIntactDisks(row)
+	if s.lacksIntactReplica(row) {
+		disks = s.listReachableDisks(row)
+	}
 	var liveBytes, totalBytes int
 	err = batchFrames(func(visit func(*extent.Frame) error) error {
-		_, err := s.extents.ScanOwners(ctx, id, s.extents.SortByDistance(s.config.View.SelfID(), s.listIntactDisks(row)), 0, row.Length, visit)
+		_, err := s.extents.ScanOwners(ctx, id, s.extents.SortByDistance(s.config.View.SelfID(), disks), 0, row.Length, visit)
 		return err
 	}, func(frames []*extent.Frame) error {
 		isLive, err := s.config.Metadata.FindLiveFrames(ctx, id, frames)
@@ -200,5 +206,6 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 	if err != nil {
 		return 0, costBytes, err
 	}
+	s.garbage.updateEntry(id, func(entry *garbageEntry) { entry.measuredLength = row.Length })
 	return 1 - float64(liveBytes)/float64(max(totalBytes, 1)), costBytes, nil
 }

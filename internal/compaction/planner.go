@@ -73,8 +73,11 @@ func (s *Service) runPass() {
 
 // examineExtent returns nil if row does not qualify, and an error only to end the pass.
 func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candidate, error) {
-	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.mayGrow(row) || s.awaitsEpochEnd(row) {
+	if _, isReclaiming := s.reclaiming.Load(row.Id); isReclaiming || s.awaitsEpochEnd(row) {
 		return nil, nil
+	}
+	if s.mayGrow(row) {
+		return s.examineGrowableExtent(shard, row), nil
 	}
 	if err := s.estimateLimiter.Wait(s.ctx); err != nil {
 		return nil, err
@@ -199,6 +202,10 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 	onEvacuationEnd()
 	if err != nil {
 		return s.checkFailedEvacuation(row, err)
+	}
+	if next.skipsDeletion {
+		s.garbage.updateEntry(extent.ID(row.Id), func(entry *garbageEntry) { entry.hasLostMove, entry.isMeasured = false, false })
+		return nil
 	}
 	if err := s.fenceWriter(row); err != nil {
 		return fmt.Errorf("fence the writer in every shard: %w", err)

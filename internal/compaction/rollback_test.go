@@ -89,6 +89,50 @@ func TestSourceOfALostMoveIsEvacuatedWhileMostlyLive(t *testing.T) {
 	})
 }
 
+func TestExtentThatMayGrowIsEvacuatedOnlyForALostMoveAndIsKept(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		source, service := f.putObject("moved", 5000), f.newReclaimer()
+		f.waitUntilClosed(source)
+		f.moveToLostCopy(source, "moved")
+		row := f.extents.GetRow(source)
+		service.garbage.searchDeadline = time.Now().Add(time.Hour)
+		examineRow := func(expectedUnmeasured extent.ID) *candidate {
+			t.Helper()
+			next, err := service.examineExtent(0, row)
+			require.NoError(t, err)
+			id, _ := service.garbage.chooseUnmeasuredExtent()
+			require.Equal(t, expectedUnmeasured, id)
+			return next
+		}
+		measureRow := func() *candidate {
+			t.Helper()
+			require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), source, func(*extent.Row) (*extent.Row, error) { return row.CloneVT(), nil }))
+			require.Nil(t, examineRow(source))
+			deadShare, _, err := service.measureDeadShare(source)
+			require.NoError(t, err)
+			service.garbage.recordMeasurement(source, 0, deadShare)
+			return examineRow(0)
+		}
+		row.State, row.UnexaminedDisks = extent.State_STATE_SEALED, row.Disks[:1]
+		require.Nil(t, examineRow(0), "no reference scan has fenced the extent")
+		row.ReferenceEnd = new(row.Length)
+		require.NotNil(t, measureRow(), "an unexamined disk can return")
+
+		clear(service.garbage.entries)
+		row.UnexaminedDisks, row.ReferenceEnd, row.IncompleteDisks = nil, new(2*row.Length), row.Disks
+		next := measureRow()
+		require.NotNil(t, next, "the tail is lost, and no replica is complete")
+		require.NoError(t, service.reclaimExtent(*next, func() {}))
+		f.requireContent()
+		require.True(t, f.hasRow(source))
+		require.Equal(t, extent.Replicated.CopyCount, f.countReplicas(source))
+
+		require.Nil(t, measureRow(), "the move is no longer lost")
+		row.Length += extent.Alignment
+		require.Nil(t, examineRow(source), "a longer extent is measured again")
+	})
+}
+
 func TestUnmeasuredExtentsHavePriorityOnlyWhileBytesAreUnreadable(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		services := f.newServices()

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -20,4 +21,12 @@ func TestGapInTheShardDirectoryIsAProblem(t *testing.T) {
 	require.NotContains(t, listProblems(left, middle, right), expected)
 	require.Contains(t, listProblems(left, right), expected)
 	require.Contains(t, listProblems(left, middle), expected)
+}
+
+func TestUncheckedRecordsAreAProblem(t *testing.T) {
+	for event, summary := range map[string]*repair.Summary{"'tyto recover'": {HasUncheckedRebuild: true}, "all nodes restarted": {HasUncheckedRestart: true}} {
+		status := &Status{}
+		status.addRedundancy(summary)
+		require.Equal(t, []string{"the records have not been compared with the extents since " + event}, status.Problems)
+	}
 }

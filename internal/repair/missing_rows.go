@@ -21,10 +21,18 @@ const (
 	maxConcurrentRowLookups  = 16
 )
 
+// canListReferences reports whether every node that can lead a shard has referencedExtentsVersion. The query adds no
+// journal command, so neither a gateway nor a pending upgrade matters.
+func canListReferences(snapshot *topology.Snapshot) bool {
+	return !slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool {
+		return len(node.Disks) > 0 && node.ProtocolVersion < referencedExtentsVersion
+	})
+}
+
 // shouldScanRecords reports whether a scrub of nodes covers the whole cluster, and all leaders can list their references.
 func (s *Service) shouldScanRecords(nodes []*topology.Node) bool {
 	snapshot := s.config.View.Snapshot()
-	return snapshot.HasProtocolVersion(referencedExtentsVersion) && !slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool {
+	return canListReferences(snapshot) && !slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool {
 		return len(node.Disks) > 0 && !slices.ContainsFunc(nodes, func(selected *topology.Node) bool { return selected.Id == node.Id })
 	})
 }

@@ -42,7 +42,7 @@ func isFirstExtentShard(shard *topology.Shard) bool {
 }
 
 func (r *recordChecker) hasUncheckedRebuild(snapshot *topology.Snapshot) bool {
-	return snapshot.HasProtocolVersion(referencedExtentsVersion) && journal.HashRebuilds(snapshot.Shards) != r.checkedHash.Load()
+	return canListReferences(snapshot) && journal.HashRebuilds(snapshot.Shards) != r.checkedHash.Load()
 }
 
 func (r *recordChecker) checkContinuously(ctx context.Context) {
@@ -55,7 +55,7 @@ func (r *recordChecker) checkContinuously(ctx context.Context) {
 // advanceCheck returns the delay until its next call.
 func (r *recordChecker) advanceCheck(ctx context.Context) time.Duration {
 	snapshot := r.config.View.Snapshot()
-	if !snapshot.HasProtocolVersion(referencedExtentsVersion) {
+	if !canListReferences(snapshot) {
 		return scanInterval
 	}
 	hash, isLeader := journal.HashRebuilds(snapshot.Shards), slices.ContainsFunc(r.config.GetLedShards(), isFirstExtentShard)

@@ -79,3 +79,33 @@ func TestRestartIsUncheckedOnlyIfNoNodeHasKeptRunning(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartIsUncheckedWhileTheMapHasAnOlderProtocolVersion(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.UpdateMap(func(snapshot *topology.Snapshot) {
+			for _, node := range snapshot.Nodes {
+				node.ProtocolVersion = referencedExtentsVersion - 1
+			}
+		})
+		require.True(t, f.newIdleLeader(f.leader).coordinator.scanShards(t.Context()).summaries[testShardID].HasUncheckedRestart)
+	})
+}
+
+func TestOnlyAStorageNodeWithAnOlderProtocolVersionPreventsTheRecordCheck(t *testing.T) {
+	for _, isGateway := range []bool{true, false} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			service := f.newIdleLeader(f.leader, extentPage{})
+			f.raiseGeneration(journal.RebuildGenerationStep)
+			f.UpdateMap(func(snapshot *topology.Snapshot) {
+				if isGateway {
+					snapshot.Nodes = append(snapshot.Nodes, &topology.Node{Id: 100, Name: "gateway", Zone: "a"})
+				}
+				snapshot.Nodes[len(snapshot.Nodes)-1].ProtocolVersion = referencedExtentsVersion - 1
+			})
+			require.Equal(t, isGateway, service.shouldScanRecords(f.leader.View.Snapshot().Nodes))
+			require.Equal(t, isGateway, f.reportsUncheckedRebuild(service))
+			service.records.advanceCheck(t.Context())
+			require.Equal(t, isGateway, service.records.hasFinishedPass.Load())
+		})
+	}
+}

@@ -81,7 +81,7 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 	summary := newSummary(s.plan.snapshot.Version)
 	// These precede the scan, which then includes every row that the check has restored.
 	summary.HasUncheckedRebuild = isFirstExtentShard(shard) && s.coordinator.records.hasUncheckedRebuild(s.plan.snapshot)
-	summary.HasUncheckedRestart = isFirstExtentShard(shard) && s.coordinator.records.hasUncheckedRestart(s.plan.snapshot)
+	summary.HasUncheckedRestart = isFirstExtentShard(shard) && s.coordinator.records.hasUncheckedRestart()
 	balance := newBalancer(s.plan, s.coordinator.config.Clock.Wall().Add(-s.coordinator.config.RebalanceMinAge))
 	var page []*extent.Row
 	assessPage := func() {

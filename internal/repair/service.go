@@ -140,7 +140,7 @@ func NewService(config Config) *Service {
 	scrubMethod.Handle(config.Transport, s.serveScrub)
 	incarnationMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*IncarnationResponse, error)) {
 		reply(&IncarnationResponse{
-			Incarnation: config.Incarnation, CheckedRebuildHash: s.records.checkedHash.Load(), HasUncheckedRestart: !s.records.isRestartChecked.Load(),
+			Incarnation: config.Incarnation, CheckedRebuildHash: s.records.checkedHash.Load(), HasUncheckedRestart: s.records.hasUncheckedRestart(),
 		}, nil)
 	})
 	rotateMethod.HandleInline(config.Transport, func(_ rpc.Peer, _ *rpc.Empty, reply func(*rpc.Empty, error)) {

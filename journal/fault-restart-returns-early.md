@@ -7,6 +7,7 @@
 **Cause.** `restart`, `replace-disk` and the choice of a node for `tyto recover --dir` took `/livez` as the end of `node.Start`.
 
 **Fix.** They request `/v1/cluster`, which needs the full handler but no controller. The 404 of an older release also counts as started.
+`test/record` again waits up to 30 s for a starting node before it gives up on a fault.
 
 **Cost.** A restart waits for a stalled disk, as it did before the early `/livez`.
 

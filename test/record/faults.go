@@ -79,7 +79,11 @@ func sendFault(targets []*node, fault map[string]any) (isSuccess bool) {
 	var hasFailed atomic.Bool
 	runConcurrently(targets, 100, func(n *node) {
 		var err error
-		if !waitUntil(3, func() bool { err = n.callAdmin("POST", "/v1/fault", fault, nil, 30); return err == nil }) {
+		sendToStartedNode := func() bool {
+			err = n.callAdmin("POST", "/v1/fault", fault, nil, 30)
+			return err == nil || !strings.Contains(err.Error(), "the node is opening its disks")
+		}
+		if !waitUntil(3, func() bool { return waitUntil(30, sendToStartedNode) && err == nil }) {
 			logProgress("fault %v was not injected: %v", fault, err)
 			hasFailed.Store(true)
 		}

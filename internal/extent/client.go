@@ -147,6 +147,8 @@ type RestoreStep struct {
 	RestoredBytes uint64
 	// HasDamage means that the replica lacked a unit or had a corrupt one. A step that fails may report only this.
 	HasDamage bool
+	// HasFailedOverwrite means that the replica is still damaged. It needs RestoreRequest.ToleratesFailedOverwrite.
+	HasFailedOverwrite bool
 	// LastBatch ends where the step does. It may be nil.
 	LastBatch *Batch
 }
@@ -155,14 +157,14 @@ type RestoreStep struct {
 // replace every missing or damaged unit from request.Sources. It calls onProgress after each step.
 // It returns the end of the prefix that is restored
 // and durable, which is below request.Length only with an error. That prefix is intact unless the
-// error matches ErrUnitSkipped.
+// error matches ErrUnitSkipped or a step has HasFailedOverwrite.
 func (c *Client) Restore(ctx context.Context, request *RestoreRequest, onProgress func(RestoreStep)) (uint64, error) {
 	request = request.CloneVT()
 	var skipped, skipCause error
 	for request.Offset < request.Length {
 		response, err := CallDisk(ctx, c, RestoreMethod, request.Disk, request, restoreTimeout)
 		if end := max(response.GetLength(), request.Offset); end > request.Offset || response.GetHasDamage() {
-			onProgress(RestoreStep{end - request.Offset, response.RestoredBytes, response.HasDamage, response.LastBatch})
+			onProgress(RestoreStep{end - request.Offset, response.RestoredBytes, response.HasDamage, response.HasFailedOverwrite, response.LastBatch})
 			request.Offset = end
 		}
 		if cause := CheckStatus(request.Disk, response.GetSkipStatus(), nil); cause != nil {

@@ -358,9 +358,11 @@ type RestoreRequest struct {
 	// The other replicas, in order of preference.
 	Sources []uint32 `protobuf:"varint,5,rep,packed,name=sources,proto3" json:"sources,omitempty"`
 	// A unit below this offset that no source verifies is copied as it is, so that the rest is restored.
-	SkipBelow     uint64 `protobuf:"varint,6,opt,name=skip_below,json=skipBelow,proto3" json:"skip_below,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkipBelow uint64 `protobuf:"varint,6,opt,name=skip_below,json=skipBelow,proto3" json:"skip_below,omitempty"`
+	// A range that cannot be read back after its overwrite sets has_failed_overwrite instead of failing the request.
+	ToleratesFailedOverwrite bool `protobuf:"varint,7,opt,name=tolerates_failed_overwrite,json=toleratesFailedOverwrite,proto3" json:"tolerates_failed_overwrite,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *RestoreRequest) Reset() {
@@ -435,6 +437,13 @@ func (x *RestoreRequest) GetSkipBelow() uint64 {
 	return 0
 }
 
+func (x *RestoreRequest) GetToleratesFailedOverwrite() bool {
+	if x != nil {
+		return x.ToleratesFailedOverwrite
+	}
+	return false
+}
+
 type ReplicaResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status Status                 `protobuf:"varint,1,opt,name=status,proto3,enum=tyto.extent.Status" json:"status,omitempty"`
@@ -449,9 +458,11 @@ type ReplicaResponse struct {
 	// Restore: the batch that ends at length, unless a unit of it was skipped or its keys are too large.
 	LastBatch *Batch `protobuf:"bytes,6,opt,name=last_batch,json=lastBatch,proto3" json:"last_batch,omitempty"`
 	// Restore: the replica lacked a unit or had a corrupt one, also on failure. A read that timed out shows neither.
-	HasDamage     bool `protobuf:"varint,7,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasDamage bool `protobuf:"varint,7,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
+	// Restore: a damaged range could not be read back after its overwrite, so the replica is not intact.
+	HasFailedOverwrite bool `protobuf:"varint,8,opt,name=has_failed_overwrite,json=hasFailedOverwrite,proto3" json:"has_failed_overwrite,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -529,6 +540,13 @@ func (x *ReplicaResponse) GetLastBatch() *Batch {
 func (x *ReplicaResponse) GetHasDamage() bool {
 	if x != nil {
 		return x.HasDamage
+	}
+	return false
+}
+
+func (x *ReplicaResponse) GetHasFailedOverwrite() bool {
+	if x != nil {
+		return x.HasFailedOverwrite
 	}
 	return false
 }
@@ -667,7 +685,7 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\x0eReplicaRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12)\n" +
-	"\x10deletable_length\x18\x03 \x01(\x04R\x0fdeletableLength\"\xaa\x01\n" +
+	"\x10deletable_length\x18\x03 \x01(\x04R\x0fdeletableLength\"\xe8\x01\n" +
 	"\x0eRestoreRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -675,7 +693,8 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x18\n" +
 	"\asources\x18\x05 \x03(\rR\asources\x12\x1d\n" +
 	"\n" +
-	"skip_below\x18\x06 \x01(\x04R\tskipBelow\"\x99\x02\n" +
+	"skip_below\x18\x06 \x01(\x04R\tskipBelow\x12<\n" +
+	"\x1atolerates_failed_overwrite\x18\a \x01(\bR\x18toleratesFailedOverwrite\"\xcb\x02\n" +
 	"\x0fReplicaResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
@@ -686,7 +705,8 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\n" +
 	"last_batch\x18\x06 \x01(\v2\x12.tyto.extent.BatchR\tlastBatch\x12\x1d\n" +
 	"\n" +
-	"has_damage\x18\a \x01(\bR\thasDamage\"C\n" +
+	"has_damage\x18\a \x01(\bR\thasDamage\x120\n" +
+	"\x14has_failed_overwrite\x18\b \x01(\bR\x12hasFailedOverwrite\"C\n" +
 	"\x0eLengthsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1d\n" +
 	"\n" +

@@ -103,6 +103,7 @@ func (m *RestoreRequest) CloneVT() *RestoreRequest {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.SkipBelow = m.SkipBelow
+	r.ToleratesFailedOverwrite = m.ToleratesFailedOverwrite
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -130,6 +131,7 @@ func (m *ReplicaResponse) CloneVT() *ReplicaResponse {
 	r.SkipStatus = m.SkipStatus
 	r.LastBatch = m.LastBatch.CloneVT()
 	r.HasDamage = m.HasDamage
+	r.HasFailedOverwrite = m.HasFailedOverwrite
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -319,6 +321,9 @@ func (this *RestoreRequest) EqualVT(that *RestoreRequest) bool {
 	if this.SkipBelow != that.SkipBelow {
 		return false
 	}
+	if this.ToleratesFailedOverwrite != that.ToleratesFailedOverwrite {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -354,6 +359,9 @@ func (this *ReplicaResponse) EqualVT(that *ReplicaResponse) bool {
 		return false
 	}
 	if this.HasDamage != that.HasDamage {
+		return false
+	}
+	if this.HasFailedOverwrite != that.HasFailedOverwrite {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -663,6 +671,16 @@ func (m *RestoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ToleratesFailedOverwrite {
+		i--
+		if m.ToleratesFailedOverwrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.SkipBelow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipBelow))
 		i--
@@ -741,6 +759,16 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasFailedOverwrite {
+		i--
+		if m.HasFailedOverwrite {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HasDamage {
 		i--
@@ -1008,6 +1036,9 @@ func (m *RestoreRequest) SizeVT() (n int) {
 	if m.SkipBelow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipBelow))
 	}
+	if m.ToleratesFailedOverwrite {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1039,6 +1070,9 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasDamage {
+		n += 2
+	}
+	if m.HasFailedOverwrite {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1755,6 +1789,26 @@ func (m *RestoreRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToleratesFailedOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToleratesFailedOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1972,6 +2026,26 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDamage = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailedOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2930,6 +3004,26 @@ func (m *RestoreRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToleratesFailedOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ToleratesFailedOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3144,6 +3238,26 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDamage = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasFailedOverwrite", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasFailedOverwrite = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,7 +37,7 @@ func (l fencedLengths) listUnfenced(disks []topology.DiskID) []topology.DiskID {
 // verifiedPrefix is the longest prefix of an extent that its fenced replicas supply.
 type verifiedPrefix struct {
 	length uint64
-	// intactDisk has all of it. It is 0 if a unit is lost.
+	// intactDisk has all of it. It is 0 if a unit is lost, or if the longest replica stays damaged.
 	intactDisk topology.DiskID
 	// unconfirmedBatch is the last batch, if it may never have been acknowledged.
 	unconfirmedBatch *extent.Batch
@@ -111,7 +111,9 @@ func (c *coordinator) verifyLongestPrefix(
 	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID,
 ) (verifiedPrefix, error) {
 	var lastBatch *extent.Batch
+	hasFailedOverwrite := false
 	length, err := c.restoreLongestReplica(ctx, plan, row, lengths, examined, func(step extent.RestoreStep) {
+		hasFailedOverwrite = hasFailedOverwrite || step.HasFailedOverwrite
 		if step.VerifiedBytes > 0 {
 			lastBatch = step.LastBatch
 		}
@@ -120,7 +122,7 @@ func (c *coordinator) verifyLongestPrefix(
 		return verifiedPrefix{}, err
 	}
 	prefix := verifiedPrefix{length: length, needsReferenceScan: errors.Is(err, errUnknownOwner)}
-	if !errors.Is(err, extent.ErrUnitSkipped) {
+	if !errors.Is(err, extent.ErrUnitSkipped) && !hasFailedOverwrite {
 		prefix.intactDisk = examined[0]
 	}
 	if length > getAcknowledgedLength(row, lengths) && lastBatch.GetEnd() == length {
@@ -137,7 +139,10 @@ func (c *coordinator) restoreLongestReplica(
 	onProgress func(extent.RestoreStep),
 ) (uint64, error) {
 	id, end := extent.ID(row.Id), extent.AlignDown(lengths[examined[0]])
-	request := &extent.RestoreRequest{Disk: examined[0], ExtentId: row.Id, Length: end, Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths)}
+	request := &extent.RestoreRequest{
+		Disk: examined[0], ExtentId: row.Id, Length: end, Sources: examined, SkipBelow: getAcknowledgedLength(row, lengths),
+		ToleratesFailedOverwrite: true, // No replica can be replaced before the length is recorded.
+	}
 	length, restoreError := c.client.Restore(ctx, request, onProgress)
 	if !extent.HasStatus(restoreError, extent.Status_STATUS_CORRUPT) ||
 		row.ReferenceEnd == nil && !row.HasFinalLength() && !isLengthFinal(plan.snapshot, row, lengths, length) {
@@ -171,7 +176,7 @@ func (c *coordinator) extendWriteReplicas(
 		}
 		var err error
 		if lengths[disk] < length {
-			request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: length, SkipBelow: length, Sources: examined}
+			request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Length: length, SkipBelow: length, Sources: examined, ToleratesFailedOverwrite: true}
 			var end uint64
 			if end, err = c.client.Restore(ctx, request, func(extent.RestoreStep) {}); end == length && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 				err = nil // A unit is lost everywhere, and the rest has been copied.

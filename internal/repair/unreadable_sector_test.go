@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func TestUnreadableSectorInEveryReplicaIsReadAroundAndRepaired(t *testing.T) {
@@ -59,5 +60,53 @@ func TestSectorThatStaysUnreadableAfterAWriteMovesTheReplica(t *testing.T) {
 		f.WaitUntil(passInterval+time.Minute, func() bool { return !slices.Contains(f.GetRow(id).Disks, damaged) })
 		f.waitUntilRepaired(5*time.Second, id, content)
 		require.NoError(t, f.GetDisk(damaged).Err(), "the disk stays in use")
+	})
+}
+
+// makePermanentlyUnreadable damages the first batch of writeTwoBatches.
+func (f *fixture) makePermanentlyUnreadable(id extent.ID, disks ...topology.DiskID) {
+	for _, damaged := range disks {
+		f.GetDisk(damaged).DisableRemapping()
+		require.NoError(f.t, f.GetDisk(damaged).MakeUnreadable(f.GetPath(damaged, id), 0))
+	}
+}
+
+func TestSectorThatStaysUnreadableDoesNotBlockASeal(t *testing.T) {
+	// Replica 0 is the longest, and replicas 2 and 3 are the write replicas of the other zone.
+	for name, indexRange := range map[string][2]int{"longest replica": {0, 1}, "other zone": {2, 4}} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				last, id, disks, content := f.writeTwoBatches()
+				var previousLength int
+				for len(content) < 2<<20 { // A restore writes the sector and the last batch separately.
+					last, previousLength = f.gateway.Write(60_000), len(content)
+					require.Equal(t, id, last.GetExtent())
+					content = f.ReadReplica(disks[0], id)
+				}
+				for _, shorter := range disks[1:4] {
+					f.TruncateReplica(shorter, id, int64(previousLength))
+				}
+				damaged := disks[indexRange[0]:indexRange[1]]
+				f.makePermanentlyUnreadable(id, damaged...)
+				f.kill(f.gateway)
+				f.restart(f.gateway)
+				f.WaitUntil(5*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+				require.Subset(t, f.GetRow(id).IncompleteDisks, damaged)
+				f.WaitUntil(time.Minute, func() bool { return len(subtractDisks(damaged, f.GetRow(id).Disks)) == len(damaged) })
+				f.waitUntilRepaired(5*time.Second, id, content)
+				f.leader.RequireReadable(last)
+			})
+		})
+	}
+}
+
+func TestSectorThatStaysUnreadableDoesNotBlockTheExaminationOfALateReplica(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		last, id, disks, content := f.sealRolledBack(3, 8192)
+		f.restart(f.GetOwner(disks[3]), f.gateway)
+		f.makePermanentlyUnreadable(id, disks[3])
+		f.WaitUntil(time.Minute, func() bool { return !slices.Contains(f.GetRow(id).Disks, disks[3]) })
+		f.waitUntilRepaired(5*time.Second, id, content)
+		f.leader.RequireReadable(last)
 	})
 }

@@ -33,6 +33,8 @@ type restorer struct {
 	localLength uint64
 	// isFenced lets the file grow into the reserve: a seal must equalize the write replicas before compaction can free them.
 	isFenced bool
+	// toleratesFailedOverwrite makes an error of verifyOverwrite set hasFailedOverwrite instead of ending the step.
+	toleratesFailedOverwrite, hasFailedOverwrite bool
 
 	buffer []byte // Verified bytes from offset on.
 	offset uint64
@@ -70,7 +72,10 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 	}
 	remoteDisks := slices.DeleteFunc(request.Sources, func(source topology.DiskID) bool { return source == request.Disk })
 	sources := append([]*extent.ScanSource{local}, s.client.OpenSources(id, remoteDisks)...)
-	r := &restorer{target: target, id: id, local: local, localLength: localLength, isFenced: isFenced, offset: request.Offset}
+	r := &restorer{
+		target: target, id: id, local: local, localLength: localLength, isFenced: isFenced, offset: request.Offset,
+		toleratesFailedOverwrite: request.ToleratesFailedOverwrite,
+	}
 	frames := &extent.Scanner{ID: id, Sources: sources, Offset: request.Offset, Limit: request.Length, SkipBelow: request.SkipBelow, OnUnit: func(unit []byte, sourceIndex int) error {
 		return r.addUnit(ctx, unit, sourceIndex > 0)
 	}}
@@ -104,7 +109,7 @@ func (s *Store) serveRestore(ctx context.Context, target *volume, request *exten
 			}
 		}
 	}
-	defer func() { response.HasDamage = local.HasDamage }()
+	defer func() { response.HasDamage, response.HasFailedOverwrite = local.HasDamage, r.hasFailedOverwrite }()
 	if intactLength > request.Offset {
 		// Bytes that were already there may never have been synced, so this syncs in any case.
 		if err := r.flush(ctx, syncLevel{data: true, name: true}); err != nil {
@@ -180,6 +185,10 @@ func (r *restorer) verifyOverwrite(written []byte) error {
 		return nil
 	}
 	err := r.compareLocalBytes(written)
+	if err != nil && r.toleratesFailedOverwrite {
+		r.hasFailedOverwrite = true
+		return nil
+	}
 	if errors.Is(err, extent.ErrCorrupt) {
 		return fmt.Errorf("%w: extent %v is still damaged after a write of %d bytes at offset %d", disk.ErrFailed, r.id, len(written), r.offset)
 	}

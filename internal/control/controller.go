@@ -169,9 +169,10 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	}
 	// The view is ahead of the row before that is first written, and after the root shard has lost writes.
 	// If it is ahead for another reason, the swap fails.
-	var loaded *topology.Map
-	if known := view.Snapshot().Map; !stored.isIncludedIn(known) {
-		if loaded, err = stored.loadMap(ctx, view.Paginate(known).Pages); err != nil {
+	loaded := view.Snapshot().Map
+	isViewOutdated := !stored.isIncludedIn(loaded)
+	if isViewOutdated {
+		if loaded, err = stored.loadMap(ctx, view.Paginate(loaded).Pages); err != nil {
 			// A deletion that was delayed across a rebuild can remove a page. The next change restores it.
 			c.fetchNewestMap(ctx)
 			return err
@@ -187,15 +188,16 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	}
 	base := view.Snapshot().Map
 	changed := base.CloneSharingShards()
-	switch {
-	case loaded != nil && !stored.isIncludedIn(base) && !isRootRebuiltSince(loaded, root):
-		// The view is of a history that a rollback has lost, and lacks changes that the row has.
+	isLostHistory := lacksRootRebuild(base, loaded) || isViewOutdated && !stored.isIncludedIn(base) && !isRootRebuiltSince(loaded, root)
+	if isLostHistory {
+		// The view is of a history that a rollback has lost or a rebuild has superseded, and lacks changes that the row has.
 		changed = loaded.CloneSharingShards()
 		keepLostRanges(changed, base)
 		supersedeLostMaps(changed, base.Version, base.Epoch)
-	case isRootRebuiltSince(changed, root):
+	}
+	if isRootRebuiltSince(changed, root) {
 		recordRootRebuild(changed, root)
-	default:
+	} else if !isLostHistory {
 		c.config.KeyLease.recordLoad(term)
 	}
 	if err := applyAndRecordMembership(changed, change); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {

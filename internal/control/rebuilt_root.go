@@ -3,6 +3,8 @@ package control
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -39,6 +41,16 @@ func (c *Controller) fetchNewestMap(ctx context.Context) {
 func recordRootRebuild(clusterMap *topology.Map, root *topology.Shard) {
 	supersedeLostMaps(clusterMap, clusterMap.Version, clusterMap.Epoch)
 	updateDirectory(clusterMap, root)
+	if clusterMap.HasProtocolVersion(3) { // An older build would omit the IDs from its copies of the map.
+		clusterMap.RootRebuildIds = append(clusterMap.RootRebuildIds, rand.Uint64())
+	}
+}
+
+// lacksRootRebuild reports whether clusterMap does not descend from the last rebuild that stored records. Unlike the
+// nonces, that distinguishes a superseded rebuild from lost versions of stored, however many there are.
+func lacksRootRebuild(clusterMap, stored *topology.Map) bool {
+	ids := stored.RootRebuildIds
+	return len(ids) > 0 && !slices.Contains(clusterMap.RootRebuildIds, ids[len(ids)-1])
 }
 
 // supersedeLostMaps changes clusterMap so that it replaces the maps of a history that the root shard has lost, of

@@ -101,8 +101,11 @@ type Map struct {
 	EpochAgeNanoseconds int64 `protobuf:"varint,14,opt,name=epoch_age_nanoseconds,json=epochAgeNanoseconds,proto3" json:"epoch_age_nanoseconds,omitempty"`
 	// The memberships of earlier maps in which nodes that are cut off may still have a majority.
 	EarlierMemberships []*Membership `protobuf:"bytes,15,rep,name=earlier_memberships,json=earlierMemberships,proto3" json:"earlier_memberships,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A random number for each rebuild of the root shard in the history of this map, oldest first. It omits the rebuilds
+	// before protocol version 3.
+	RootRebuildIds []uint64 `protobuf:"fixed64,16,rep,packed,name=root_rebuild_ids,json=rootRebuildIds,proto3" json:"root_rebuild_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -236,6 +239,13 @@ func (x *Map) GetEpochAgeNanoseconds() int64 {
 func (x *Map) GetEarlierMemberships() []*Membership {
 	if x != nil {
 		return x.EarlierMemberships
+	}
+	return nil
+}
+
+func (x *Map) GetRootRebuildIds() []uint64 {
+	if x != nil {
+		return x.RootRebuildIds
 	}
 	return nil
 }
@@ -988,7 +998,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\x8b\x05\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\xb5\x05\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1009,7 +1019,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x0einitial_shards\x18\f \x03(\v2\x14.tyto.topology.ShardR\rinitialShards\x12%\n" +
 	"\x0eversion_nonces\x18\r \x03(\x06R\rversionNonces\x122\n" +
 	"\x15epoch_age_nanoseconds\x18\x0e \x01(\x03R\x13epochAgeNanoseconds\x12J\n" +
-	"\x13earlier_memberships\x18\x0f \x03(\v2\x19.tyto.topology.MembershipR\x12earlierMemberships\"\x85\x01\n" +
+	"\x13earlier_memberships\x18\x0f \x03(\v2\x19.tyto.topology.MembershipR\x12earlierMemberships\x12(\n" +
+	"\x10root_rebuild_ids\x18\x10 \x03(\x06R\x0erootRebuildIds\"\x85\x01\n" +
 	"\n" +
 	"Membership\x12!\n" +
 	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12\x1f\n" +

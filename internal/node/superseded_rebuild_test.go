@@ -1,0 +1,82 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// keepSecondRebuild starts the first group next to c3, and rebuilds every shard on c3 alone.
+func (c *testCluster) keepSecondRebuild() {
+	c.stopNodes(secondGroup[:2])
+	c.network.Heal()
+	time.Sleep(20 * time.Second)
+	c.rebuildWithDataLoss("c3")
+	time.Sleep(20 * time.Second)
+}
+
+// The superseded map is more versions ahead than the nonces cover.
+func TestFurtherRebuildKeepsTheAccessKeysOfTheWinningRebuild(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createOneObject()
+		cluster.createKey("revoked")
+		cluster.rebuildInPartition(firstGroup)
+		cluster.rebuildInPartition(secondGroup)
+		cluster.network.Heal()
+		cluster.network.Partition(firstGroup, cluster.listOtherNodes(firstGroup...))
+		time.Sleep(10 * time.Second)
+		cluster.changeMap("c3", &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "revoked"}})
+		cluster.changeMap("c3", &control.ChangeRequest{Change: &control.ChangeRequest_AddAccessKey{AddAccessKey: &topology.AccessKey{Id: "winning"}}})
+		winningMap := cluster.getView("c3").Snapshot().Map
+		for index := 0; cluster.getView("a1").Snapshot().Version < winningMap.Version+32; index++ {
+			cluster.createKey(fmt.Sprint("superseded", index))
+		}
+		cluster.stopNodes(cluster.listOtherNodes(slices.Concat(firstGroup, secondGroup)...))
+		cluster.keepSecondRebuild()
+		for name := range cluster.nodes {
+			require.Equal(t, listKeyIDs(winningMap), listKeyIDs(cluster.getView(name).Snapshot().Map), name)
+		}
+	})
+}
+
+func listKeyIDs(clusterMap *topology.Map) (ids []string) {
+	for _, key := range clusterMap.AccessKeys {
+		ids = append(ids, key.Id)
+	}
+	return ids
+}
+
+func TestShardSplitFromTheWinningRebuildGetsVotersOnNodesThatHaveNotDiverged(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		splitKey := cluster.putAroundSplitKey()
+		time.Sleep(time.Second)
+		spares := cluster.stopNodes(cluster.listOtherNodes(slices.Concat(firstGroup, secondGroup)...))
+		cluster.rebuildInPartition(firstGroup)
+		cluster.waitUntil(func() error { return cluster.putObject("a1", "bucket", "key", "superseded") })
+		cluster.rebuildInPartition(secondGroup)
+		cluster.waitUntil(func() error {
+			for _, name := range secondGroup {
+				for _, replica := range cluster.nodes[name].services.Load().store.Load().Replicas() {
+					if replica.LeaderTerm() != 0 && replica.Shard().Contains(splitKey) {
+						return replica.Split(t.Context(), splitKey, 1000)
+					}
+				}
+			}
+			return fmt.Errorf("no node of %v leads the shard of key %q", secondGroup, splitKey)
+		})
+		time.Sleep(5 * time.Second)
+		cluster.keepSecondRebuild()
+		cluster.startNodes(spares)
+		time.Sleep(40 * time.Second)
+		shard := cluster.getView("c3").Snapshot().FindShard(splitKey)
+		require.Equal(t, topology.ShardID(1000), shard.Id)
+		require.Len(t, shard.Voters, 1+len(spares))
+		require.NoError(t, cluster.putObject("c3", "bucket", "key", "new"))
+	})
+}

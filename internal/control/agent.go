@@ -74,6 +74,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		request.UnreachableNodes = a.listUnreachableNodes()
 		if store := a.config.GetStore(); store != nil {
 			request.DivergedShards = append(request.DivergedShards, store.ListDivergedShards()...)
+			request.BlockedShards = store.ListBlockedShards(baseMap.Shards)
 		}
 		request.WallUnixMilliseconds = a.config.Clock.Wall().UnixMilli()
 		requested := a.config.Clock.Now()

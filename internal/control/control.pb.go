@@ -419,6 +419,8 @@ type HeartbeatRequest struct {
 	FailedJournalDisk string `protobuf:"bytes,24,opt,name=failed_journal_disk,json=failedJournalDisk,proto3" json:"failed_journal_disk,omitempty"`
 	// The targets of voter replacements that the sender cannot dial, although they are up.
 	UnreachableNodes []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	// The shards in the sender's map of which it accepts no snapshot, because they overlap a diverged replica of another shard.
+	BlockedShards []uint64 `protobuf:"varint,40,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
 	// The sender understands MapOffer.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -535,6 +537,13 @@ func (x *HeartbeatRequest) GetFailedJournalDisk() string {
 func (x *HeartbeatRequest) GetUnreachableNodes() []uint32 {
 	if x != nil {
 		return x.UnreachableNodes
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetBlockedShards() []uint64 {
+	if x != nil {
+		return x.BlockedShards
 	}
 	return nil
 }
@@ -1898,7 +1907,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xb2\x04\n" +
+	"isAddition\"\xd9\x04\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1914,7 +1923,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\tmap_nonce\x18\x11 \x01(\x06R\bmapNonce\x124\n" +
 	"\x16wall_unix_milliseconds\x18\x12 \x01(\x03R\x14wallUnixMilliseconds\x12.\n" +
 	"\x13failed_journal_disk\x18\x18 \x01(\tR\x11failedJournalDisk\x12+\n" +
-	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12#\n" +
+	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12%\n" +
+	"\x0eblocked_shards\x18( \x03(\x04R\rblockedShards\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +

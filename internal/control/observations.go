@@ -152,7 +152,7 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 			downtime:         o.getDowntime(id, now),
 			isStable:         heartbeat != nil && !heartbeat.IsStopping && now.Sub(node.upSince) > stableThreshold,
 			unreachableNodes: heartbeat.GetUnreachableNodes(),
-			divergedShards:   heartbeat.GetDivergedShards(),
+			divergedShards:   slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetBlockedShards()),
 		}
 	}
 	plan.shards = slices.SortedFunc(maps.Values(FindLedShards(o.getHeartbeats(now))), func(left, right LedShard) int {

@@ -266,3 +266,22 @@ func (s *Store) listDivergedShardsLocked() (shards []topology.ShardID) {
 	slices.Sort(shards)
 	return shards
 }
+
+// ListBlockedShards returns the IDs of those of shards that overlap a local replica of another shard which may have
+// diverged. The store keeps that replica, so it accepts no snapshot of them.
+func (s *Store) ListBlockedShards(shards []*topology.Shard) (blocked []topology.ShardID) {
+	var divergedShards []*topology.Shard
+	s.update(func() {
+		for _, g := range s.groups {
+			if g.mayHaveDiverged() {
+				divergedShards = append(divergedShards, g.state.Shard)
+			}
+		}
+	})
+	for _, shard := range shards {
+		if slices.ContainsFunc(divergedShards, func(other *topology.Shard) bool { return other.Id != shard.Id && haveOverlap(shard, other) }) {
+			blocked = append(blocked, shard.Id)
+		}
+	}
+	return blocked
+}

@@ -1520,7 +1520,9 @@ func (x *SnapshotRequest) GetIsCommit() bool {
 type SnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The replica has applied the snapshot's index.
-	IsInstalled   bool `protobuf:"varint,1,opt,name=is_installed,json=isInstalled,proto3" json:"is_installed,omitempty"`
+	IsInstalled bool `protobuf:"varint,1,opt,name=is_installed,json=isInstalled,proto3" json:"is_installed,omitempty"`
+	// The shard overlaps a diverged replica of another shard, so the store accepts no snapshot of it.
+	IsBlocked     bool `protobuf:"varint,2,opt,name=is_blocked,json=isBlocked,proto3" json:"is_blocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1560,13 @@ func (*SnapshotResponse) Descriptor() ([]byte, []int) {
 func (x *SnapshotResponse) GetIsInstalled() bool {
 	if x != nil {
 		return x.IsInstalled
+	}
+	return false
+}
+
+func (x *SnapshotResponse) GetIsBlocked() bool {
+	if x != nil {
+		return x.IsBlocked
 	}
 	return false
 }
@@ -1945,9 +1954,11 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"file_index\x18\x04 \x01(\rR\tfileIndex\x12\x12\n" +
 	"\x04file\x18\x05 \x01(\fR\x04file\x12\x1b\n" +
-	"\tis_commit\x18\x06 \x01(\bR\bisCommit\"5\n" +
+	"\tis_commit\x18\x06 \x01(\bR\bisCommit\"T\n" +
 	"\x10SnapshotResponse\x12!\n" +
-	"\fis_installed\x18\x01 \x01(\bR\visInstalled\"e\n" +
+	"\fis_installed\x18\x01 \x01(\bR\visInstalled\x12\x1d\n" +
+	"\n" +
+	"is_blocked\x18\x02 \x01(\bR\tisBlocked\"e\n" +
 	"\fMergeCommand\x12.\n" +
 	"\x05right\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05right\x12%\n" +
 	"\x04rows\x18\x02 \x03(\v2\x11.tyto.journal.RowR\x04rows\"-\n" +

@@ -446,6 +446,7 @@ func (m *SnapshotResponse) CloneVT() *SnapshotResponse {
 	}
 	r := new(SnapshotResponse)
 	r.IsInstalled = m.IsInstalled
+	r.IsBlocked = m.IsBlocked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1246,6 +1247,9 @@ func (this *SnapshotResponse) EqualVT(that *SnapshotResponse) bool {
 		return false
 	}
 	if this.IsInstalled != that.IsInstalled {
+		return false
+	}
+	if this.IsBlocked != that.IsBlocked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2690,6 +2694,16 @@ func (m *SnapshotResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBlocked {
+		i--
+		if m.IsBlocked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsInstalled {
 		i--
 		if m.IsInstalled {
@@ -3470,6 +3484,9 @@ func (m *SnapshotResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.IsInstalled {
+		n += 2
+	}
+	if m.IsBlocked {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6872,6 +6889,26 @@ func (m *SnapshotResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsInstalled = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBlocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBlocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10696,6 +10733,26 @@ func (m *SnapshotResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsInstalled = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBlocked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBlocked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

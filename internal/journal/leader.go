@@ -45,6 +45,8 @@ type leadership struct {
 	// readEpoch changes whenever reads are suspended.
 	readEpoch        uint64
 	isChangingVoters bool
+	// blockedLearner has refused a snapshot with errSnapshotBlocked since the last ReplaceVoter started, or is 0.
+	blockedLearner topology.StoreID
 	// changeIndex is the last membership change that this leader proposed.
 	changeIndex     uint64
 	learnerDeadline clock.Instant

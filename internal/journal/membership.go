@@ -65,7 +65,7 @@ func (r *Replica) ReplaceVoter(ctx context.Context, oldStore, newStore topology.
 		if err := g.checkReplacement(oldStore, newStore); err != nil {
 			return err
 		}
-		term, l.isChangingVoters = l.term, true
+		term, l.isChangingVoters, l.blockedLearner = l.term, true, 0
 		return nil
 	})
 	if err != nil {
@@ -89,8 +89,8 @@ func (r *Replica) ReplaceVoter(ctx context.Context, oldStore, newStore topology.
 		if err := g.checkReplacement(oldStore, newStore); err != nil || g.state.isVoter(newStore) {
 			return true, err
 		}
-		if g.divergence.peers[newStore] {
-			return true, fmt.Errorf("journal: store %d has a diverged replica of shard %d, and cannot catch up", newStore, g.id)
+		if g.divergence.peers[newStore] || l.blockedLearner == newStore {
+			return true, fmt.Errorf("journal: store %d has a diverged replica in the range of shard %d, and cannot catch up", newStore, g.id)
 		}
 		g.proposeChanges(g.planReplacement(oldStore, newStore), nil)
 		return false, nil

@@ -31,6 +31,8 @@ const (
 // errSnapshotInstalled ends a snapshot that the receiver does not need.
 var errSnapshotInstalled = errors.New("snapshot is installed")
 
+var errSnapshotBlocked = errors.New("the shard overlaps a diverged replica of another shard")
+
 func newSnapshotLimiter() *rate.Limiter {
 	return rate.NewLimiter(snapshotBytesPerSecond, 2*snapshotFileBytes)
 }
@@ -67,6 +69,9 @@ func (g *group) startSnapshot(to topology.StoreID) {
 		store.update(func() {
 			store.outgoingSnapshots--
 			g.snapshotAfter[to] = store.now.Add(3 * g.getTiming().HeartbeatInterval)
+			if errors.Is(err, errSnapshotBlocked) && l != nil && !g.state.isVoter(to) {
+				l.blockedLearner = to
+			}
 			if err == nil && l != nil && g.leadership == l {
 				// The index is committed, so this acknowledgment can count towards no commit.
 				g.handleRaftMessage(to, &Message{RaftType: int32(raftpb.MsgAppResp), Term: l.term, Index: index})
@@ -179,6 +184,9 @@ func (s *snapshotSender) call(file []byte) (err error) {
 		cancel()
 		if response.GetIsInstalled() {
 			return errSnapshotInstalled
+		}
+		if response.GetIsBlocked() {
+			return errSnapshotBlocked
 		}
 		if err == nil {
 			break

@@ -55,12 +55,36 @@ func (s *ShardState) descendsFromRebuild() bool {
 	return s.getRebuildNumber() > 0 || slices.ContainsFunc(s.InheritedTermGaps, (*TermGap).isFromRebuild)
 }
 
-// overlapsWithLaterRebuild reports whether s overlaps other, and descends from a later rebuild that lacks an entry on
-// which other depends: its last applied one, a split in its ancestry, or one that follows an inherited gap.
+// overlapsWithLaterRebuild reports whether s overlaps other, and descends from a later rebuild of another history.
 func (s *ShardState) overlapsWithLaterRebuild(other *ShardState) bool {
-	if !s.descendsFromRebuild() || !haveOverlap(s.Shard, other.Shard) {
-		return false
+	return s.descendsFromRebuild() && haveOverlap(s.Shard, other.Shard) && (s.excludesByRebuild(other) || s.excludesOwnMerge(other))
+}
+
+// excludesOwnMerge reports whether other, which must overlap s, has its keys from a merge of s that a later rebuild
+// lacks. A shard that a common ancestor has split off later than s starts to the left of s, until s is absorbed.
+// An outdated replica of s has no later rebuild than other, which inherits its gaps.
+func (s *ShardState) excludesOwnMerge(other *ShardState) bool {
+	isSplitEarlier := slices.ContainsFunc(s.listOrigins(), func(own *SplitOrigin) bool {
+		return slices.ContainsFunc(other.listOrigins(), func(origin *SplitOrigin) bool {
+			return origin.ParentId == own.ParentId && origin.Index > own.Index
+		})
+	})
+	return isSplitEarlier && s.findLatestRebuildID() > other.findLatestRebuildID() && !other.excludesByRebuild(s) && !other.excludesLineage(s)
+}
+
+// findLatestRebuildID returns the highest history ID of a rebuild of any shard in the lineage of s, or 0.
+func (s *ShardState) findLatestRebuildID() (historyID uint64) {
+	for _, gap := range slices.Concat(s.TermGaps, s.InheritedTermGaps) {
+		if gap.LastIndex == getRebuildStart(gap.LastIndex/rebuildIndexStep).index {
+			historyID = max(historyID, gap.HistoryId)
+		}
 	}
+	return historyID
+}
+
+// excludesByRebuild reports whether s descends from a later rebuild that lacks an entry on which other depends: its
+// last applied one, a split in its ancestry, or one that follows an inherited gap.
+func (s *ShardState) excludesByRebuild(other *ShardState) bool {
 	isExcluded := func(shard topology.ShardID, entry position) bool {
 		gaps := s.listTermGaps(shard)
 		return compareRebuilds(s, other, shard) > 0 && (isInTermGap(entry, gaps) || haveConflictingGaps(gaps, other.listTermGaps(shard)))
@@ -98,7 +122,7 @@ func (s *Store) compareOverlappingShards(from topology.StoreID, reported *ShardS
 		}
 		if reported.supersedes(g.state) && !g.state.IsFrozen {
 			// Otherwise the rebuild may have kept the shard, and this replica may only have missed its merge.
-			if reported.excludesLineage(g.state) || g.mayHaveDiverged() {
+			if reported.excludesLineage(g.state) || reported.excludesOwnMerge(g.state) || g.mayHaveDiverged() {
 				g.divergence.isLineageExcluded = true
 			}
 			g.noteSuperseded(reported.Shard)

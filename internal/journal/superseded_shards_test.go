@@ -158,3 +158,44 @@ func TestOneVoterOfALaterRebuildIsReportedAsTheSurvivor(t *testing.T) {
 		})
 	}
 }
+
+// The rebuilt shard 3 has no gap of shard 1, and shard 2 has none of shard 3.
+func TestShardSplitFromTheRangeThatAnExcludedMajorityHasMergedStops(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
+		survivors := c.listZoneNodes('c')
+		holders := c.listOthers(survivors...)
+		c.split(1, "p", 3)
+		c.requireConvergence(3)
+		c.killEach(survivors)
+		c.merge(1, 3)
+		c.split(1, "q", 2)
+		c.put(2, "right", "first")
+		time.Sleep(time.Second)
+		c.rebuildOnNodes(survivors, "second")
+		c.restartEach(holders)
+		c.requireNoLeaderOn(holders, 4*journal.LostShardDelay)
+		c.requireSupersededShard(holders, 3)
+		c.put(3, "right", "second")
+	})
+}
+
+// The absent voter has the rebuilt shard 3, and has missed only its merge.
+func TestOutdatedReplicaOfARebuiltShardDoesNotStopALaterSplitOfItsRange(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		voters := slices.Concat(c.listZoneNodes('c'), c.listZoneNodes('a')[:1])
+		c.split(1, "p", 3)
+		c.requireConvergence(3)
+		c.rebuildOnNodes(voters, "first")
+		c.requireConvergence(3)
+		c.Kill(voters[0])
+		c.merge(1, 3)
+		c.split(1, "q", 2)
+		term := c.getLeaderReplica(2).Status().Term
+		c.Restart(voters[0])
+		time.Sleep(4 * journal.LostShardDelay)
+		require.Equal(t, term, c.getLeaderReplica(2).Status().Term)
+		for _, voter := range voters {
+			require.Empty(t, voter.Store.ListDivergedShards(), voter.Name)
+		}
+	})
+}

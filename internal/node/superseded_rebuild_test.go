@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,13 +13,13 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// keepSecondRebuild starts the first group next to c3, and rebuilds every shard on c3 alone.
+// keepSecondRebuild reconnects the first group to c3, and rebuilds every shard on c3 alone.
 func (c *testCluster) keepSecondRebuild() {
 	c.stopNodes(secondGroup[:2])
 	c.network.Heal()
 	time.Sleep(20 * time.Second)
 	c.rebuildWithDataLoss("c3")
-	time.Sleep(20 * time.Second)
+	time.Sleep(10 * time.Second)
 }
 
 // The superseded map is more versions ahead than the nonces cover.
@@ -27,17 +28,22 @@ func TestFurtherRebuildKeepsTheAccessKeysOfTheWinningRebuild(t *testing.T) {
 		cluster.createOneObject()
 		cluster.createKey("revoked")
 		cluster.rebuildInPartition(firstGroup)
-		cluster.rebuildInPartition(secondGroup)
-		cluster.network.Heal()
-		cluster.network.Partition(firstGroup, cluster.listOtherNodes(firstGroup...))
+		spareNames := cluster.listOtherNodes(slices.Concat(firstGroup, secondGroup)...)
+		spares := cluster.stopNodes(spareNames)
+		time.Sleep(10 * time.Second)
+		cluster.rebuildWithDataLoss("c3")
+		cluster.startNodes(spares) // A revocation needs a majority of the storage nodes.
 		time.Sleep(10 * time.Second)
 		cluster.changeMap("c3", &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "revoked"}})
 		cluster.changeMap("c3", &control.ChangeRequest{Change: &control.ChangeRequest_AddAccessKey{AddAccessKey: &topology.AccessKey{Id: "winning"}}})
 		winningMap := cluster.getView("c3").Snapshot().Map
-		for index := 0; cluster.getView("a1").Snapshot().Version < winningMap.Version+32; index++ {
-			cluster.createKey(fmt.Sprint("superseded", index))
+		cluster.stopNodes(spareNames)
+		var creations sync.WaitGroup
+		for index := range 64 {
+			creations.Go(func() { cluster.createKey(fmt.Sprint("superseded", index)) })
 		}
-		cluster.stopNodes(cluster.listOtherNodes(slices.Concat(firstGroup, secondGroup)...))
+		creations.Wait()
+		require.Greater(t, cluster.getView("a1").Snapshot().Version, cluster.getView("c3").Snapshot().Version+16)
 		cluster.keepSecondRebuild()
 		for name := range cluster.nodes {
 			require.Equal(t, listKeyIDs(winningMap), listKeyIDs(cluster.getView(name).Snapshot().Map), name)

@@ -166,7 +166,13 @@ func (s *Service) proveDestination(ctx context.Context, target *destination) (*m
 }
 
 // commit proposes the record of part, whose bytes are durable (I9).
-func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *metadata.Part, target *destination) (WriteOutput, error) {
+func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *metadata.Part, target *destination) (_ WriteOutput, err error) {
+	defer func() {
+		// The disks may lack the shard's fence, and would then accept every retry into the same extent.
+		if errors.Is(err, metadata.ErrExtentFenced) {
+			s.writer.RotateExtents()
+		}
+	}()
 	if target.uploadID != nil {
 		part.Number, part.ModifiedTime = uint32(target.partNumber), s.getTimestamp()
 		if err := s.metadata.PutPart(ctx, bucket, target.key, target.uploadID, part); err != nil {

@@ -207,3 +207,33 @@ func TestListObjectsPagesThroughPrefixes(t *testing.T) {
 		require.ErrorIs(f, err, ErrNoSuchBucket)
 	})
 }
+
+// Only the shards have the fence, as after an orphan check, so the disks still accept appends.
+func TestWriterLeavesAnExtentThatTheShardsHaveFenced(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		fenceOpenExtents := func() {
+			f.put("key", []byte("old"))
+			replicas := f.writer.writer.GetAcknowledgedLengths()
+			require.NotEmpty(f, replicas)
+			for replica := range replicas {
+				require.NoError(f, f.reader.host.FenceExtent(background, replica.Extent))
+			}
+		}
+		fenceOpenExtents()
+		f.put("key", []byte("buffered"))
+		f.requireBytes(GetInput{Key: "key"}, []byte("buffered"))
+
+		// A streamed payload cannot be written again, so only the client's retry succeeds.
+		fenceOpenExtents()
+		require.ErrorIs(f, f.tryPut("key", streamPayload([]byte("streamed"))), metadata.ErrExtentFenced)
+		require.NoError(f, f.tryPut("key", streamPayload([]byte("streamed"))))
+		f.requireBytes(GetInput{Key: "key"}, []byte("streamed"))
+
+		fenceOpenExtents()
+		upload, err := f.writer.CreateUpload(background, CreateUploadInput{Bucket: testBucket, Key: "key"})
+		require.NoError(f, err)
+		name := UploadName{Bucket: testBucket, Key: "key", UploadID: upload.UploadID}
+		_, err = f.writer.UploadPart(background, UploadPartInput{UploadName: name, PartNumber: 1, Payload: Payload{Data: []byte("part")}})
+		require.NoError(f, err)
+	})
+}

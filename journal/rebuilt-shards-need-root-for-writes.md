@@ -1,0 +1,14 @@
+# The first write to each rebuilt shard needs the root shard
+
+**Found by** an independent tester (a model), on real processes, in 2 of 2 runs.
+
+**Symptom.** Long after a rebuild, a new gateway read every key of a bucket and wrote one. It was then cut off from the root shard's leader.
+Its PUTs to the bucket's other shards got 503, while HEAD got 200. Without the rebuild, the PUTs succeeded.
+
+**Cause.** It is a cost of [refusing writes that name another history](delayed-write-after-rebuild.md). A client reads a bucket again if it has learned of the shard's rebuild since the last read.
+It learns of a rebuild only from a refused commit, so it cannot tell that the rebuild preceded the read. That repeats after each start of the node.
+
+**Fix.** None was tried. Without the second read, a node acknowledges writes under a bucket of a superseded root shard, which is worse.
+A client could learn the rebuilds of all shards before it reads a bucket, but the cluster map has only their number for each shard, not their IDs.
+
+**Test.** `TestKnownIssueFirstWriteToEachRebuiltShardNeedsTheRootShard`, with handlers in place of the rebuilt shards' leaders.

@@ -55,6 +55,10 @@ func TestStatusNamesTheOnlyRunningVoterOfALaterRebuild(t *testing.T) {
 		cluster.rebuildInPartition(firstGroup)
 		cluster.rebuildInPartition(secondGroup)
 		cluster.stopNodes(secondGroup[:2])
+		// The first group meets c3 before the other nodes. Otherwise it can add one of them, which is then superseded too.
+		cluster.network.Heal()
+		cluster.network.Partition(append(slices.Clone(firstGroup), "c3"), []string{"a3", "b2", "c1"})
+		time.Sleep(10 * time.Second)
 		cluster.network.Heal()
 		time.Sleep(20 * time.Second)
 		_, err := admin.GetStatus(t.Context(), cluster.nodes["a1"])

@@ -12,7 +12,9 @@ one shard of its cache. The profile of a voter showed 70% of its CPU time in rea
 
 **Fix.** Index blocks of 64 KiB. The top-level index of 100,000 such rows has 0.37 MB. The format is the same, and existing tables change at their next compaction.
 
-**Cost.** An index block that is not cached costs a read of up to 64 KiB.
+**Result.** On a quiet machine the script now uploads its parts in 109 s (one run). The former build was not timed there, so the fix's share of that is unknown.
+
+**Cost.** An index block that is not cached costs a read of up to 64 KiB. The effect on ordinary keys was not measured.
 
 **Limit.** The top-level index still grows with a table. It takes over ten times as many such rows in one table to reach the same state.
 

@@ -51,6 +51,8 @@ So the checker's verdict was a failure. The load of the machine is the likely ca
 
 It was repeated on `0ddb12e` with the disks in memory and a raised CPU priority: 30 minutes, 201 faults and 3,622,647 operations. No request failed or was slow during a tolerated fault.
 Its two failures came from the checker ([concurrent reads](record-concurrent-reads.md), [deleted fences](record-deleted-fences.md)); for the second that is inferred.
+A third record, of `873acb7`, [passed](../docs/guarantees.md#results). At its end 348 MiB of extents remained, of which 58 MiB were exempt. The rest was in files that the check ignores:
+those of at most 1 MiB, or with fewer than four copies. Nobody examined them.
 
 ## 2,000 new seeds
 

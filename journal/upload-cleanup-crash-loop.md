@@ -22,3 +22,5 @@ entries in one batch. The entry was committed, so each start replayed it.
 **Tests.** `TestCommandDoesNotVisitEachRowThatItDeletes` (over 10,000 operations in each case before) and
 `TestLaggingReplicaAppliesEntriesInBoundedBatches` (23 entries of 1 MiB in one batch before). `TestMoveScansABoundedNumberOfParts` and
 `TestFrameIsMovedBehindTheManyPartsOfOtherUploads` cover the moves.
+
+**On real processes.** With `b42705b`, the report's script made seven of nine nodes panic. Started on those disks, `667b28f` served after 2 s, and was healthy with at most 0.2 GiB for each node (one run).

@@ -61,3 +61,9 @@ Seeds 500634 and 501008 stopped early, because the simulation requires every sta
 Both seeds draw the damage `failed disks`, which can hit both disks of one node, and such a node [must refuse to start](faulty-disk-stops-start.md). So the test was wrong.
 The simulation now requires that refusal if it has failed all of the disks itself, and leaves the node down until they are replaced
 (`TestNodeWithoutAUsableDiskStaysDownUntilItsDisksAreReplaced`). The first version also excused disks that the node had marked as failed; an independent check caught that.
+
+## A setup that failed once
+
+`TestRolledBackZoneLosesNoWriteThatAReachableVoterHolds` once failed before its fault: a voter of zone b had already applied the write that the test needs to be unapplied.
+That did not repeat in 1,253 runs. Probably another message of the new leader carried the commit index at the same instant, which is correct.
+The setup now restores the old value and writes again in that case. The assertions are unchanged.

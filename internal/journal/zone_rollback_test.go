@@ -111,11 +111,19 @@ func (c *testCluster) moveLeaderToNode(shard topology.ShardID, target *node) {
 // putSecondVersionUnapplied leaves zone b without the commit index.
 func (c *testCluster) putSecondVersionUnapplied() {
 	c.moveLeaderToNode(1, c.Nodes[0])
-	c.put(1, "key", "version 2")
-	for _, node := range c.listZoneNodes('b') {
-		status := node.Store.Replica(1).Status()
-		require.Less(c.test, status.AppliedIndex, c.Nodes[0].Store.Replica(1).Status().AppliedIndex)
+	hasApplied := func(follower *node) bool {
+		return follower.Store.Replica(1).Status().AppliedIndex >= c.Nodes[0].Store.Replica(1).Status().AppliedIndex
 	}
+	for range 5 {
+		c.put(1, "key", "version 2")
+		if !slices.ContainsFunc(c.listZoneNodes('b'), hasApplied) {
+			return
+		}
+		// Another message has carried the commit index. The old value returns, so that a loss of the next write shows.
+		c.put(1, "key", "version 1")
+		time.Sleep(time.Millisecond)
+	}
+	require.Fail(c.test, "zone b has applied each of 5 writes at once")
 }
 
 func (c *testCluster) blockZoneTraffic(from, to byte) {

@@ -7,7 +7,9 @@
 **Cause.** The first tick after a pause adds the pause to the election deadlines. If a queued message of the leader was handled first, they were already
 current. The replica then neither campaigned nor polled, and so did not learn of its removal.
 
-**Not fixed.** Limiting the extension in `group.tick` to the time since `lastContact` gives the expected deadline in the test.
-The journal tests and the simulation were not run to their end with that change, so it was left out.
+**Fix.** A replica records when it last set its campaign deadline, and the tick adds only the part of the pause that followed.
+A limit by `lastContact` was not enough: the campaign timer and a vote for a candidate also renew the deadline, without any leader.
 
-**Test.** `TestKnownIssuePauseExtendsARenewedElectionDeadline`.
+**Cost.** None. Leases do not depend on these deadlines (I4).
+
+**Test.** `TestPauseDoesNotExtendARenewedElectionDeadline` failed for all three renewals before.

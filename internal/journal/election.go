@@ -24,7 +24,9 @@ type election struct {
 	// Until leaderDeadline the replica refuses to vote against its leader.
 	leaderDeadline   clock.Instant
 	campaignDeadline clock.Instant
-	failedCount      int
+	// renewedAt is when campaignDeadline was last set.
+	renewedAt   clock.Instant
+	failedCount int
 
 	// hasMinorityPreVote is true once the current campaign needs no further pre-vote of a second zone.
 	hasMinorityPreVote bool
@@ -44,8 +46,14 @@ type election struct {
 	slowHandover  slowHandover
 }
 
-func (e *election) extendDeadlines(pause time.Duration) {
+// extendDeadlines adds the part of pause that followed renewedAt. A queued message or a timer can precede the first tick.
+func (e *election) extendDeadlines(now clock.Instant, pause time.Duration) {
+	pause = min(pause, now.Sub(e.renewedAt))
 	e.leaderDeadline, e.campaignDeadline = e.leaderDeadline.Add(pause), e.campaignDeadline.Add(pause)
+}
+
+func (g *group) setCampaignDeadline(deadline clock.Instant) {
+	g.election.campaignDeadline, g.election.renewedAt = deadline, g.store.now
 }
 
 // getRankDelay orders the voters differently for each shard, which spreads the leaders.
@@ -59,11 +67,11 @@ func (g *group) postponeElection() {
 	timing, now := g.getTiming(), g.store.now
 	// The margin covers voters that received the last heartbeat later than the candidate did.
 	g.election.leaderDeadline = now.Add(timing.ElectionTimeout - 3*timing.HeartbeatInterval/2)
-	g.election.campaignDeadline = now.Add(timing.ElectionTimeout + g.getRankDelay())
+	g.setCampaignDeadline(now.Add(timing.ElectionTimeout + g.getRankDelay()))
 }
 
 func (g *group) scheduleCampaign(delay time.Duration) {
-	g.election.campaignDeadline = g.store.now.Add(delay)
+	g.setCampaignDeadline(g.store.now.Add(delay))
 	g.advanceAt(g.election.campaignDeadline)
 }
 
@@ -119,7 +127,7 @@ func (g *group) yieldToCandidate(responseType raftpb.MessageType) {
 	if responseType == raftpb.MsgVoteResp {
 		delay = g.getTiming().ElectionTimeout
 	}
-	g.election.campaignDeadline = max(g.election.campaignDeadline, g.store.now.Add(delay+g.getRankDelay()))
+	g.setCampaignDeadline(max(g.election.campaignDeadline, g.store.now.Add(delay+g.getRankDelay())))
 }
 
 func (g *group) acceptLeaderMessage(message *Message) bool {

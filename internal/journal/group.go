@@ -156,7 +156,7 @@ func (g *group) closeNode() {
 
 func (g *group) tick(pause time.Duration) {
 	g.checkDirectoryForRebuild()
-	g.election.extendDeadlines(pause)
+	g.election.extendDeadlines(g.store.now, pause)
 	if g.leadership != nil {
 		g.leadership.quorumDeadline = g.leadership.quorumDeadline.Add(pause)
 	}

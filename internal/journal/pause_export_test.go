@@ -3,18 +3,27 @@ package journal
 import (
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// TickAfterPause runs the first tick after pause, which a queued message of the leader precedes if hasQueuedMessage
-// is true. It returns the time until the replica campaigns.
-func (s *Store) TickAfterPause(shard topology.ShardID, pause time.Duration, hasQueuedMessage bool) (remaining time.Duration) {
+// DeadlineRenewals are the events that can set the election deadline between a pause and the next tick.
+var DeadlineRenewals = map[string]func(*group){
+	"message of the leader": func(g *group) { g.acceptLeaderMessage(&Message{Term: g.log.term}) },
+	"campaign timer":        func(g *group) { g.scheduleCampaign(time.Second) },
+	"vote for a candidate":  func(g *group) { g.yieldToCandidate(raftpb.MsgVoteResp) },
+}
+
+// TickAfterPause runs the first tick after pause, which renew precedes if it is not nil. It returns the time until
+// the replica campaigns.
+func (s *Store) TickAfterPause(shard topology.ShardID, pause time.Duration, renew func(*group)) (remaining time.Duration) {
 	s.update(func() {
 		g := s.groups[shard]
 		e := &g.election
-		e.lastContact, e.leaderDeadline, e.campaignDeadline = e.lastContact.Add(-pause), e.leaderDeadline.Add(-pause), e.campaignDeadline.Add(-pause)
-		if hasQueuedMessage {
-			g.acceptLeaderMessage(&Message{Term: g.log.term})
+		e.renewedAt, e.leaderDeadline, e.campaignDeadline = e.renewedAt.Add(-pause), e.leaderDeadline.Add(-pause), e.campaignDeadline.Add(-pause)
+		if renew != nil {
+			renew(g)
 		}
 		g.tick(pause)
 		remaining = e.campaignDeadline.Sub(s.now)

@@ -13,3 +13,9 @@ Its disks still accepted appends, and the writer learned of fences only from dis
 
 **Test.** `TestWriterLeavesAnExtentThatTheShardsHaveFenced` fences the open extent in the shards only. Without the fix, it gets the same error.
 The tester's script passed 2 of 2 runs with the fix, which proves little for so rare a failure.
+
+**The same kind.** A developer (a model) found that compaction repeated its copy into a fenced destination too. A refused move now rotates the writer's extents.
+`TestEvacuationLeavesADestinationThatTheShardsHaveFenced` failed before. It was not shown on real processes.
+
+**Remainder.** `TestKnownIssueStreamedPayloadInAFencedExtentIsRefused`. The gateway could read the payload back and write it elsewhere, but compaction may delete
+a fenced extent meanwhile, and the copy can outlast the commit's deadline. That was not built: the 503 changes nothing, and the client's retry succeeds.

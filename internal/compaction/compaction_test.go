@@ -11,6 +11,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -411,5 +412,29 @@ func TestIdleUploadExpiresAndItsPartsAreReclaimed(t *testing.T) {
 		f.waitUntilReclaimed(id)
 		_, err := f.gateway.ListParts(t.Context(), bucketName, "key", []byte("id"), 0, 1)
 		require.ErrorIs(t, err, metadata.ErrNoSuchUpload)
+	})
+}
+
+// Only the shards have the fence, as after an orphan check, so the disks still accept appends.
+func TestEvacuationLeavesADestinationThatTheShardsHaveFenced(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		source, worker := f.extents.GetRow(f.fillExtent(15)), NewService(f.getConfig(1))
+		waitForPause, resume := f.pauseAt("before move")
+		result := make(chan error, 1)
+		go func() { result <- worker.evacuateExtent(t.Context(), source) }()
+		waitForPause()
+		replicas := worker.config.Writer.GetAcknowledgedLengths()
+		require.NotEmpty(t, replicas)
+		for replica := range replicas {
+			_, _, err := f.gateway.FenceAndFindReferences(t.Context(), []extent.ID{replica.Extent}, keys.EncodeObject(f.bucket.Id, ""))
+			require.NoError(t, err)
+		}
+		resume()
+		require.ErrorIs(t, <-result, metadata.ErrExtentFenced)
+		f.requireContent()
+
+		require.NoError(t, worker.evacuateExtent(t.Context(), source))
+		require.NoError(t, worker.deleteExtent(source, 0))
+		f.requireContent()
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
@@ -118,6 +119,9 @@ func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*ex
 	defer written.Release()
 	s.metrics.movedBytes.Add(float64(countPayloadBytes(liveFrames)))
 	if err := s.config.Metadata.MoveFrames(ctx, id, liveFrames, written.Segments); err != nil {
+		if errors.Is(err, metadata.ErrExtentFenced) {
+			s.config.Writer.RotateExtents() // The disks may lack the shard's fence, and would accept the next copy too.
+		}
 		return fmt.Errorf("move %d frames: %w", len(liveFrames), err)
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -208,28 +209,37 @@ func TestListObjectsPagesThroughPrefixes(t *testing.T) {
 	})
 }
 
-// Only the shards have the fence, as after an orphan check, so the disks still accept appends.
+// fenceOpenExtents fences them only in the shards, as an orphan check does, so the disks still accept appends.
+func (f *fixture) fenceOpenExtents() {
+	f.put("key", []byte("old"))
+	replicas := f.writer.writer.GetAcknowledgedLengths()
+	require.NotEmpty(f, replicas)
+	for replica := range replicas {
+		require.NoError(f, f.reader.host.FenceExtent(background, replica.Extent))
+	}
+}
+
+func TestKnownIssueStreamedPayloadInAFencedExtentIsRefused(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.fenceOpenExtents()
+		knownissue.ExpectFailure(f, f.tryPut("key", streamPayload([]byte("streamed"))))
+		f.requireBytes(GetInput{Key: "key"}, []byte("old"))
+	})
+}
+
 func TestWriterLeavesAnExtentThatTheShardsHaveFenced(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
-		fenceOpenExtents := func() {
-			f.put("key", []byte("old"))
-			replicas := f.writer.writer.GetAcknowledgedLengths()
-			require.NotEmpty(f, replicas)
-			for replica := range replicas {
-				require.NoError(f, f.reader.host.FenceExtent(background, replica.Extent))
-			}
-		}
-		fenceOpenExtents()
+		f.fenceOpenExtents()
 		f.put("key", []byte("buffered"))
 		f.requireBytes(GetInput{Key: "key"}, []byte("buffered"))
 
 		// A streamed payload cannot be written again, so only the client's retry succeeds.
-		fenceOpenExtents()
+		f.fenceOpenExtents()
 		require.ErrorIs(f, f.tryPut("key", streamPayload([]byte("streamed"))), metadata.ErrExtentFenced)
 		require.NoError(f, f.tryPut("key", streamPayload([]byte("streamed"))))
 		f.requireBytes(GetInput{Key: "key"}, []byte("streamed"))
 
-		fenceOpenExtents()
+		f.fenceOpenExtents()
 		upload, err := f.writer.CreateUpload(background, CreateUploadInput{Bucket: testBucket, Key: "key"})
 		require.NoError(f, err)
 		name := UploadName{Bucket: testBucket, Key: "key", UploadID: upload.UploadID}

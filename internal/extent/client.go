@@ -31,6 +31,9 @@ const (
 	restoreTimeout        = 5 * time.Minute
 )
 
+// ErrDeletionDeferred means that the node of a replica deletes none for now, because it may have diverged.
+var ErrDeletionDeferred = errors.New("the node defers deletions")
+
 // IsTransient implements rpc.TransientRequest.
 func (r *AppendRequest) IsTransient() bool { return true }
 
@@ -126,7 +129,10 @@ func (c *Client) Fence(ctx context.Context, disk topology.DiskID, id ID) (uint64
 // deletableLength. The caller must have proven that the bytes below deletableLength are unreferenced, or
 // have five other copies (I12). An absent replica is not an error.
 func (c *Client) DeleteReplica(ctx context.Context, disk topology.DiskID, id ID, deletableLength uint64) error {
-	_, err := CallDisk(ctx, c, DeleteMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id), DeletableLength: deletableLength}, replicaCallTimeout)
+	response, err := CallDisk(ctx, c, DeleteMethod, disk, &ReplicaRequest{Disk: disk, ExtentId: uint64(id), DeletableLength: deletableLength}, replicaCallTimeout)
+	if response.GetIsDeferred() {
+		return fmt.Errorf("%w: %w", ErrDeletionDeferred, err)
+	}
 	return err
 }
 

@@ -461,8 +461,10 @@ type ReplicaResponse struct {
 	HasDamage bool `protobuf:"varint,7,opt,name=has_damage,json=hasDamage,proto3" json:"has_damage,omitempty"`
 	// Restore: a damaged range could not be read back after its overwrite, so the replica is not intact.
 	HasFailedOverwrite bool `protobuf:"varint,8,opt,name=has_failed_overwrite,json=hasFailedOverwrite,proto3" json:"has_failed_overwrite,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Delete: the status is STATUS_UNAVAILABLE only because the node deletes no replica for now.
+	IsDeferred    bool `protobuf:"varint,9,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaResponse) Reset() {
@@ -547,6 +549,13 @@ func (x *ReplicaResponse) GetHasDamage() bool {
 func (x *ReplicaResponse) GetHasFailedOverwrite() bool {
 	if x != nil {
 		return x.HasFailedOverwrite
+	}
+	return false
+}
+
+func (x *ReplicaResponse) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
 	}
 	return false
 }
@@ -694,7 +703,7 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\asources\x18\x05 \x03(\rR\asources\x12\x1d\n" +
 	"\n" +
 	"skip_below\x18\x06 \x01(\x04R\tskipBelow\x12<\n" +
-	"\x1atolerates_failed_overwrite\x18\a \x01(\bR\x18toleratesFailedOverwrite\"\xcb\x02\n" +
+	"\x1atolerates_failed_overwrite\x18\a \x01(\bR\x18toleratesFailedOverwrite\"\xec\x02\n" +
 	"\x0fReplicaResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x04R\x06length\x12\x12\n" +
@@ -706,7 +715,9 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"last_batch\x18\x06 \x01(\v2\x12.tyto.extent.BatchR\tlastBatch\x12\x1d\n" +
 	"\n" +
 	"has_damage\x18\a \x01(\bR\thasDamage\x120\n" +
-	"\x14has_failed_overwrite\x18\b \x01(\bR\x12hasFailedOverwrite\"C\n" +
+	"\x14has_failed_overwrite\x18\b \x01(\bR\x12hasFailedOverwrite\x12\x1f\n" +
+	"\vis_deferred\x18\t \x01(\bR\n" +
+	"isDeferred\"C\n" +
 	"\x0eLengthsRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1d\n" +
 	"\n" +

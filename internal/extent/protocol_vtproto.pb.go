@@ -132,6 +132,7 @@ func (m *ReplicaResponse) CloneVT() *ReplicaResponse {
 	r.LastBatch = m.LastBatch.CloneVT()
 	r.HasDamage = m.HasDamage
 	r.HasFailedOverwrite = m.HasFailedOverwrite
+	r.IsDeferred = m.IsDeferred
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -362,6 +363,9 @@ func (this *ReplicaResponse) EqualVT(that *ReplicaResponse) bool {
 		return false
 	}
 	if this.HasFailedOverwrite != that.HasFailedOverwrite {
+		return false
+	}
+	if this.IsDeferred != that.IsDeferred {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -760,6 +764,16 @@ func (m *ReplicaResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDeferred {
+		i--
+		if m.IsDeferred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.HasFailedOverwrite {
 		i--
 		if m.HasFailedOverwrite {
@@ -1073,6 +1087,9 @@ func (m *ReplicaResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasFailedOverwrite {
+		n += 2
+	}
+	if m.IsDeferred {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2046,6 +2063,26 @@ func (m *ReplicaResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFailedOverwrite = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3258,6 +3295,26 @@ func (m *ReplicaResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFailedOverwrite = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeferred = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

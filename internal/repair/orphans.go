@@ -152,7 +152,7 @@ func (o *orphanChecker) checkReplica(ctx context.Context, row *extent.Row, repli
 	}
 	if err = o.client.DeleteReplica(ctx, replica.Disk, replica.Extent, length); err == nil && length > 0 {
 		report.OrphanCount++
-	} else if extent.HasStatus(err, extent.Status_STATUS_REFERENCED) || extent.HasStatus(err, extent.Status_STATUS_UNAVAILABLE) {
+	} else if extent.HasStatus(err, extent.Status_STATUS_REFERENCED) || errors.Is(err, extent.ErrDeletionDeferred) {
 		// The replica was listed or has grown since its check, or the node defers deletions. Nothing is damaged.
 		report.SkippedCount++
 		return nil

@@ -215,3 +215,17 @@ func TestOrphanWhoseDeletionIsSuspendedDoesNotFailAScrub(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedDeletionOfAnOrphanIsNotSkipped(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		id, disks, content := f.describe(f.writeReferencedSecondBatch())
+		row, orphanDisk := f.GetRow(id), getSiblingDisk(disks[0])
+		require.NoError(t, f.GetDisk(orphanDisk).WriteFileAtomic(f.GetPath(orphanDisk, id), content))
+		// The store's lookup fails before the call's timeout, with the same status as a deferral.
+		f.Table.FailsLookups.Store(true)
+		report, checker := &ScrubReport{}, f.services[f.GetOwner(orphanDisk)].newOrphanChecker()
+		err := checker.checkReplica(t.Context(), row, extent.Replica{Disk: orphanDisk, Extent: id}, report)
+		require.True(t, extent.HasStatus(err, extent.Status_STATUS_UNAVAILABLE), "error: %v", err)
+		require.Zero(t, report.SkippedCount)
+	})
+}

@@ -12,6 +12,8 @@ import (
 type Table struct {
 	// IsUnavailable makes every operation wait until its context ends.
 	IsUnavailable atomic.Bool
+	// FailsLookups makes GetExtent return extent.ErrUnavailable at once.
+	FailsLookups atomic.Bool
 
 	mutex sync.Mutex
 	rows  map[extent.ID]*extent.Row
@@ -43,6 +45,9 @@ func (t *Table) CreateExtent(ctx context.Context, row *extent.Row) error {
 
 // GetExtent implements extent.Table.
 func (t *Table) GetExtent(ctx context.Context, id extent.ID) (row *extent.Row, err error) {
+	if t.FailsLookups.Load() {
+		return nil, extent.ErrUnavailable
+	}
 	err = t.run(ctx, func() error {
 		if row = t.rows[id].CloneVT(); row == nil {
 			return extent.ErrNotFound

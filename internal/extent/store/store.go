@@ -238,7 +238,7 @@ func (s *Store) serveLengths(ctx context.Context, _ rpc.Peer, request *extent.Le
 
 // serveDelete reads the row while it has exclusive access to the replica. Repair lists a disk in the
 // row before it restores the replica, so even a delayed request cannot delete a copy that counts (I12).
-func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent.ReplicaRequest, _ *extent.ReplicaResponse) error {
+func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent.ReplicaRequest, response *extent.ReplicaResponse) error {
 	id := extent.ID(request.ExtentId)
 	lookupContext, cancel := context.WithTimeout(ctx, extent.TableTimeout)
 	defer cancel()
@@ -251,6 +251,7 @@ func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent
 	}
 	// This follows the lookup, so that it covers the history from which the row was read.
 	if s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended() {
+		response.IsDeferred = true
 		return fmt.Errorf("%w: a node that may have diverged deletes no replica", extent.ErrUnavailable)
 	}
 	err = target.backgroundQueue.run(ctx, func() error { return target.remove(id, request.DeletableLength) })

@@ -2,11 +2,18 @@ package repair
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func (scannedTable) ListReferencedExtents(context.Context, []byte) ([]uint64, []byte, error) {
@@ -61,4 +68,51 @@ func TestMissingRowIsRestoredOnlyIfItsExtentIsStillReferenced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// restoreRowWhileReplicasAreDown returns an object whose row was restored without a disk, and the stopped nodes of its replicas.
+func (f *fixture) restoreRowWhileReplicasAreDown() (object *extenttest.Object, stopped []*extenttest.Node) {
+	object = f.writeReferencedSecondBatch()
+	id, disks, _ := f.describe(object)
+	var removed []topology.DiskID
+	for _, disk := range disks {
+		if owner := f.GetOwner(disk); owner == f.leader || owner == f.gateway {
+			removed = append(removed, disk)
+		} else if !slices.Contains(stopped, owner) {
+			stopped = append(stopped, owner)
+		}
+	}
+	f.kill(stopped...)
+	f.deleteRowAndFiles(id, removed)
+	require.NoError(f.t, f.services[f.leader].restoreRow(f.t.Context(), id, nil, 0))
+	f.advance(10 * time.Second)
+	require.Empty(f.t, f.GetRow(id).Disks)
+	require.NotZero(f.t, f.getSummary().BytesByCopyCount[0])
+	return object, stopped
+}
+
+func TestRestoredRowIsUnrecoverableOnlyIfNoNodeIsExpectedToReturn(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		_, stopped := f.restoreRowWhileReplicasAreDown()
+		require.Zero(t, f.getSummary().UnrecoverableCount)
+		for _, node := range stopped {
+			f.SetDiskState(topology.DiskState_DISK_STATE_FAILED, slices.Collect(maps.Keys(node.Disks))...)
+		}
+		require.EqualValues(t, 1, f.getSummary().UnrecoverableCount)
+	})
+}
+
+func TestKnownIssueRestoredRowIsUnrecoverableUntilAReturnedNodeListsItsReplica(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		object, stopped := f.restoreRowWhileReplicasAreDown()
+		f.restart(stopped...)
+		var violation error
+		if count := f.getSummary().UnrecoverableCount; count > 0 {
+			violation = fmt.Errorf("%d extents count as unrecoverable, although their replicas are intact", count)
+		}
+		knownissue.ExpectFailure(t, violation)
+		f.advance(passInterval + 10*time.Second)
+		require.Zero(t, f.getSummary().UnrecoverableCount)
+		f.leader.RequireReadable(object)
+	})
 }

@@ -35,6 +35,20 @@ func (p *planner) awaitsUnexaminedDisks(row *extent.Row) bool {
 	return len(row.UnexaminedDisks) > 0 && len(filterDisks(row.UnexaminedDisks, p.mayReturn)) == len(row.UnexaminedDisks)
 }
 
+// awaitsUnlistedDisks reports whether row was restored, and so lists only the disks that answered then, while another
+// disk is unreachable and expected to return. Only a restored row has no write disks.
+func (p *planner) awaitsUnlistedDisks(row *extent.Row) bool {
+	if len(row.WriteDisks) > 0 {
+		return false
+	}
+	for disk := range p.disks {
+		if !p.isReachable(disk) && p.mayReturn(disk) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayRefuseFence reports whether a disk is full, draining or not, and so may have no inode for a fence.
 func (p *planner) mayRefuseFence(id topology.DiskID) bool {
 	disk, _ := p.snapshot.FindDisk(id)

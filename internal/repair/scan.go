@@ -133,7 +133,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if row.LacksReferencedBytes() {
 		summary.BytesByCopyCount[0] += row.GetReferenceEnd() - row.Length
 		summary.UnderReplicatedBytes += row.GetReferenceEnd() - row.Length
-		if !s.plan.awaitsUnexaminedDisks(row) {
+		if !s.plan.awaitsUnexaminedDisks(row) && !s.plan.awaitsUnlistedDisks(row) {
 			summary.UnrecoverableCount++
 		}
 	} else if s.plan.hasLostAllReplicas(row) {

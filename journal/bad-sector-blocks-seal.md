@@ -14,3 +14,5 @@ Scrub and the completion of a copy still fail, which moves the replica to anothe
 A coordinator of b42705b does not set the field, so its seal on an upgraded node with such a sector waits until the coordinator is upgraded too.
 
 **Tests.** `TestSectorThatStaysUnreadableDoesNotBlockASeal` and `TestSectorThatStaysUnreadableDoesNotBlockTheExaminationOfALateReplica`.
+`TestKnownIssueSealOfTheLastReleaseWaitsOnASectorThatStaysUnreadable` sends the request of the old coordinator. Tolerating the failure by default was rejected:
+that coordinator ignores `has_failed_overwrite`, and would record a damaged replica as intact.

@@ -8,7 +8,7 @@ The minority then acknowledged a newer version. The partition healed, and the ol
 **Cause.** The first attempt arrives after the partition heals. Sessions make a write apply once, but only the majority's history has recorded this one.
 
 It needs a history that lacks an acknowledged write. A rebuild with `--confirm` alone fences a majority and keeps every committed entry, and so the sessions.
-From reading the code, a recovery or `--assume-intact-disks` can only do the same after it has lost that write with rolled-back disks. The fix does not cover a recovery.
+The fix covers `--assume-intact-disks` with rolled-back disks, but [not a recovery](delayed-write-after-rollback.md).
 
 **Fix.** Each batch carries a hash of the rebuilds from which the client believes the shard to descend, and a replica with other rebuilds refuses it before the proposal.
 A write with an attempt of unknown outcome moves only to a history that descends from that attempt's. So a superseded history never acknowledges a write that is still on its way to the winner.

@@ -16,3 +16,7 @@ The checks require the version only of storage nodes, since only a leader answer
 `TestUncheckedRecordsAreAProblem` asserts both problems of the status. The tester's script showed the bug in 0 of 6 runs, against 3 of 6 before.
 With a stopped old gateway, one run each: healthy for a second before; afterwards healthy only once the object was readable. A missing row was not tried on processes.
 Rolling upgrades of nine processes from `b35770d` and `b42705b` were healthy at the first check, 6 s after each node.
+
+**Remainder.** A stopped storage node of `b42705b` still prevents the check, until it is upgraded or removed (`TestKnownIssueStoppedNodeOfTheLastReleasePreventsTheRecordCheck`).
+Ignoring down nodes was rejected from reading that release: if it returns and leads, its compaction can delete the empty rows that the check has created.
+The check would then count as done, and the loss would stay unreported after the upgrade.

@@ -143,26 +143,10 @@ func TestKnownIssueNodeOfASupersededRebuildReadsItsOwnBucket(t *testing.T) {
 func TestDelayedWriteIsRefusedAfterARebuild(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		shard := cluster.getView("a1").Snapshot().FindShard(cluster.putAroundSplitKey()).Id
-		getReplica := func(name string) *journal.Replica {
-			return cluster.nodes[name].services.Load().store.Load().Replica(shard)
-		}
-		moveLeader := func(voters []string) {
-			cluster.waitUntil(func() error {
-				for _, name := range voters {
-					if replica := getReplica(name); replica.Status().IsServing && name != "c3" {
-						_ = replica.TransferLeadership(t.Context(), cluster.getView(name).Snapshot().FindNodeByName("c3").StoreId)
-					}
-				}
-				if !getReplica("c3").Status().IsServing {
-					return fmt.Errorf("c3 does not lead shard %d", shard)
-				}
-				return nil
-			})
-		}
-		moveLeader(nineNodes)
+		cluster.moveLeaderToC3(shard, nineNodes)
 		require.NoError(t, cluster.putObject("a1", "bucket", "key", "old"))
 		cluster.rebuildInPartition(secondGroup)
-		moveLeader(secondGroup)
+		cluster.moveLeaderToC3(shard, secondGroup)
 		cluster.waitUntil(func() error { return cluster.putObject("c3", "bucket", "key", "old") })
 		cluster.waitUntil(func() error { return cluster.putObject("a1", "bucket", "key", "older") })
 		require.NoError(t, cluster.putObject("c3", "bucket", "key", "newer"))

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -108,4 +110,24 @@ func TestOnlyAStorageNodeWithAnOlderProtocolVersionPreventsTheRecordCheck(t *tes
 			require.Equal(t, isGateway, service.records.hasFinishedPass.Load())
 		})
 	}
+}
+
+func TestKnownIssueStoppedNodeOfTheLastReleasePreventsTheRecordCheck(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		stopped := f.Nodes[5]
+		f.kill(stopped)
+		service := f.newIdleLeader(f.leader, extentPage{})
+		f.raiseGeneration(1)
+		finishesPass := func(version uint32) bool {
+			f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.FindNode(stopped.View.SelfID()).ProtocolVersion = version })
+			service.records.advanceCheck(t.Context())
+			return service.records.hasFinishedPass.Load()
+		}
+		var violation error
+		if !finishesPass(referencedExtentsVersion - 1) {
+			violation = errors.New("the records are not checked, although every running node can list their references")
+		}
+		knownissue.ExpectFailure(t, violation)
+		require.True(t, finishesPass(referencedExtentsVersion))
+	})
 }

@@ -13,3 +13,9 @@ The journal treats the error as corruption, so an unreadable last log frame is n
 the file system is damaged, and the file can be neither rewritten nor removed.
 
 The tests inject the errors into memory disks and a wrapped file system. No real bad sector was tested. A drive that retries one read for 30 s still counts as stalled.
+
+## Both labels at a start
+
+A running node rewrites both labels from memory. At a start nothing else says whose disk it is, so the disk fails, and its copies are rebuilt
+(`TestDiskThatStartsWithoutAReadableLabelFailsAndIsRebuilt`). The saved map names only the cluster, and paths can be swapped.
+A guessed or new label on another node's disk would let the orphan check delete its replicas.

@@ -49,3 +49,26 @@ func TestReadErrorFailsOnlyADiskThatCannotReadItsRewrittenLabels(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// Without a label, the disk could belong to any node of any cluster, so the node must not write to it.
+func TestDiskThatStartsWithoutAReadableLabelFailsAndIsRebuilt(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		require.NoError(t, cluster.getObjects("b2").CreateBucket(t.Context(), "bucket"))
+		require.NoError(t, cluster.putObject("b2", "bucket", "key", "content"))
+		config := cluster.stopNode("b2")
+		damaged := config.Disks[0]
+		for _, name := range labelFileNames {
+			require.NoError(t, damaged.MakeUnreadable(damaged.Join(name), 0))
+		}
+		cluster.startNode(config)
+		require.ErrorIs(t, damaged.Err(), disk.ErrFailed)
+		cluster.waitForActiveDiskCount("b2", 1)
+		require.Equal(t, "content", cluster.getContentOrError("b2", "bucket", "key"))
+
+		config = cluster.stopNode("b2")
+		config.Disks[0] = disk.NewMemory()
+		cluster.startNode(config)
+		cluster.waitForActiveDiskCount("b2", 2)
+		cluster.waitUntilHealthy()
+	})
+}

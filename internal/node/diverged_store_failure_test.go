@@ -80,25 +80,27 @@ func TestDivergedNodeThatStartsWithoutItsStoreDeletesNoReplica(t *testing.T) {
 
 func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.startNode(cluster.rebuildWithoutZoneB()[0]) // No shard lists the diverged store.
-		time.Sleep(8 * time.Second)
+		cluster.divergeZoneBByRebuild() // No shard lists the diverged store then.
 		diverged := cluster.nodes["b1"].storeDirectory.Load().nonce
 		config := cluster.stopNode("b1")
 		journalDisk := config.JournalDisk
 		config.JournalDisk = disk.NewMemory() // An unmounted disk looks like this.
 		cluster.startNode(config)
-		require.NoError(t, cluster.checkNoDeletionFor(10*time.Second))
+		require.NoError(t, cluster.checkNoDeletionFor(20*time.Second))
 		require.NotNil(t, cluster.nodes["b1"].services.Load().store.Load())
 		cluster.requireB1IsReportedAsDiverged()
 
 		config = cluster.stopNode("b1")
 		config.Disks, config.JournalDisk = append(config.Disks, config.JournalDisk), journalDisk
 		remounted := cluster.startNode(config)
-		require.NoError(t, cluster.checkNoDeletionFor(10*time.Second))
+		require.NoError(t, cluster.checkNoDeletionFor(20*time.Second))
 		// Only the divergence may keep the store from being deleted.
 		running := remounted.services.Load()
 		cluster.waitUntil(func() error {
 			storeID := topology.MakeStoreID(running.view.SelfID(), diverged)
+			if slices.ContainsFunc(running.view.Snapshot().Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, storeID) }) {
+				return fmt.Errorf("the cluster map lists store %d as a voter", storeID)
+			}
 			if remounted.storeDirectory.Load().nonce == diverged || !journal.SurveyCluster(t.Context(), remounted.transport, running.view).IsStoreReplaced(storeID) {
 				return fmt.Errorf("store %d is open, or a shard has not replaced it", storeID)
 			}
@@ -107,7 +109,7 @@ func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t
 		require.NoError(t, cluster.checkNoDeletionFor(3*storeCheckInterval))
 		require.True(t, slices.ContainsFunc(remounted.listStoreDirectories(), func(directory *storeDirectory) bool { return directory.nonce == diverged }))
 
-		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB[:1])))
+		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB)))
 		time.Sleep(time.Second)
 		cluster.waitUntil(cluster.deleteUnlistedReplica)
 	})

@@ -17,6 +17,4 @@ The same run with the fix deleted nothing.
 
 ## What remains
 
-A node that was never reported still deletes if it has no store or a new one, if the store is on a full data disk, or once it has given up on the store
-(`TestKnownIssueNodeThatReturnsWithoutItsDivergedStoreDeletesReplicas`). It cannot be told from a node whose journal disk has simply failed or filled up,
-and a full node must delete before it can open any store. By reading, a pause that stops the clock is not noticed, which leaves about 3 s after it.
+A node that cannot open its store has [its own fix](missing-store-hides-divergence.md). By reading, a pause that stops the clock is not noticed, which leaves about 3 s after it.

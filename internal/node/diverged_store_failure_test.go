@@ -155,10 +155,49 @@ func TestReturningNodeDeletesNoReplicaBeforeItFindsItsDivergence(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNodeThatReturnsWithoutItsDivergedStoreDeletesReplicas(t *testing.T) {
+func TestNodeThatReturnsWithoutItsDivergedStoreDeletesNoReplica(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		config := cluster.rebuildWithoutZoneB()[0]
 		config.JournalDisk = disk.NewMemory()
+		cluster.startNode(config)
+		require.NoError(t, cluster.checkNoDeletionFor(15*time.Second))
+		cluster.requireB1IsReportedAsDiverged()
+
+		config = cluster.stopNode("b1")
+		removeDivergedStoresFiles(t, config)
+		cluster.startNode(config)
+		time.Sleep(time.Second)
+		cluster.waitUntil(cluster.deleteUnlistedReplica)
+	})
+}
+
+func TestNodeThatReturnsWithoutAStoreOfTheServingHistoryDeletesReplicas(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		time.Sleep(3 * storeCheckInterval)
+		config := cluster.stopNode("b1")
+		config.JournalDisk = disk.NewMemory()
+		restarted := cluster.startNode(config)
+		cluster.waitUntilHealthy()
+		cluster.waitUntil(func() error {
+			if stores := restarted.services.Load().listUndecidedStores(); len(stores) > 0 {
+				return fmt.Errorf("stores %v are undecided", stores)
+			}
+			return cluster.deleteUnlistedReplica()
+		})
+	})
+}
+
+func removeDivergedStoresFiles(t *testing.T, config Config) {
+	for _, device := range append(slices.Clone(config.Disks), config.JournalDisk) {
+		require.NoError(t, device.FS().RemoveAll(device.Join(divergedStoresFileName)))
+	}
+}
+
+func TestKnownIssueNodeWithoutItsDivergedStoreAndSavedPositionsDeletesReplicas(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.rebuildWithoutZoneB()[0]
+		config.JournalDisk = disk.NewMemory()
+		removeDivergedStoresFiles(t, config)
 		cluster.startNode(config)
 		knownissue.ExpectFailure(t, cluster.checkNoDeletionFor(15*time.Second))
 	})

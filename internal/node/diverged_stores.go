@@ -22,6 +22,10 @@ type divergedStore struct {
 	// DiskLabel identifies the disk on which the store was last open.
 	DiskLabel string             `json:"disk_label"`
 	Shards    []topology.ShardID `json:"shards"`
+	// Positions is set instead of Shards while the store is not known to have diverged.
+	Positions journal.AppliedPositions `json:"positions,omitempty"`
+	// Until comparisonDeadline, Positions count as part of the serving history.
+	comparisonDeadline clock.Instant
 }
 
 // divergedStores is safe for concurrent use.
@@ -30,7 +34,34 @@ type divergedStores struct {
 	byNonce map[uint64]divergedStore
 }
 
+// getAll returns the stores that are known to have diverged.
 func (d *divergedStores) getAll() map[uint64]divergedStore {
+	stores := d.getEntries()
+	maps.DeleteFunc(stores, func(_ uint64, store divergedStore) bool { return len(store.Shards) == 0 })
+	return stores
+}
+
+// resolve records the diverged shards of a closed store, or removes its entry if there are none.
+func (d *divergedStores) resolve(nonce uint64, shards []topology.ShardID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if store := d.byNonce[nonce]; len(shards) > 0 {
+		d.byNonce[nonce] = divergedStore{DiskLabel: store.DiskLabel, Shards: shards}
+	} else if len(store.Shards) == 0 {
+		delete(d.byNonce, nonce)
+	}
+}
+
+func (d *divergedStores) setComparisonDeadline(nonce uint64, deadline clock.Instant) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if store, found := d.byNonce[nonce]; found {
+		store.comparisonDeadline = deadline
+		d.byNonce[nonce] = store
+	}
+}
+
+func (d *divergedStores) getEntries() map[uint64]divergedStore {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return maps.Clone(d.byNonce)
@@ -39,12 +70,13 @@ func (d *divergedStores) getAll() map[uint64]divergedStore {
 // update records what store, which may have failed, knows of its history. An entry stays until that is confirmed.
 func (d *divergedStores) update(directory *storeDirectory, store *journal.Store) {
 	shards, isConfirmed := store.CheckHistory()
+	positions := store.GetAppliedPositions()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(shards) > 0 {
 		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Shards: shards}
-	} else if isConfirmed {
-		delete(d.byNonce, directory.nonce)
+	} else if isConfirmed || len(d.byNonce[directory.nonce].Shards) == 0 {
+		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Positions: positions}
 	}
 }
 
@@ -53,8 +85,14 @@ func (n *Node) loadDivergedStores() *divergedStores {
 	stores := make(map[uint64]divergedStore)
 	for _, source := range n.listWorkingDisks() {
 		content, err := source.ReadChecksummedFile(source.Join(divergedStoresFileName))
+		var saved map[uint64]divergedStore
 		if err == nil {
-			err = json.Unmarshal(content, &stores)
+			err = json.Unmarshal(content, &saved)
+		}
+		for nonce, store := range saved {
+			if len(stores[nonce].Shards) == 0 {
+				stores[nonce] = store
+			}
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			n.logger.Warn("ignoring a damaged list of diverged journal stores", "disk", source.Path(), "error", err)
@@ -76,7 +114,11 @@ func (s *services) keepDivergedStoresSaved(ctx context.Context, target *nodeDisk
 		saved = []byte("{}")
 	}
 	for isRunning := true; isRunning && target.Err() == nil; isRunning = clock.Sleep(ctx, storeCheckInterval) {
-		content, err := json.Marshal(s.divergedStores.getAll())
+		stores := s.divergedStores.getAll()
+		if disks := s.node.listWorkingDisks(); slices.Index(disks, target) == len(disks)-1 {
+			stores = s.divergedStores.getEntries() // Positions change with every write, and a store prefers the first disk.
+		}
+		content, err := json.Marshal(stores)
 		if err == nil && !slices.Equal(content, saved) {
 			err = target.WriteChecksummedFile(path, content)
 		}
@@ -102,6 +144,11 @@ func (s *services) listClosedDivergedShards() (shards []topology.ShardID) {
 // store that is not known to have diverged counts only while the node expects to open it without freeing space.
 func (s *services) isDeletionSuspended() bool {
 	store := s.store.Load()
+	for _, closed := range s.listUndecidedStores() {
+		if s.node.config.Clock.Now() >= closed.comparisonDeadline {
+			return true
+		}
+	}
 	if len(s.divergedStores.getAll()) > 0 {
 		return true
 	}

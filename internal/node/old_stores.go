@@ -21,7 +21,7 @@ func (s *services) removeOldStores(ctx context.Context) (remain bool) {
 	for _, directory := range directories {
 		storeID := s.getStoreID(directory)
 		isListed := slices.ContainsFunc(s.view.Snapshot().Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, storeID) })
-		_, isDiverged := s.divergedStores.getAll()[directory.nonce]
+		_, isDiverged := s.divergedStores.getEntries()[directory.nonce]
 		if directory.nonce != current.nonce && !isListed && !isDiverged && journal.SurveyCluster(ctx, s.node.transport, s.view).IsStoreReplaced(storeID) {
 			s.node.logger.Info("deleting a replaced journal store", "path", directory.getPath(), "error", directory.remove())
 		}

@@ -140,6 +140,7 @@ func (s *services) startControl(joiner *control.Joiner) {
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)
 		n.startLoop(s.keepStoreOpen)
+		n.startLoop(s.compareClosedStores)
 		n.startLoop(func(ctx context.Context) { s.agent.RunResizer(ctx, tune(n, config.ShardResizing)) })
 	}
 }

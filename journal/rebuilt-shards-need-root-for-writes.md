@@ -6,9 +6,12 @@
 Its PUTs to the bucket's other shards got 503, while HEAD got 200. Without the rebuild, the PUTs succeeded.
 
 **Cause.** It is a cost of [refusing writes that name another history](delayed-write-after-rebuild.md). A client reads a bucket again if it has learned of the shard's rebuild since the last read.
-It learns of a rebuild only from a refused commit, so it cannot tell that the rebuild preceded the read. That repeats after each start of the node.
+It learned of a rebuild only from a refused commit, and cannot tell that the rebuild preceded the read. That repeats after each start of the node.
 
-**Fix.** None was tried. Without the second read, a node acknowledges writes under a bucket of a superseded root shard, which is worse.
+**Partial fix.** Replies to reads now [list the rebuilds too](bucket-of-superseded-rebuild-stays-cached.md). One read of the bucket covers all shards that the node has read before,
+as in the symptom. In return, listings, HeadBucket and reads of absent keys need that read as well.
+
+**Remainder.** A shard that the node first uses after its last read of the bucket. Without the second read, a node acknowledges writes under a bucket of a superseded root shard, which is worse.
 A client could learn the rebuilds of all shards before it reads a bucket, but the cluster map has only their number for each shard, not their IDs.
 
-**Test.** `TestKnownIssueFirstWriteToEachRebuiltShardNeedsTheRootShard`, with handlers in place of the rebuilt shards' leaders.
+**Tests.** `TestReadsOfRebuiltShardsNeedTheRootShardOnlyOnceAndOnlyForAbsentRows`, and `TestKnownIssueFirstWriteToEachRebuiltShardNeedsTheRootShard`, with handlers in place of the rebuilt shards' leaders.

@@ -35,7 +35,9 @@ type LeaseProof struct {
 	// A majority has acknowledged a round that was sent after the request arrived.
 	IsQuorum bool `protobuf:"varint,4,opt,name=is_quorum,json=isQuorum,proto3" json:"is_quorum,omitempty"`
 	// The nodes that answer shared reads of the shard. Empty if only the leader does.
-	Roster        []uint32 `protobuf:"varint,5,rep,packed,name=roster,proto3" json:"roster,omitempty"`
+	Roster []uint32 `protobuf:"varint,5,rep,packed,name=roster,proto3" json:"roster,omitempty"`
+	// The journal.RebuildSet of the replica. Protocol version 2 omits it.
+	RebuildIds    []uint64 `protobuf:"fixed64,6,rep,packed,name=rebuild_ids,json=rebuildIds,proto3" json:"rebuild_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,18 +107,27 @@ func (x *LeaseProof) GetRoster() []uint32 {
 	return nil
 }
 
+func (x *LeaseProof) GetRebuildIds() []uint64 {
+	if x != nil {
+		return x.RebuildIds
+	}
+	return nil
+}
+
 var File_internal_metadata_proof_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/metadata/proof.proto\x12\rtyto.metadata\x1a\x1einternal/witness/witness.proto\"\xbb\x01\n" +
+	"\x1dinternal/metadata/proof.proto\x12\rtyto.metadata\x1a\x1einternal/witness/witness.proto\"\xdc\x01\n" +
 	"\n" +
 	"LeaseProof\x12/\n" +
 	"\aarrival\x18\x01 \x01(\v2\x15.tyto.witness.ReadingR\aarrival\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x10R\x05start\x121\n" +
 	"\x14duration_nanoseconds\x18\x03 \x01(\x03R\x13durationNanoseconds\x12\x1b\n" +
 	"\tis_quorum\x18\x04 \x01(\bR\bisQuorum\x12\x16\n" +
-	"\x06roster\x18\x05 \x03(\rR\x06rosterB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x06roster\x18\x05 \x03(\rR\x06roster\x12\x1f\n" +
+	"\vrebuild_ids\x18\x06 \x03(\x06R\n" +
+	"rebuildIdsB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_proof_proto_rawDescOnce sync.Once

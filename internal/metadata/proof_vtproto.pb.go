@@ -41,6 +41,11 @@ func (m *LeaseProof) CloneVT() *LeaseProof {
 		copy(tmpContainer, rhs)
 		r.Roster = tmpContainer
 	}
+	if rhs := m.RebuildIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RebuildIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -79,6 +84,15 @@ func (this *LeaseProof) EqualVT(that *LeaseProof) bool {
 	}
 	for i, vx := range this.Roster {
 		vy := that.Roster[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RebuildIds) != len(that.RebuildIds) {
+		return false
+	}
+	for i, vx := range this.RebuildIds {
+		vy := that.RebuildIds[i]
 		if vx != vy {
 			return false
 		}
@@ -122,6 +136,15 @@ func (m *LeaseProof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RebuildIds) > 0 {
+		for iNdEx := len(m.RebuildIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RebuildIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RebuildIds)*8))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.Roster) > 0 {
 		var pksize2 int
@@ -220,6 +243,9 @@ func (m *LeaseProof) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.RebuildIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RebuildIds)*8)) + len(m.RebuildIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -422,6 +448,58 @@ func (m *LeaseProof) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RebuildIds = append(m.RebuildIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RebuildIds) == 0 {
+					m.RebuildIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RebuildIds = append(m.RebuildIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -642,6 +720,58 @@ func (m *LeaseProof) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RebuildIds = append(m.RebuildIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RebuildIds) == 0 {
+					m.RebuildIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RebuildIds = append(m.RebuildIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIds", wireType)
 			}
 		default:
 			iNdEx = preIndex

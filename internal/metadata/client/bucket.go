@@ -154,7 +154,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (current *metadata.
 	}
 	err = c.runInBucket(ctx, name, func(bucket *metadata.Bucket) error {
 		_, err := c.read(ctx, newRead(bucket, metadata.Query_QUERY_BUCKET_IS_OPEN, ""))
-		if err == nil {
+		if err = c.confirmAbsence(ctx, bucket, err); err == nil {
 			current = bucket
 		}
 		return err

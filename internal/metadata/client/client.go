@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -101,6 +102,9 @@ var errShardOutage = fmt.Errorf("%w: the shard does not answer, and too many req
 func (c *Client) read(ctx context.Context, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
 	if c.router.Find(request.Key).Route.IsRefusingCalls() {
 		return nil, errShardOutage
+	}
+	if keys.GetObjectSpan().Contains(request.Key) {
+		defer func() { c.rebuilds.addRebuilds(response.GetProof().GetRebuildIds()) }()
 	}
 	read, needsQuorum := arrival{time: c.leases.clock.Now()}, false
 	if request.Query == metadata.Query_QUERY_OBJECT_PAGE {

@@ -77,3 +77,6 @@ func (c *Client) ForgetSession(bucket *metadata.Bucket, key string) {
 func (c *Client) ReservePrefetchedEntries(prefetchCount int64) bool {
 	return c.prefetchedEntries.TryAcquire(maxPrefetchedEntries - prefetchCount*minListCharge)
 }
+
+// CacheBucket stores bucket as if the root shard had confirmed it before any rebuild.
+func (c *Client) CacheBucket(bucket *metadata.Bucket) { c.buckets.set(bucket.Name, bucket, 0) }

@@ -79,7 +79,10 @@ func (c *Client) GetObject(ctx context.Context, bucketName, key string) (*metada
 func (c *Client) GetObjectForRange(ctx context.Context, bucketName, key string, byteRange coherence.Range) (object *metadata.Object, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		object, err = c.lookups.getObject(ctx, coherence.Key{BucketID: bucket.Id, BucketGeneration: bucket.Generation, Name: key}, byteRange)
-		return err
+		if err != nil {
+			return c.confirmAbsence(ctx, bucket, err)
+		}
+		return nil
 	})
 	return object, err
 }

@@ -163,6 +163,7 @@ func (l *lookupLane) applyResponse(batch *recordBatch, response *metadata.Lookup
 	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
 	batch.Lease = l.client.leases.convertProof(response.Proof, batch.SendTime)
 	l.observeRoster(response.Proof.GetRoster())
+	l.client.rebuilds.addRebuilds(response.Proof.GetRebuildIds())
 	var granted []*coherence.Lease
 	for index, result := range response.Results {
 		validation := &batch.Validations[index]

@@ -86,8 +86,10 @@ func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string
 func (c *Client) readByName(ctx context.Context, bucketName, key string, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		request.Key, request.BucketGeneration = keys.EncodeObject(bucket.Id, key), bucket.Generation
-		response, err = c.read(ctx, request)
-		return err
+		if response, err = c.read(ctx, request); err != nil {
+			return c.confirmAbsence(ctx, bucket, err)
+		}
+		return nil
 	})
 	return response, err
 }
@@ -242,7 +244,7 @@ func (c *Client) ListObjects(ctx context.Context, bucketName string, query metad
 func (c *Client) listByName(ctx context.Context, bucketName string, kind metadata.Query, query metadata.ListQuery) (page *metadata.ListPage, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		page, err = c.listBucket(ctx, bucket, kind, query)
-		return err
+		return c.confirmAbsence(ctx, bucket, err)
 	})
 	return page, err
 }

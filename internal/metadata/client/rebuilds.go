@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -12,7 +13,7 @@ import (
 )
 
 // A rebuild behind a partition gives a shard two histories, and neither has the sessions or the buckets of the other.
-// So each attempt of a write names one history, and the leader of any other refuses it.
+// So each attempt of a write names one history, and the leader of any other refuses it. The reply to a read lists its history.
 // See journal/delayed-write-after-rebuild.md.
 
 var errHistoryChanged = errors.New("an earlier attempt was sent to another rebuild of the shard")
@@ -31,25 +32,30 @@ var initialHistory = &shardHistory{}
 type rebuildRegistry struct {
 	mutex      sync.Mutex
 	numberByID map[uint64]int
+	// count is len(numberByID), for readers without the mutex.
+	count atomic.Int64
 }
 
-func (r *rebuildRegistry) getCount() int {
+func (r *rebuildRegistry) getCount() int { return int(r.count.Load()) }
+
+// addRebuilds returns the highest number of rebuilds, or 0 if it is empty.
+func (r *rebuildRegistry) addRebuilds(rebuilds journal.RebuildSet) (highestNumber int) {
+	if len(rebuilds) == 0 {
+		return 0
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return len(r.numberByID)
+	for _, id := range rebuilds {
+		if r.numberByID[id] == 0 {
+			r.numberByID[id] = int(r.count.Add(1))
+		}
+		highestNumber = max(highestNumber, r.numberByID[id])
+	}
+	return highestNumber
 }
 
 func (r *rebuildRegistry) addHistory(rebuilds journal.RebuildSet) *shardHistory {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	history := &shardHistory{rebuilds: slices.Clone(rebuilds)}
-	for _, id := range rebuilds {
-		if r.numberByID[id] == 0 {
-			r.numberByID[id] = len(r.numberByID) + 1
-		}
-		history.minRebuildCount = max(history.minRebuildCount, r.numberByID[id])
-	}
-	return history
+	return &shardHistory{rebuilds: slices.Clone(rebuilds), minRebuildCount: r.addRebuilds(rebuilds)}
 }
 
 // mayUseHistory is false unless rebuilds descends from the history of every attempt with an unknown outcome. Otherwise it may be
@@ -93,4 +99,22 @@ func (c *Client) confirmBucket(ctx context.Context, w *write) error {
 		}
 	}
 	return nil
+}
+
+// confirmAbsence takes the outcome of a read in bucket that reports rows as absent, as a shard also does for a bucket that
+// its history never had. If the client has learned of a rebuild since it read bucket, it reads the bucket again.
+// It returns readErr if the ID is current, and ErrBucketClosed if the name has another.
+func (c *Client) confirmAbsence(ctx context.Context, bucket *metadata.Bucket, readErr error) error {
+	if count := c.rebuilds.getCount(); count == 0 || c.buckets.getRebuildCount(bucket) >= count ||
+		errors.Is(readErr, metadata.ErrUnavailable) || errors.Is(readErr, metadata.ErrBucketClosed) {
+		return readErr
+	}
+	current, err := c.refreshBucket(ctx, bucket.Name)
+	switch {
+	case err != nil:
+		return err
+	case current.Id != bucket.Id:
+		return metadata.ErrBucketClosed
+	}
+	return readErr
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +38,61 @@ func TestWriteWithAnUnknownOutcomeMovesOnlyToADescendantHistory(t *testing.T) {
 	}
 }
 
+// refuseReads makes every ReadMethod call fail, and so every read of the root shard.
+func (f *fixture) refuseReads() {
+	for _, node := range f.Nodes {
+		metadata.ReadMethod.Handle(node.Transport, func(context.Context, rpc.Peer, *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+			return &metadata.ReadResponse{Status: metadata.Status_STATUS_NOT_LEADER}, nil
+		})
+	}
+}
+
+// rebuildShards crashes one node more than a majority can lose, and rebuilds every shard on the others.
+func (f *fixture) rebuildShards() {
+	time.Sleep(time.Second)
+	for _, node := range f.Nodes[:5] {
+		f.Crash(node)
+	}
+	time.Sleep(2 * journal.LostShardDelay)
+	survivor := f.Nodes[5]
+	for _, outcome := range journal.RebuildLostShards(f.ctx, survivor.Transport, survivor.View, func(journal.LostShard) bool { return true }) {
+		require.NoError(f.t, outcome.Err)
+	}
+}
+
+// The gateway has cached a bucket ID that no shard has seen, as after its creation in a superseded root shard.
+func TestReadOfARebuiltShardConfirmsTheBucketOfAnAbsentRow(t *testing.T) {
+	for name, read := range map[string]func(*fixture) (isFound bool, err error){
+		"GetObject": func(f *fixture) (bool, error) {
+			object, err := f.other.GetObject(f.ctx, bucketName, "key")
+			return object != nil, err
+		},
+		"ReadObject": func(f *fixture) (bool, error) {
+			object, err := f.other.ReadObject(f.ctx, bucketName, "key")
+			return object != nil, err
+		},
+		"ListObjects": func(f *fixture) (bool, error) {
+			page, err := f.other.ListObjects(f.ctx, bucketName, metadata.ListQuery{Limit: 1})
+			return err == nil && len(page.Entries) == 1, err
+		},
+		"GetBucket": func(f *fixture) (bool, error) {
+			bucket, err := f.other.GetBucket(f.ctx, bucketName)
+			return bucket.GetId() == bucketID, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, nil, func(f *fixture) {
+				f.putObject("key", makeObject("content"))
+				f.rebuildShards()
+				f.other.CacheBucket(&metadata.Bucket{Name: bucketName, Id: bucketID + 1})
+				isFound, err := read(f)
+				require.NoError(f.t, err)
+				require.True(f.t, isFound)
+			})
+		})
+	}
+}
+
 // The handlers play the leaders of two shards that were rebuilt before the gateway first read the bucket.
 // The writes need no read other than that of the root shard.
 func TestKnownIssueFirstWriteToEachRebuiltShardNeedsTheRootShard(t *testing.T) {
@@ -54,15 +110,38 @@ func TestKnownIssueFirstWriteToEachRebuiltShardNeedsTheRootShard(t *testing.T) {
 		handleCommits(journal.RebuildSet{10})
 		require.NoError(t, f.other.DeleteObject(f.ctx, bucketName, "a", nil))
 
-		for _, node := range f.Nodes {
-			metadata.ReadMethod.Handle(node.Transport, func(context.Context, rpc.Peer, *metadata.ReadRequest) (*metadata.ReadResponse, error) {
-				return &metadata.ReadResponse{Status: metadata.Status_STATUS_NOT_LEADER}, nil
-			})
-		}
+		f.refuseReads()
 		ctx, cancel := context.WithTimeout(f.ctx, requestTimeout)
 		defer cancel()
 		require.NoError(t, f.other.DeleteObject(ctx, bucketName, "a", nil))
 		handleCommits(journal.RebuildSet{20})
 		knownissue.ExpectFailure(t, f.other.DeleteObject(ctx, bucketName, "z", nil))
+	})
+}
+
+// The reads teach the gateway the rebuilds of both shards, so one read of the root shard confirms the bucket for both.
+func TestReadsOfRebuiltShardsNeedTheRootShardOnlyOnceAndOnlyForAbsentRows(t *testing.T) {
+	runInCluster(t, []string{"m"}, func(f *fixture) {
+		f.putObject("a", makeObject("content"))
+		f.putObject("z", makeObject("content"))
+		f.rebuildShards()
+		for _, key := range []string{"a", "z"} {
+			_, err := f.client.GetObject(f.ctx, bucketName, key)
+			require.NoError(t, err)
+		}
+		f.readObject("a")
+		_, err := f.client.GetObject(f.ctx, bucketName, "absent")
+		require.ErrorIs(t, err, metadata.ErrNoSuchKey)
+
+		f.refuseReads() // Unlike ReadObject, GetObject reads its key with another method.
+		ctx, cancel := context.WithTimeout(f.ctx, requestTimeout)
+		defer cancel()
+		_, err = f.other.GetObject(ctx, bucketName, "z")
+		require.NoError(t, err)
+		require.NoError(t, f.client.DeleteObject(ctx, bucketName, "z", nil))
+		_, err = f.client.GetObject(ctx, bucketName, "z")
+		require.ErrorIs(t, err, metadata.ErrNoSuchKey)
+		_, err = f.other.GetObject(ctx, bucketName, "z")
+		require.ErrorIs(t, err, metadata.ErrUnavailable)
 	})
 }

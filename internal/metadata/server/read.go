@@ -25,6 +25,7 @@ func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
 func describeLease(proof *metadata.LeaseProof, replica *journal.Replica, view journal.ReadView) *metadata.LeaseProof {
 	proof.Start, proof.DurationNanoseconds = int64(view.LeaseStart), int64(view.LeaseExpiry.Sub(view.LeaseStart))
 	proof.IsQuorum, proof.Roster = view.Mode == journal.ReadQuorum, replica.GetRoster()
+	proof.RebuildIds, _ = replica.GetRebuilds() // A replica with a lease has applied an entry of its rebuild.
 	return proof
 }
 

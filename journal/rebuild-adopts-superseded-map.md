@@ -16,6 +16,6 @@ Rejecting every map that is not known to descend from the stored one was ruled o
 **Cost.** The map has a new field, with 8 bytes for each rebuild. Changes of nodes and keys that only the superseded rebuild had are lost, as they are when the winner's absent voters start.
 
 **Limits**, from reading the code. A rebuild before the upgrade from `b42705b` is complete has no ID, so two such histories pass as one, as in the journal.
-If the stored map has no rebuild that the newest map lacks, the newest map still wins. If it has one, later versions of its own history on other nodes are ignored too.
+If the stored map has no rebuild that the newest map lacks, the newest map still wins, [with the keys that both have](rebuild-of-majority-reverts-revocation.md). If it has one, later versions of its own history on other nodes are ignored too.
 
 **Test.** `TestFurtherRebuildKeepsTheAccessKeysOfTheWinningRebuild`. The tester's script passes with the fix (1 run).

@@ -22,6 +22,8 @@ type mapChanges struct {
 	// epoch and oldestActiveEpoch are 0 if they do not change.
 	epoch             uint32
 	oldestActiveEpoch uint32
+	// fenceWatermark is 0, or the highest that a node has reported above the epoch of the view.
+	fenceWatermark uint32
 	// epochAge is 0, or the age to store for agedEpoch.
 	epochAge  time.Duration
 	agedEpoch uint32
@@ -33,13 +35,17 @@ type mapChanges struct {
 
 func (c mapChanges) isEmpty() bool {
 	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0 &&
-		c.epochAge == 0 && c.foreignHeartbeat == nil && len(c.supersededVersions) == 0
+		c.fenceWatermark == 0 && c.epochAge == 0 && c.foreignHeartbeat == nil && len(c.supersededVersions) == 0
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
 	// clusterMap was read after the heartbeat, so it includes every map that the root shard has not lost.
 	if hasForeignMap(c.foreignHeartbeat, clusterMap) {
 		supersedeLostMaps(clusterMap, c.foreignHeartbeat.MapVersion, c.foreignHeartbeat.OldestEpoch)
+	}
+	// Only a lost map can have raised a watermark above the stored epoch, and that shard refuses every new extent.
+	if c.fenceWatermark > clusterMap.Epoch {
+		skipEpochs(clusterMap, c.fenceWatermark)
 	}
 	clusterMap.EarlierMemberships = slices.DeleteFunc(clusterMap.EarlierMemberships, func(membership *topology.Membership) bool {
 		return slices.Contains(c.supersededVersions, membership.LastVersion)

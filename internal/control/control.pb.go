@@ -421,6 +421,8 @@ type HeartbeatRequest struct {
 	UnreachableNodes []uint32 `protobuf:"varint,25,rep,packed,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// The shards in the sender's map of which it accepts no snapshot, because they overlap a diverged replica of another shard.
 	BlockedShards []uint64 `protobuf:"varint,40,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
+	// The highest epoch below which a replica on the sender refuses all extents, or 0 if its build does not report it.
+	FenceWatermark uint32 `protobuf:"varint,47,opt,name=fence_watermark,json=fenceWatermark,proto3" json:"fence_watermark,omitempty"`
 	// The sender understands MapOffer.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -546,6 +548,13 @@ func (x *HeartbeatRequest) GetBlockedShards() []uint64 {
 		return x.BlockedShards
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetFenceWatermark() uint32 {
+	if x != nil {
+		return x.FenceWatermark
+	}
+	return 0
 }
 
 func (x *HeartbeatRequest) GetAcceptsPages() bool {
@@ -1907,7 +1916,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xd9\x04\n" +
+	"isAddition\"\x82\x05\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1924,7 +1933,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x16wall_unix_milliseconds\x18\x12 \x01(\x03R\x14wallUnixMilliseconds\x12.\n" +
 	"\x13failed_journal_disk\x18\x18 \x01(\tR\x11failedJournalDisk\x12+\n" +
 	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12%\n" +
-	"\x0eblocked_shards\x18( \x03(\x04R\rblockedShards\x12#\n" +
+	"\x0eblocked_shards\x18( \x03(\x04R\rblockedShards\x12'\n" +
+	"\x0ffence_watermark\x18/ \x01(\rR\x0efenceWatermark\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +

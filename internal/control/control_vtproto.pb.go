@@ -148,6 +148,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.MapNonce = m.MapNonce
 	r.WallUnixMilliseconds = m.WallUnixMilliseconds
 	r.FailedJournalDisk = m.FailedJournalDisk
+	r.FenceWatermark = m.FenceWatermark
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
@@ -937,6 +938,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.FenceWatermark != that.FenceWatermark {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2054,6 +2058,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceWatermark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceWatermark))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.BlockedShards) > 0 {
 		var pksize2 int
@@ -3791,6 +3802,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.FenceWatermark != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceWatermark))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5818,6 +5832,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockedShards", wireType)
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceWatermark", wireType)
+			}
+			m.FenceWatermark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceWatermark |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -10472,6 +10505,25 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlockedShards", wireType)
+			}
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceWatermark", wireType)
+			}
+			m.FenceWatermark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceWatermark |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -195,7 +195,12 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 		keepLostRanges(changed, base)
 		supersedeLostMaps(changed, base.Version, base.Epoch)
 	}
-	if isRootRebuiltSince(changed, root) {
+	// The view may be of an independent rebuild, whose root shard has about the same generation.
+	isOtherRebuild := !isLostHistory && isRootRebuiltSince(loaded, root) && lacksRootRebuild(loaded, base)
+	if isOtherRebuild {
+		keepCommonAccessKeys(changed, loaded)
+	}
+	if isOtherRebuild || isRootRebuiltSince(changed, root) {
 		recordRootRebuild(changed, root)
 	} else if !isLostHistory {
 		c.config.KeyLease.recordLoad(term)

@@ -190,6 +190,11 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	if epochAge > epochInterval {
 		changes.epoch = snapshot.Epoch + 1
 	}
+	for _, heartbeat := range heartbeats {
+		if heartbeat.FenceWatermark > snapshot.Epoch {
+			changes.fenceWatermark = max(changes.fenceWatermark, heartbeat.FenceWatermark)
+		}
+	}
 	// A node that is down for less than an epoch still holds the watermark back, so that a short
 	// pause fails none of its uploads. Safety does not depend on this: shards enforce the fence (I12).
 	oldest := snapshot.Epoch

@@ -46,11 +46,19 @@ func recordRootRebuild(clusterMap *topology.Map, root *topology.Shard) {
 	}
 }
 
-// lacksRootRebuild reports whether clusterMap does not descend from the last rebuild that stored records. Unlike the
-// nonces, that distinguishes a superseded rebuild from lost versions of stored, however many there are.
-func lacksRootRebuild(clusterMap, stored *topology.Map) bool {
-	ids := stored.RootRebuildIds
+// lacksRootRebuild reports whether clusterMap does not descend from the last rebuild that other records. Unlike the
+// nonces, that distinguishes a superseded rebuild from lost versions of other, however many there are.
+func lacksRootRebuild(clusterMap, other *topology.Map) bool {
+	ids := other.RootRebuildIds
 	return len(ids) > 0 && !slices.Contains(clusterMap.RootRebuildIds, ids[len(ids)-1])
+}
+
+// keepCommonAccessKeys removes the keys of clusterMap that other lacks. Nothing shows whether the history of
+// clusterMap has created such a key, or that of other has revoked it.
+func keepCommonAccessKeys(clusterMap, other *topology.Map) {
+	clusterMap.AccessKeys = slices.DeleteFunc(clusterMap.AccessKeys, func(key *topology.AccessKey) bool {
+		return !slices.ContainsFunc(other.AccessKeys, func(listed *topology.AccessKey) bool { return listed.Id == key.Id })
+	})
 }
 
 // supersedeLostMaps changes clusterMap so that it replaces the maps of a history that the root shard has lost, of
@@ -59,6 +67,11 @@ func supersedeLostMaps(clusterMap *topology.Map, lostVersion uint64, lostEpoch u
 	clusterMap.Version = max(clusterMap.Version, lostVersion) + rebuildVersionStep
 	clusterMap.LastNodeId += rebuildNodeIDStep
 	clusterMap.LastDiskId += rebuildDiskIDStep
+	skipEpochs(clusterMap, lostEpoch)
+}
+
+// skipEpochs advances clusterMap far past both its own epoch and lostEpoch.
+func skipEpochs(clusterMap *topology.Map, lostEpoch uint32) {
 	clusterMap.Epoch, clusterMap.EpochAgeNanoseconds = max(clusterMap.Epoch, lostEpoch)+rebuildEpochStep, 0
 }
 

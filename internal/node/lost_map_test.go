@@ -111,3 +111,18 @@ func TestEpochSkipsPastALostMapThatOnlyAHeartbeatReports(t *testing.T) {
 		require.Greater(t, cluster.getView("a1").Snapshot().Epoch, lost.Epoch)
 	})
 }
+
+// The fence is that of a node that was absent from the rebuild, and whose map is 200 epochs ahead of the survivors'.
+func TestWritesSucceedAfterAFenceFromAMapThatARebuildHasLost(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createOneObject()
+		lostEpoch := cluster.getView("a1").Snapshot().Epoch + 200
+		cluster.rebuildInPartition(secondGroup)
+		cluster.network.Heal()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, cluster.nodes["a1"].services.Load().metadataClient.FenceEpochs(t.Context(), nil, lostEpoch))
+		time.Sleep(3 * time.Second)
+		require.NoError(t, cluster.putObject("c3", "bucket", "key", "value"))
+		require.Greater(t, cluster.getView("c3").Snapshot().Epoch, lostEpoch)
+	})
+}

@@ -172,6 +172,7 @@ func (s *services) scrubJournal(ctx context.Context) error {
 func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
 	request.DivergedShards = s.listClosedDivergedShards()
+	request.FenceWatermark = s.metadataServer.GetFenceWatermark()
 	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
 	if device := s.node.config.JournalDisk; device != nil {
 		if _, err := s.node.disks[0].getRecentUsage(); err != nil {

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -48,6 +50,49 @@ func TestFurtherRebuildKeepsTheAccessKeysOfTheWinningRebuild(t *testing.T) {
 		for name := range cluster.nodes {
 			require.Equal(t, listKeyIDs(winningMap), listKeyIDs(cluster.getView(name).Snapshot().Map), name)
 		}
+	})
+}
+
+// Only the gateway keeps the map of the first rebuild. Each of the two histories has revoked one key.
+func TestRebuildOfTheMajorityKeepsTheRevocationsOfBothHistories(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addGateway("g1")
+		for _, id := range []string{"kept", "first", "second"} {
+			cluster.createKey(id)
+		}
+		majority := cluster.listOtherNodes(firstGroup...)
+		majority = slices.DeleteFunc(majority, func(name string) bool { return name == "g1" })
+		cluster.network.Partition(append(slices.Clone(firstGroup), "g1"), majority)
+		time.Sleep(20 * time.Second)
+		cluster.rebuildRootShard("a1")
+		time.Sleep(10 * time.Second)
+		client, err := cluster.nodes["a1"].GetControlClient()
+		require.NoError(t, err)
+		require.ErrorContains(t, client.ChangeMap(t.Context(), &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "first"}}),
+			"the revocation is stored")
+		cluster.changeMap("c3", &control.ChangeRequest{Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "second"}})
+		require.Equal(t, []string{"kept", "second"}, listKeyIDs(cluster.getView("g1").Snapshot().Map))
+
+		cluster.stopNodes(slices.DeleteFunc(slices.Clone(nineNodes), func(name string) bool { return slices.Contains(secondGroup, name) }))
+		time.Sleep(20 * time.Second)
+		// The gateway's map arrives after the rebuild, which it would prevent, and before the controller's first change.
+		store, earlierRoot := cluster.nodes["c3"].services.Load().store.Load(), cluster.getView("c3").Snapshot().Shards[0]
+		go func() {
+			for clock.Sleep(t.Context(), 10*time.Millisecond) {
+				if root := store.Replica(topology.RootShardID); root != nil && journal.IsRebuiltSince(earlierRoot, root.Shard()) {
+					cluster.network.Heal()
+					return
+				}
+			}
+		}()
+		cluster.rebuildRootShard("c3")
+		time.Sleep(10 * time.Second)
+		for name := range cluster.nodes {
+			clusterMap := cluster.getView(name).Snapshot().Map
+			require.Equal(t, []string{"kept"}, listKeyIDs(clusterMap), name)
+			require.Len(t, clusterMap.RootRebuildIds, 2, name)
+		}
+		require.NoError(t, cluster.getObjects("g1").CreateBucket(t.Context(), "bucket"))
 	})
 }
 

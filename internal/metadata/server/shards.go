@@ -66,6 +66,14 @@ func (s *Server) findShard(key []byte) *localShard {
 	return nil
 }
 
+// GetFenceWatermark returns the highest state.Machine.GetFenceWatermark of the local replicas.
+func (s *Server) GetFenceWatermark() (watermark uint32) {
+	for _, shard := range *s.shards.Load() {
+		watermark = max(watermark, shard.GetFenceWatermark())
+	}
+	return watermark
+}
+
 func (s *Server) getHint(key []byte) *routing.Hint {
 	shard := s.findShard(key)
 	if shard == nil {

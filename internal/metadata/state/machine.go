@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -35,6 +36,9 @@ type Machine struct {
 	// The applying goroutine writes closedBuckets under closedBucketsMutex, and reads it without.
 	closedBucketsMutex sync.RWMutex
 	closedBuckets      closedBucketSet
+
+	// committedFenceWatermark is a copy of fences.watermark for other goroutines.
+	committedFenceWatermark atomic.Uint32
 }
 
 // Span returns the routing keys that the shard owns.
@@ -51,6 +55,7 @@ func Load(reader journal.Reader) (*Machine, error) {
 	if state.fences, err = loadFences(reader); err != nil {
 		return nil, err
 	}
+	state.committedFenceWatermark.Store(state.fences.watermark)
 	if state.timeBounds, err = loadTimeBounds(reader); err != nil {
 		return nil, err
 	}
@@ -217,5 +222,8 @@ func (s *Machine) Flush(batch journal.Batch) error {
 	})
 }
 
-// Committed implements journal.StateMachine. No state waits for it.
-func (s *Machine) Committed() {}
+// Committed implements journal.StateMachine.
+func (s *Machine) Committed() { s.committedFenceWatermark.Store(s.fences.watermark) }
+
+// GetFenceWatermark returns the epoch below which the shard refuses all extents. It is safe for concurrent use.
+func (s *Machine) GetFenceWatermark() uint32 { return s.committedFenceWatermark.Load() }

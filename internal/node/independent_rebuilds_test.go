@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,8 +10,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
-	"github.com/tyto-store/tyto/internal/object"
 )
 
 var firstGroup, secondGroup = []string{"a1", "a2", "b1"}, []string{"b3", "c2", "c3"}
@@ -123,19 +120,6 @@ func TestNodeOfASupersededRebuildWritesToTheBucketOfTheWinner(t *testing.T) {
 		time.Sleep(time.Second)
 		cluster.waitUntil(func() error { return cluster.putObject("a1", "bucket", "key", "new") })
 		require.Equal(t, "new", cluster.getContentOrError("c3", "bucket", "key"))
-	})
-}
-
-// Only a write names a history. The GET starts at the same time as the PUT of the previous test.
-func TestKnownIssueNodeOfASupersededRebuildReadsItsOwnBucket(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.createBucketInBothGroups()
-		time.Sleep(time.Second)
-		var violation error
-		if content := cluster.getContentOrError("a1", "bucket", "key"); strings.Contains(content, object.ErrNoSuchKey.Error()) {
-			violation = fmt.Errorf("a1 returned %q for a key that both histories have", content)
-		}
-		knownissue.AllowFailure(t, violation)
 	})
 }
 

@@ -149,7 +149,9 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		s.mustProbeWriters && !row.HasFinalLength() && !s.writers.isResponding(ctx, row) {
 		summary.UnconfirmedCount++
 	}
-	if s.plan.awaitsFence(row) || needsReferenceScan && row.ReferenceEnd == nil ||
+	// A scan that only the state of the disks calls for must not block the upgrade that makes it possible.
+	isScanPending := needsReferenceScan && row.ReferenceEnd == nil && (row.NeedsReferenceScan || s.plan.snapshot.HasProtocolVersion(referenceScanVersion))
+	if s.plan.awaitsFence(row) || isScanPending ||
 		!row.HasFinalLength() && (len(row.ExaminedDisks) > 0 || writer != writerAlive || hasLostCopy(s.plan.snapshot, row)) {
 		summary.UnsealedCount++
 	}

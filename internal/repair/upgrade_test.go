@@ -29,3 +29,25 @@ func TestScanAfterAnOldRebuildWaitsUntilNoNodeHasProtocolVersion1(t *testing.T) 
 		}
 	})
 }
+
+func TestScanForALostUnexaminedDiskIsNoProblemWhileANodeHasProtocolVersion1(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const removedDisk = 1000
+		id, _, _ := f.describe(f.writeClosed(5000))
+		service, row := f.newIdleLeader(f.leader), f.GetRow(id)
+		f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.LastDiskId = removedDisk })
+		row.State, row.UnexaminedDisks = extent.State_STATE_SEALED, []topology.DiskID{removedDisk}
+		row.WriterNode = 100 // Not in the map, so the writer is dead.
+		f.raiseGeneration(1)
+		for _, test := range []struct {
+			version            uint32
+			needsReferenceScan bool
+			expectedCount      int
+		}{{1, false, 0}, {1, true, 1}, {2, false, 1}} {
+			row.NeedsReferenceScan = test.needsReferenceScan
+			f.replaceRow(id, row)
+			f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[0].ProtocolVersion = test.version })
+			require.EqualValues(t, test.expectedCount, service.coordinator.scanShards(t.Context()).summaries[testShardID].UnsealedCount, "%+v", test)
+		}
+	})
+}

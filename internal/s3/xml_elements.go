@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"unicode/utf16"
 )
 
 // encoding/xml skips what a struct has no field for, and keeps the last of repeated elements. The types in
@@ -51,7 +53,7 @@ func (e *leafElement[T]) UnmarshalXML(decoder *xml.Decoder, start xml.StartEleme
 	return err
 }
 
-// decodeRootElement is xml.Unmarshal that also refuses a second root element.
+// decodeRootElement is xml.Unmarshal that also refuses a second root element, and a reference to a surrogate.
 func decodeRootElement(data []byte, target any) error {
 	decoder := xml.NewDecoder(bytes.NewReader(data))
 	if err := decoder.Decode(target); err != nil {
@@ -60,7 +62,40 @@ func decodeRootElement(data []byte, target any) error {
 	if err := decoder.Decode(&unexpectedElement{}); !errors.Is(err, io.EOF) {
 		return err
 	}
+	return rejectSurrogateReferences(data)
+}
+
+// rejectSurrogateReferences refuses text that encoding/xml would decode as U+FFFD, which names another key.
+func rejectSurrogateReferences(data []byte) error {
+	if !hasSurrogateReference(data) {
+		return nil
+	}
+	// The same bytes are not a reference in a CDATA section, a comment or a processing instruction.
+	for decoder := xml.NewDecoder(bytes.NewReader(data)); decoder.InputOffset() < int64(len(data)); {
+		start := decoder.InputOffset()
+		if _, err := decoder.RawToken(); err != nil {
+			return err
+		}
+		if source := data[start:decoder.InputOffset()]; !bytes.HasPrefix(source, []byte("<")) && hasSurrogateReference(source) {
+			return fmt.Errorf("character reference to a surrogate in %.64q", source)
+		}
+	}
 	return nil
+}
+
+func hasSurrogateReference(source []byte) bool {
+	_, references, _ := bytes.Cut(source, []byte("&#"))
+	for reference := range bytes.SplitSeq(references, []byte("&#")) {
+		digits, _, _ := bytes.Cut(reference, []byte(";"))
+		base := 10
+		if hexDigits, isHex := bytes.CutPrefix(digits, []byte("x")); isHex {
+			digits, base = hexDigits, 16
+		}
+		if codePoint, err := strconv.ParseUint(string(digits), base, 16); err == nil && utf16.IsSurrogate(rune(codePoint)) {
+			return true
+		}
+	}
+	return false
 }
 
 // otherElement collects a child element that a request struct has no field for.

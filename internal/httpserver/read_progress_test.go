@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -58,5 +59,47 @@ func TestReadOfLargeTLSRecordsTimesOutOnlyWithoutProgress(t *testing.T) {
 			time.Sleep(time.Second) // The client's write ends.
 			require.ErrorIs(t, err, expected, bytesPerSecond)
 		})
+	}
+}
+
+// pausingConn returns from its next read after a pause of the process.
+type pausingConn struct {
+	net.Conn
+	pause time.Duration
+	// readsBeforePause selects whether that read returns input, or starts after its deadline.
+	readsBeforePause bool
+}
+
+func (c *pausingConn) Read(buffer []byte) (int, error) {
+	pause := c.pause
+	if c.pause = 0; c.readsBeforePause {
+		defer time.Sleep(pause)
+	} else {
+		time.Sleep(pause)
+	}
+	return c.Conn.Read(buffer)
+}
+
+func TestPauseOfTheServerDoesNotTimeOutAClientThatKeptSending(t *testing.T) {
+	for _, readsBeforePause := range []bool{false, true} {
+		for bytesPerSecond, expected := range map[int]error{100: os.ErrDeadlineExceeded, 0: nil} {
+			synctest.Test(t, func(t *testing.T) {
+				serverConn, clientConn := net.Pipe()
+				body := make([]byte, 3*progressSize)
+				go func() { _, _ = (&throttledConn{clientConn, bytesPerSecond}).Write(body) }()
+				paused := &pausingConn{Conn: serverConn, readsBeforePause: readsBeforePause}
+				socket := &newConnection(NewServer(Config{}), paused, nil).socket
+				var err error
+				for range len(body) / progressSize {
+					paused.pause = 2 * socket.config.ProgressTimeout
+					if _, err = io.CopyN(io.Discard, iotest.OneByteReader(socket), progressSize); err != nil {
+						break
+					}
+				}
+				require.NoError(t, serverConn.Close())
+				time.Sleep(time.Second) // The client's write ends.
+				require.ErrorIs(t, err, expected, "readsBeforePause=%t, bytesPerSecond=%d", readsBeforePause, bytesPerSecond)
+			})
+		}
 	}
 }

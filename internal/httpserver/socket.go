@@ -44,7 +44,11 @@ type socket struct {
 	// waited and received accumulate since the client last made progress.
 	waited   time.Duration
 	received int
+	// isProbing is set if the progress timeout has expired once since then.
+	isProbing bool
 }
+
+func (s *socket) recordProgress() { s.waited, s.received, s.isProbing = 0, 0, false }
 
 // countingConn counts the bytes that are read from a connection.
 type countingConn struct {
@@ -60,7 +64,7 @@ func (c *countingConn) Read(buffer []byte) (int, error) {
 
 // setIdleDeadline leaves a deadline that is nearly right alone, so that a request modifies no timer.
 func (s *socket) setIdleDeadline(now time.Time, timeout time.Duration) error {
-	s.waited, s.received = 0, 0
+	s.recordProgress()
 	latest := timeout + max(timeout/8, min(timeout, recheckDelay))
 	if remaining := s.idleDeadline.Sub(now); remaining > timeout && remaining <= latest {
 		return nil
@@ -98,13 +102,20 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	}
 	s.recordReader.readBytes = 0
 	count, err := s.conn.Read(buffer)
-	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) && s.received+s.recordReader.readBytes >= progressSize {
+	if count == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
 		// TLS returns nothing of an incomplete record, and can continue after a read that timed out.
-		s.waited, s.received = 0, 0
-		return s.Read(buffer)
+		if s.received+s.recordReader.readBytes >= progressSize {
+			s.recordProgress()
+			return s.Read(buffer)
+		}
+		// If the deadline expired during a pause of this process, the socket may hold input that no read has seen.
+		if timeout := s.config.ProgressTimeout; !s.isProbing {
+			s.waited, s.isProbing = timeout-timeout/probeTimeoutDivisor, true
+			return s.Read(buffer)
+		}
 	}
 	if s.received += count; s.received >= progressSize {
-		s.waited, s.received = 0, 0
+		s.recordProgress()
 	} else {
 		s.waited += time.Since(s.recentTime)
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
-// probeTimeoutDivisor gives the share of the progress timeout for which a write is tried again after it.
+// probeTimeoutDivisor gives the share of the progress timeout for which a read or a write is tried again after it.
 const probeTimeoutDivisor = 32
 
 // progressConn extends the write deadline for as long as the client accepts progressSize bytes in each timeout.

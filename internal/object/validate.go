@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"cmp"
 	"net/netip"
 	"strings"
@@ -83,12 +84,25 @@ func validateTags(tags Pairs) error {
 		case utf8.RuneCount(value) > maxTagValueLength || !utf8.Valid(value):
 			return ErrInvalidTag.withMessage("The value of tag %q must have at most %d characters of UTF-8.", name, maxTagValueLength).
 				WithField("TagKey", string(name)).WithField("TagValue", string(value))
+		case bytes.ContainsFunc(name, IsForbiddenInXML) || bytes.ContainsFunc(value, IsForbiddenInXML):
+			return ErrInvalidTag.withMessage("The tag %q with value %q has a character that XML 1.0 forbids.", name, value).
+				WithField("TagKey", string(name)).WithField("TagValue", string(value))
 		case names[string(name)]:
 			return ErrInvalidTag.withMessage("The tag key %q is repeated.", name).WithField("TagKey", string(name))
 		}
 		names[string(name)] = true
 	}
 	return nil
+}
+
+// IsForbiddenInXML reports whether XML 1.0 allows character neither literally nor as a reference.
+func IsForbiddenInXML(character rune) bool {
+	return IsForbiddenControl(character) || character == 0xfffe || character == 0xffff
+}
+
+// IsForbiddenControl reports whether character is a control character that XML 1.0 forbids.
+func IsForbiddenControl(character rune) bool {
+	return character < ' ' && !strings.ContainsRune("\t\n\r", character)
 }
 
 func clampPageSize(requested int) int { return min(max(requested, 0), MaxPageSize) }

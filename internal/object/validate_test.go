@@ -18,6 +18,7 @@ func TestBucketNames(t *testing.T) {
 
 func TestKeyAndTagLimits(t *testing.T) {
 	require.NoError(t, validateObject(strings.Repeat("k", MaxKeyLength), AppendPair(nil, strings.Repeat("é", 128), strings.Repeat("é", 256))))
+	require.NoError(t, validateTags(AppendPair(nil, "name", "\t\n\r \x7f\ufffd\U0001f600")))
 	require.ErrorIs(t, validateKey(strings.Repeat("k", MaxKeyLength+1)), ErrKeyTooLong)
 	require.ErrorIs(t, validateKey("\xff"), ErrInvalidArgument)
 	for _, tags := range []Pairs{
@@ -25,6 +26,10 @@ func TestKeyAndTagLimits(t *testing.T) {
 		AppendPair(nil, strings.Repeat("n", 129), ""),
 		AppendPair(nil, "name", strings.Repeat("v", 257)),
 		AppendPair(generateTags(1), "name0", "repeated"),
+		AppendPair(nil, "name", "a\x1bb"),
+		AppendPair(nil, "\x00", ""),
+		AppendPair(nil, "name", "\ufffe"),
+		AppendPair(nil, "\uffff", ""),
 	} {
 		require.ErrorIs(t, validateTags(tags), ErrInvalidTag)
 	}

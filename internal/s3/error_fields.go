@@ -60,16 +60,12 @@ func (c *call) getRequestFields(code string) []object.ErrorField {
 }
 
 // toXMLText replaces invalid UTF-8 and the characters that XML 1.0 forbids, so that a client can
-// always parse an error that repeats its input.
+// always parse an error that repeats its input, or a tag that an older release has stored.
 func toXMLText(text string) string {
 	return strings.Map(func(character rune) rune {
-		if isForbiddenControl(character) || character == 0xfffe || character == 0xffff {
+		if object.IsForbiddenInXML(character) {
 			return '?'
 		}
 		return character
 	}, text)
-}
-
-func isForbiddenControl(character rune) bool {
-	return character < ' ' && !strings.ContainsRune("\t\n\r", character)
 }

@@ -161,7 +161,7 @@ func (c *call) listObjectsV1() error {
 
 // needsURLEncoding reports whether URL decoding gives character a meaning, or XML 1.0 forbids it.
 func needsURLEncoding(character rune) bool {
-	return character == '%' || character == '+' || isForbiddenControl(character)
+	return character == '%' || character == '+' || object.IsForbiddenControl(character)
 }
 
 // listObjectVersions lists each object as its own, only version.

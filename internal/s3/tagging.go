@@ -28,7 +28,7 @@ func (c *call) getObjectTagging() error {
 	const root = "Tagging"
 	result := c.startResult(root).open("TagSet")
 	for name, value := range output.Tags.All() {
-		result = result.open("Tag").text("Key", string(name)).text("Value", string(value)).close("Tag")
+		result = result.open("Tag").text("Key", toXMLText(string(name))).text("Value", toXMLText(string(value))).close("Tag")
 	}
 	return c.respondResult(root, result.close("TagSet"))
 }

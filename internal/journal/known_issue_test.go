@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
@@ -39,6 +40,41 @@ func TestKnownIssueRebootedZoneCannotServeAMissedSplitWithoutASecondZone(t *test
 		knownissue.ExpectFailure(t, violation)
 		c.restartZones("b")
 		c.requireValue(2, "z", "value")
+	})
+}
+
+// The subject restarts with its marker. Five running voters of protocol version 1 answer its polls, and three voters are down.
+func TestKnownIssueVotersOfTheFirstReleaseCannotConfirmAMarker(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		isAcknowledged := func() bool {
+			s.send(0, makeMessage(raftpb.MsgHeartbeat, &message{Term: 1}))
+			return s.take(0, matchType(raftpb.MsgHeartbeatResp)) != nil
+		}
+		s.report(1, 1, 1, 1, 1, 1)
+		require.True(t, isAcknowledged())
+		time.Sleep(time.Second) // The marker is written.
+		s.Kill(s.subject)
+		s.Restart(s.subject)
+		answerPolls := func(peerCount int, isRestored bool) {
+			for deadline := time.Now().Add(2 * absenceTimeout); time.Now().Before(deadline) && !isAcknowledged(); {
+				nonce := s.waitFor(0, isPoll).Round
+				for peer := range peerCount {
+					s.send(peer, &message{
+						Kind: journal.Kind_KIND_REPORT, Round: nonce, Term: 1, LogTerm: 1, Index: 1, IsRestored: isRestored,
+						State: &journal.ShardState{Shard: s.Map.Shards[0]},
+					})
+				}
+			}
+		}
+		answerPolls(5, false) // Protocol version 1 has no IsRestored.
+		var violation error
+		if !isAcknowledged() {
+			violation = errors.New("the restarted voter stays passive although five other voters have kept running")
+		}
+		knownissue.ExpectFailure(t, violation)
+		// Four reports suffice only with an intact marker.
+		answerPolls(4, true)
+		require.True(t, isAcknowledged())
 	})
 }
 

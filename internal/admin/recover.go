@@ -57,6 +57,8 @@ type LostShard struct {
 	LeaderlessSeconds float64 `json:"leaderless_seconds"`
 	// IsRangeRolledBack is true if the shard has lost a split or a merge that the cluster map lists, and the writes since.
 	IsRangeRolledBack bool `json:"is_range_rolled_back"`
+	// OverlappingShard was rebuilt after this shard had absorbed it, and owns those keys. It implies IsRangeRolledBack.
+	OverlappingShard topology.ShardID `json:"overlapping_shard,omitempty"`
 	// IsInterrupted is true if an earlier rebuild has fenced some voters and has not finished.
 	IsInterrupted bool   `json:"is_interrupted"`
 	IsRebuilt     bool   `json:"is_rebuilt"`
@@ -85,7 +87,7 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
 			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt, SupersededNodes: listNames(lost.SupersededStores),
 			AbsentVoters: listNames(lost.AbsentVoters), HasMajority: lost.HasMajority, UnrestoredSurvivors: listNames(lost.UnrestoredSurvivors),
-			RolledBackSurvivors: listNames(lost.RolledBackSurvivors), IsRangeRolledBack: lost.IsRangeRolledBack,
+			RolledBackSurvivors: listNames(lost.RolledBackSurvivors), IsRangeRolledBack: lost.IsRangeRolledBack, OverlappingShard: lost.OverlappingShard,
 		}
 		if lost.Err != nil {
 			shard.Error = lost.Err.Error()
@@ -108,7 +110,7 @@ func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 	var voters, superseding, superseded []topology.StoreID
 	var descriptions []string
 	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
-		if lost.IsRangeRolledBack {
+		if lost.IsRangeRolledBack && lost.OverlappingShard == 0 {
 			descriptions = append(descriptions, fmt.Sprintf("shard %d was rolled back to before a split or a merge: "+
 				"bring back the newer journal disks, or run 'tyto recover'", lost.Shard.Id))
 		} else if len(lost.AbsentVoters) > 0 {
@@ -165,7 +167,11 @@ func (s *Status) reportForkedShards(ctx context.Context, recoverer Recoverer, cl
 	if !slices.ContainsFunc(clusterMap.Shards, func(shard *topology.Shard) bool { return shard.Generation > journal.RebuildGenerationStep }) {
 		return
 	}
-	if forked := journal.SurveyCluster(ctx, recoverer.Transport, recoverer.View).ListForkedShards(); len(forked) > 0 {
+	survey := journal.SurveyCluster(ctx, recoverer.Transport, recoverer.View)
+	if overlapped := survey.ListOverlappedShards(topology.NewSnapshot(clusterMap)); len(overlapped) > 0 {
+		s.addProblem("shards %v overlap a shard that was rebuilt after they had absorbed it (see \"A partial rebuild\" in docs/operations.md)", overlapped)
+	}
+	if forked := survey.ListForkedShards(); len(forked) > 0 {
 		s.addProblem("shards that two groups serve since 'tyto recover --accept-data-loss': %v (stop the nodes of one group)", forked)
 	}
 }

@@ -70,6 +70,9 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		switch {
 		case len(shard.Survivors) == 0:
 			fmt.Fprintln(output, "  It cannot be rebuilt until one of them returns.")
+		case shard.OverlappingShard != 0:
+			fmt.Fprintf(output, "  It has absorbed shard %d, which was rebuilt without that merge. A rebuild deletes its own rows from that shard's first key on.\n",
+				shard.OverlappingShard)
 		case shard.IsRangeRolledBack:
 			fmt.Fprintln(output, "  It was rolled back to before a split or a merge that the cluster map lists. The writes since then are missing.")
 		case shard.MayLoseWrites && shard.HasMajority:

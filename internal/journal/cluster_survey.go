@@ -21,6 +21,8 @@ type ClusterSurvey struct {
 	fences                 map[topology.ShardID][]*RebuildFence
 	// superseded are the replicas that a later rebuild has stopped. replicas and states omit them.
 	superseded []surveyedReplica
+	// diverged are the replicas that report a divergence. They are also in replicas or superseded.
+	diverged []surveyedReplica
 	// states holds the newest known state of each shard, in key order.
 	states []*ShardState
 }
@@ -52,6 +54,9 @@ func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) 
 		}
 		for _, survey := range response.Replicas {
 			c.replicas[survey.State.Shard.Id] = append(c.replicas[survey.State.Shard.Id], surveyedReplica{survey, response.Store})
+			if survey.IsDiverged {
+				c.diverged = append(c.diverged, surveyedReplica{survey, response.Store})
+			}
 		}
 	}
 	c.separateSupersededReplicas()
@@ -121,6 +126,19 @@ func (c *ClusterSurvey) listSupersededStores(shard *topology.Shard) (stores []to
 	}
 	slices.Sort(stores)
 	return slices.Compact(stores)
+}
+
+// omitDivergedStores removes the stores whose diverged replicas would refuse the result of a rebuild of shard from
+// stores[0], a survivor. Without a majority both histories can count as diverged, and then only their term gaps differ.
+func (c *ClusterSurvey) omitDivergedStores(stores []topology.StoreID, shard *topology.Shard) []topology.StoreID {
+	replicas := c.replicas[shard.Id]
+	origin := replicas[slices.IndexFunc(replicas, func(replica surveyedReplica) bool { return replica.store == stores[0] })]
+	return slices.DeleteFunc(stores, func(store topology.StoreID) bool {
+		return store != origin.store && slices.ContainsFunc(c.diverged, func(replica surveyedReplica) bool {
+			return replica.store == store && haveOverlap(replica.State.Shard, shard) &&
+				(!origin.IsDiverged || origin.State.excludesLineage(replica.State) || replica.State.excludesLineage(origin.State))
+		})
+	})
 }
 
 // omitOutdatedStores returns a survey of shard in which the stores that cannot be fenced are unreachable.

@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -72,4 +73,37 @@ func (l *LostShard) markRangeRolledBack(lost lostRange) {
 	if l.newest.Shard.Generation = lost.maxGeneration; lost.ownEntry != nil {
 		l.newest.Shard.EndKey, l.newest.EndBoundary = lost.ownEntry.EndKey, 0
 	}
+}
+
+// isOverlappedByRebuild reports whether c.states[index] has absorbed the next shard, which a rebuild without that
+// merge has put into the directory. directory must be older than the survey, as in findRolledBackRanges.
+func (c *ClusterSurvey) isOverlappedByRebuild(index int, directory *topology.Snapshot) bool {
+	if index+1 == len(c.states) {
+		return false
+	}
+	state, next := c.states[index], c.states[index+1]
+	entry := directory.FindShard(next.Shard.StartKey)
+	return state.Shard.Contains(next.Shard.StartKey) && next.getRebuildNumber() > 0 && !next.IsFrozen && c.hasLeader(next) &&
+		entry.GetId() == next.Shard.Id && entry.Generation > state.Shard.Generation && c.isRangeConfirmed(state)
+}
+
+// checkTruncation returns an error unless later shards own all keys that c.states[index] loses if it ends at the next one.
+func (c *ClusterSurvey) checkTruncation(index int) error {
+	shard := c.states[index].Shard
+	for next := index + 1; endsBefore(c.states[next].Shard, shard); next++ {
+		if end := c.states[next].Shard.EndKey; next+1 == len(c.states) || !bytes.Equal(c.states[next+1].Shard.StartKey, end) {
+			return fmt.Errorf("journal: only shard %d has the keys from %x, which a rebuild would delete", shard.Id, end)
+		}
+	}
+	return nil
+}
+
+// ListOverlappedShards returns the shards for which isOverlappedByRebuild is true.
+func (c *ClusterSurvey) ListOverlappedShards(directory *topology.Snapshot) (shards []topology.ShardID) {
+	for index, state := range c.states {
+		if c.isOverlappedByRebuild(index, directory) {
+			shards = append(shards, state.Shard.Id)
+		}
+	}
+	return shards
 }

@@ -44,6 +44,8 @@ type LostShard struct {
 	MayLoseWrites bool
 	// IsRangeRolledBack is true if the cluster map lists a split or a merge that the shard has lost. It implies MayLoseWrites.
 	IsRangeRolledBack bool
+	// OverlappingShard, if not 0, was rebuilt after this shard had absorbed it, and owns those keys. It implies IsRangeRolledBack.
+	OverlappingShard topology.ShardID
 	// IsInterrupted is true if an earlier rebuild has fenced a store, and no reachable store has its result.
 	IsInterrupted bool
 	// LeaderlessFor is the time since a survivor last heard from a leader or started.
@@ -140,6 +142,9 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 		if entries, isFound := lostRanges[state.Shard.Id]; isFound {
 			shard.markRangeRolledBack(entries)
 			isLost = true
+		} else if survey.isOverlappedByRebuild(index, snapshot) {
+			shard.markRangeRolledBack(lostRange{maxGeneration: state.Shard.Generation})
+			shard.OverlappingShard, shard.rangeConflict, isLost = survey.states[index+1].Shard.Id, survey.checkTruncation(index), true
 		}
 		// A frozen shard needs no majority to be absorbed, but still bounds its left neighbor.
 		if !isLost || state.IsFrozen && !state.isTentative() {
@@ -154,7 +159,7 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 			}
 		}
 		// Object rows refer to the extent rows of other shards, so no shard may change its history unless all can.
-		if !shard.HasMajority {
+		if !shard.HasMajority && rangeConflict != nil {
 			shard.rangeConflict = rangeConflict
 		}
 		if index+1 < len(survey.states) {
@@ -164,7 +169,7 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 		shard.SupersededStores = survey.listSupersededStores(state.Shard)
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(store topology.StoreID) bool { return slices.Contains(shard.SupersededStores, store) })
 		if len(shard.Survivors) > 0 {
-			shard.NewVoters = chooseVoters(view.Snapshot(), slices.Concat(shard.Survivors, candidates))
+			shard.NewVoters = chooseVoters(view.Snapshot(), survey.omitDivergedStores(slices.Concat(shard.Survivors, candidates), state.Shard))
 		}
 		lost = append(lost, shard)
 	}

@@ -32,6 +32,7 @@ type Config struct {
 // Server is the journal.Application of one node, and serves the shards that the node leads.
 type Server struct {
 	transport   *rpc.Transport
+	view        *topology.View
 	readMode    journal.ReadMode
 	clockSource *witness.Source
 	lookups     *lookupServer
@@ -52,6 +53,7 @@ func New(config Config) *Server {
 	}
 	server := &Server{
 		transport:    config.Transport,
+		view:         config.View,
 		clockSource:  witness.NewSource(config.Transport, config.View.SelfID(), config.Clock),
 		batchCount:   newCounter("batches_total", "Command batches that this node received."),
 		commandCount: newCounter("commands_total", "Commands that this node received."),

@@ -99,7 +99,7 @@ func (s *Service) mayFinish(next candidate, capacity int64) bool {
 	}
 	deadShare, _, err := s.measureDeadShare(extent.ID(next.row.Id))
 	// Only an evacuation can free an extent whose frames cannot be listed.
-	return err != nil || int64((1-deadShare)*float64(next.row.Length)) <= capacity
+	return err != nil && !errors.Is(err, errPartialMeasurement) || int64((1-deadShare)*float64(next.row.Length)) <= capacity
 }
 
 // findExclusiveWorker returns the address to which all leaders send their exclusive evacuations.

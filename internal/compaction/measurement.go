@@ -2,6 +2,7 @@ package compaction
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"sync"
@@ -22,6 +23,8 @@ const (
 
 	maxMeasurementRetryDelay = 24 * time.Hour
 )
+
+var errPartialMeasurement = errors.New("no replica that was read verifies the header or key of a frame")
 
 // garbageEntry is what the leader knows about the dead share of one extent.
 type garbageEntry struct {
@@ -168,6 +171,7 @@ func (s *Service) measureContinuously() {
 }
 
 // measureDeadShare looks up every frame of an extent, and sets hasLostMove in its entry if it finds one.
+// With errPartialMeasurement, deadShare covers only the frames that were listed. Another replica may have the others.
 func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes int, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, evacuationTimeout)
 	defer cancel()
@@ -180,8 +184,9 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 		disks = s.listReachableDisks(row)
 	}
 	var liveBytes, totalBytes int
-	err = batchFrames(func(visit func(*extent.Frame) error) error {
-		_, err := s.extents.ScanOwners(ctx, id, s.extents.SortByDistance(s.config.View.SelfID(), disks), 0, row.Length, visit)
+	var damageEnd uint64
+	err = batchFrames(func(visit func(*extent.Frame) error) (err error) {
+		damageEnd, err = s.extents.ScanOwners(ctx, id, s.extents.SortByDistance(s.config.View.SelfID(), disks), 0, row.Length, visit)
 		return err
 	}, func(frames []*extent.Frame) error {
 		isLive, err := s.config.Metadata.FindLiveFrames(ctx, id, frames)
@@ -206,6 +211,10 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 	if err != nil {
 		return 0, costBytes, err
 	}
+	deadShare = 1 - float64(liveBytes)/float64(max(totalBytes, 1))
+	if damageEnd > 0 {
+		return deadShare, costBytes, errPartialMeasurement
+	}
 	s.garbage.updateEntry(id, func(entry *garbageEntry) { entry.measuredLength = row.Length })
-	return 1 - float64(liveBytes)/float64(max(totalBytes, 1)), costBytes, nil
+	return deadShare, costBytes, nil
 }

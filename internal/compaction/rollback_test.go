@@ -296,3 +296,68 @@ func TestMovedFrameIsUndecidedWhileItsDestinationStallsAndLiveOnceThatHasFailed(
 		require.Len(t, liveFrames, 1)
 	})
 }
+
+// The complete replicas are unreachable during the first measurement, and the others are empty.
+func TestLostMoveIsFoundAfterAMeasurementOfTruncatedReplicas(t *testing.T) {
+	for _, reachableCount := range []int{0, 2} {
+		t.Run(fmt.Sprint(reachableCount), func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				row := f.writeScannedSourceOfALostMove(reachableCount)
+				id, unreachable := extent.ID(row.Id), row.Disks[reachableCount:]
+				require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), id, func(row *extent.Row) (*extent.Row, error) {
+					row.ReferenceEnd = new(2 * row.Length) // A lost tail makes mayGrow true.
+					return row, nil
+				}))
+				for _, disk := range row.Disks[:reachableCount] {
+					f.extents.TruncateReplica(disk, id, 0)
+				}
+				f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, unreachable...)
+				f.startCompaction()
+				time.Sleep(5 * testInterval)
+				f.extents.SetDiskState(topology.DiskState_DISK_STATE_ACTIVE, unreachable...)
+				time.Sleep(15 * testInterval)
+				f.requireContent()
+			})
+		})
+	}
+}
+
+// A seal lists all replicas but one as incomplete until repair has verified them.
+func TestMovedFrameIsUndecidedWhileItsDestinationAwaitsVerification(t *testing.T) {
+	for name, test := range map[string]struct {
+		completeCount, fullLengthCount, expectedLiveCount int
+		expectedError                                     error
+	}{
+		"after a seal":             {1, 4, 0, extent.ErrUnavailable},
+		"after one verification":   {2, 4, 0, nil},
+		"other replicas truncated": {1, 1, 1, nil},
+		"damaged in every replica": {0, 5, 1, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				source, service := f.putObject("key", 5000), f.newReclaimer()
+				f.waitUntilClosed(source)
+				var frames []*extent.Frame
+				require.NoError(t, service.extents.ScanFrames(t.Context(), f.extents.GetRow(source), func(frame *extent.Frame) error {
+					frames = append(frames, frame)
+					return nil
+				}))
+				require.NoError(t, service.evacuateFrames(t.Context(), source, frames))
+				_, err := f.records.FindLiveFrames(t.Context(), source, frames)
+				require.NoError(t, err)
+				destination := extent.ID(frames[0].Relocation.ExtentId)
+				f.waitUntilClosed(destination)
+				for _, disk := range f.extents.GetRow(destination).Disks[test.fullLengthCount:] {
+					f.extents.TruncateReplica(disk, destination, 0)
+				}
+				require.NoError(t, f.extents.Table.UpdateExtent(t.Context(), destination, func(row *extent.Row) (*extent.Row, error) {
+					row.IncompleteDisks = row.Disks[test.completeCount:]
+					return row, nil
+				}))
+				liveFrames, err := service.fenceAndListLiveFrames(t.Context(), source, frames)
+				require.ErrorIs(t, err, test.expectedError)
+				require.Len(t, liveFrames, test.expectedLiveCount)
+			})
+		})
+	}
+}

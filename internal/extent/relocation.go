@@ -15,7 +15,8 @@ const minRelocationCopies = 2
 
 // MarkLostRelocations sets isLive for each of frames whose Relocation is not confirmed by minRelocationCopies complete
 // replicas. After a restore, a journal can have a move whose destination the disks lack (I12). If replicas that are
-// up but have not answered could still confirm a frame, the result is ErrUnavailable, and the lost frames are marked.
+// up but have not answered, or await verification, could still confirm a frame, the result is ErrUnavailable, and the
+// lost frames are marked.
 func (c *Client) MarkLostRelocations(ctx context.Context, getRow func(context.Context, ID) (*Row, error), frames []*Frame, isLive []bool) error {
 	requiredLengths := make(map[ID]uint64)
 	for _, frame := range frames {
@@ -53,21 +54,41 @@ func (f *Frame) getRelocationEnd() uint64 {
 }
 
 // confirmLength returns a length that minRelocationCopies complete replicas of row have. It asks no further
-// disk once that reaches requiredLength. possibleLength also counts the disks that are up but have not answered.
+// disk once that reaches requiredLength. possibleLength also counts the disks that are up but have not answered, and
+// the incomplete replicas up to the length of a complete one: after a seal, all but one await verification.
 func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uint64) (confirmedLength, possibleLength uint64) {
-	var lengths, assumedLengths []uint64
-	for _, disk := range c.SortByDistance(c.view.SelfID(), row.Disks) {
-		if confirmedLength >= requiredLength || slices.Contains(row.IncompleteDisks, disk) {
-			continue
+	var lengths, possibleLengths []uint64
+	var maxCompleteLength uint64
+	disks := slices.DeleteFunc(c.SortByDistance(c.view.SelfID(), row.Disks), func(disk topology.DiskID) bool { return slices.Contains(row.IncompleteDisks, disk) })
+	for _, disk := range disks {
+		length, isConfirmed := c.getPossibleLength(ctx, disk, row.Id, requiredLength)
+		if isConfirmed {
+			lengths = append(lengths, length)
 		}
-		if response, err := c.GetLengths(ctx, disk, []uint64{row.Id}); err == nil {
-			lengths = append(lengths, response[0])
-		} else if c.isReportedUp(disk) {
-			assumedLengths = append(assumedLengths, requiredLength)
+		if confirmedLength = findCommonLength(lengths); confirmedLength >= requiredLength {
+			return confirmedLength, confirmedLength
 		}
-		confirmedLength = findCommonLength(lengths)
+		possibleLengths, maxCompleteLength = append(possibleLengths, length), max(maxCompleteLength, length)
 	}
-	return confirmedLength, findCommonLength(slices.Concat(lengths, assumedLengths))
+	for _, disk := range row.IncompleteDisks {
+		if findCommonLength(possibleLengths) < min(requiredLength, maxCompleteLength) {
+			length, _ := c.getPossibleLength(ctx, disk, row.Id, requiredLength)
+			possibleLengths = append(possibleLengths, min(length, maxCompleteLength))
+		}
+	}
+	return confirmedLength, findCommonLength(possibleLengths)
+}
+
+// getPossibleLength returns the length of a replica. Without an answer, that is assumedLength if disk is reported as up, or else 0.
+func (c *Client) getPossibleLength(ctx context.Context, disk topology.DiskID, id, assumedLength uint64) (length uint64, isConfirmed bool) {
+	switch response, err := c.GetLengths(ctx, disk, []uint64{id}); {
+	case err == nil:
+		return response[0], true
+	case c.isReportedUp(disk):
+		return assumedLength, false
+	default:
+		return 0, false
+	}
 }
 
 // findCommonLength returns the highest length that minRelocationCopies of lengths reach, or 0. It sorts lengths.

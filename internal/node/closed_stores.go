@@ -31,7 +31,7 @@ func (s *services) compareClosedStores(ctx context.Context) {
 		}
 		survey := journal.SurveyCluster(ctx, s.node.transport, s.view)
 		for nonce, store := range stores {
-			shards, isComplete := survey.ListDivergedShards(store.Positions)
+			shards, isComplete := survey.ListDivergedShards(store.Positions, store.lineages)
 			if len(shards) > 0 {
 				s.node.logger.Error("a closed journal store has diverged", "store_nonce", nonce, "shards", shards)
 			}

@@ -187,6 +187,30 @@ func TestNodeThatReturnsWithoutAStoreOfTheServingHistoryDeletesReplicas(t *testi
 	})
 }
 
+func TestSavedLineagesAloneShowTheDivergenceOfAMissingStore(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		time.Sleep(3 * storeCheckInterval)
+		stopped := cluster.nodes["b1"]
+		cluster.stopNode("b1")
+		stores := stopped.loadDivergedStores().getEntries()
+		require.Len(t, stores, 1)
+		for _, store := range stores {
+			require.Len(t, store.lineages, len(store.Positions))
+			// Every entry of the serving history is in this gap.
+			root := store.lineages[topology.RootShardID]
+			root.TermGaps = append(root.TermGaps, &journal.TermGap{NextTerm: root.AppliedTerm + 5000})
+			root.AppliedTerm += 5000
+		}
+		disks := stopped.listWorkingDisks()
+		require.NotEmpty(t, stopped.saveLineages(disks[len(disks)-1], stores, nil))
+		config := cloneDisks(cluster.configs["b1"])
+		config.JournalDisk = disk.NewMemory()
+		cluster.startNode(config)
+		require.NoError(t, cluster.checkNoDeletionFor(6*time.Second))
+		cluster.requireB1IsReportedAsDiverged()
+	})
+}
+
 func removeDivergedStoresFiles(t *testing.T, config Config) {
 	for _, device := range append(slices.Clone(config.Disks), config.JournalDisk) {
 		require.NoError(t, device.FS().RemoveAll(device.Join(divergedStoresFileName)))

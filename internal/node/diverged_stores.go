@@ -24,6 +24,8 @@ type divergedStore struct {
 	Shards    []topology.ShardID `json:"shards"`
 	// Positions is set instead of Shards while the store is not known to have diverged.
 	Positions journal.AppliedPositions `json:"positions,omitempty"`
+	// lineages accompanies Positions, and is saved in lineagesFileName.
+	lineages journal.Lineages
 	// Until comparisonDeadline, Positions count as part of the serving history.
 	comparisonDeadline clock.Instant
 }
@@ -71,12 +73,13 @@ func (d *divergedStores) getEntries() map[uint64]divergedStore {
 func (d *divergedStores) update(directory *storeDirectory, store *journal.Store) {
 	shards, isConfirmed := store.CheckHistory()
 	positions := store.GetAppliedPositions()
+	lineages := store.GetLineages(d.getEntries()[directory.nonce].lineages)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(shards) > 0 {
 		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Shards: shards}
 	} else if isConfirmed || len(d.byNonce[directory.nonce].Shards) == 0 {
-		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Positions: positions}
+		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Positions: positions, lineages: lineages}
 	}
 }
 
@@ -89,8 +92,10 @@ func (n *Node) loadDivergedStores() *divergedStores {
 		if err == nil {
 			err = json.Unmarshal(content, &saved)
 		}
+		lineages := n.loadLineages(source)
 		for nonce, store := range saved {
 			if len(stores[nonce].Shards) == 0 {
+				store.lineages = lineages[nonce]
 				stores[nonce] = store
 			}
 		}
@@ -113,11 +118,13 @@ func (s *services) keepDivergedStoresSaved(ctx context.Context, target *nodeDisk
 	if errors.Is(err, fs.ErrNotExist) {
 		saved = []byte("{}")
 	}
+	savedLineages := s.node.loadLineages(target)
 	for isRunning := true; isRunning && target.Err() == nil; isRunning = clock.Sleep(ctx, storeCheckInterval) {
 		stores := s.divergedStores.getAll()
 		if disks := s.node.listWorkingDisks(); slices.Index(disks, target) == len(disks)-1 {
 			stores = s.divergedStores.getEntries() // Positions change with every write, and a store prefers the first disk.
 		}
+		savedLineages = s.node.saveLineages(target, stores, savedLineages)
 		content, err := json.Marshal(stores)
 		if err == nil && !slices.Equal(content, saved) {
 			err = target.WriteChecksummedFile(path, content)

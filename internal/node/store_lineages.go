@@ -1,0 +1,51 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+
+	"github.com/tyto-store/tyto/internal/journal"
+)
+
+// Lineages grow with every term gap but rarely change, so they are not part of the file that is replaced every second.
+const lineagesFileName = "store-lineages"
+
+// lineagesByNonce is the content of lineagesFileName.
+type lineagesByNonce map[uint64]journal.Lineages
+
+// loadLineages returns nil if the file is absent or damaged.
+func (n *Node) loadLineages(source *nodeDisk) (lineages lineagesByNonce) {
+	content, err := source.ReadChecksummedFile(source.Join(lineagesFileName))
+	if err == nil {
+		err = json.Unmarshal(content, &lineages)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.logger.Warn("ignoring the damaged lineages of journal stores", "disk", source.Path(), "error", err)
+		return nil
+	}
+	return lineages
+}
+
+// saveLineages writes the lineages of stores unless they are those in saved, and returns what target then holds.
+func (n *Node) saveLineages(target *nodeDisk, stores map[uint64]divergedStore, saved lineagesByNonce) lineagesByNonce {
+	lineages := make(lineagesByNonce)
+	for nonce, store := range stores {
+		if len(store.lineages) > 0 {
+			lineages[nonce] = store.lineages
+		}
+	}
+	if maps.EqualFunc(lineages, saved, maps.Equal) {
+		return saved
+	}
+	content, err := json.Marshal(lineages)
+	if err == nil {
+		err = target.WriteChecksummedFile(target.Join(lineagesFileName), content)
+	}
+	if err != nil {
+		n.logger.Warn("cannot save the lineages of journal stores", "disk", target.Path(), "error", err)
+		return saved
+	}
+	return lineages
+}

@@ -180,3 +180,30 @@ func TestMapLargerThanAFrameIsTransferredWhileItChanges(t *testing.T) {
 		require.True(t, expected.EqualVT(actual))
 	})
 }
+
+// changingRootTable calls changeMap before it answers the first read of a page.
+type changingRootTable struct {
+	*fakeRootTable
+	changeMap func()
+}
+
+func (c changingRootTable) GetMapPage(ctx context.Context, hash string) ([]byte, error) {
+	c.changeMap()
+	return c.fakeRootTable.GetMapPage(ctx, hash)
+}
+
+func TestCommittedMapIsReadWhileAChangeDeletesItsPages(t *testing.T) {
+	table, base := newFakeRootTable(), buildMapWithLongKeys(200, 2)
+	table.commitMap(t, base)
+	expected, view := splitMappedShard(base, 10), topology.NewView(1, &topology.Map{})
+	actual, err := ReadCommittedMap(t.Context(), changingRootTable{table, sync.OnceFunc(func() {
+		table.commitMap(t, expected)
+		table.applyDeletions()
+	})}, view)
+	require.NoError(t, err)
+	require.True(t, expected.EqualVT(actual))
+
+	delete(table.rows, string(table.readMap(t).manifest.PageHashes[0]))
+	_, err = ReadCommittedMap(t.Context(), table, view)
+	require.ErrorContains(t, err, "of the cluster map is missing")
+}

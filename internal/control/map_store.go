@@ -62,15 +62,26 @@ func readStoredMap(ctx context.Context, table rootTable) (*storedMap, error) {
 
 // ReadCommittedMap returns a map that includes every change committed before the call.
 func ReadCommittedMap(ctx context.Context, table rootTable, view *topology.View) (*topology.Map, error) {
-	stored, err := readStoredMap(ctx, table)
-	if err != nil {
-		return nil, err
+	var loadError error
+	for failedRowVersion := uint64(0); ; {
+		stored, err := readStoredMap(ctx, table)
+		if err != nil {
+			return nil, err
+		}
+		known := view.Snapshot().Map
+		if stored.isIncludedIn(known) {
+			return known, nil
+		}
+		// A change deletes the pages that it has replaced, so a failure is final only if the row is unchanged.
+		if loadError != nil && stored.rowVersion == failedRowVersion {
+			return nil, loadError
+		}
+		loaded, err := stored.loadMap(ctx, view.Paginate(known).Pages)
+		if err == nil {
+			return loaded, nil
+		}
+		loadError, failedRowVersion = err, stored.rowVersion
 	}
-	known := view.Snapshot().Map
-	if stored.isIncludedIn(known) {
-		return known, nil
-	}
-	return stored.loadMap(ctx, view.Paginate(known).Pages)
 }
 
 func (s *storedMap) getMapVersion() uint64 { return s.manifest.Header.Version }

@@ -21,11 +21,18 @@ func (s *services) handleCheckStores(context.Context, rpc.Peer, *rpc.Empty) (*rp
 	if len(diverged) == 0 || len(directories) == 1 && len(s.listClosedDivergedShards()) == 0 {
 		return &rpc.Empty{}, nil
 	}
-	var otherPaths []string
+	var divergedPaths, otherPaths []string
 	for _, directory := range directories {
-		if _, isDiverged := diverged[directory.nonce]; !isDiverged {
+		if _, isDiverged := diverged[directory.nonce]; isDiverged {
+			divergedPaths = append(divergedPaths, directory.getPath())
+		} else {
 			otherPaths = append(otherPaths, directory.getPath())
 		}
+	}
+	if len(diverged) > 1 {
+		return nil, fmt.Errorf("it has %d diverged journal stores, of which its working disks hold %q (newest first): "+
+			"stop the node, set aside all but the one whose history is to be kept and also its other stores %q, "+
+			"and start it with the disks of all diverged stores", len(diverged), divergedPaths, otherPaths)
 	}
 	return nil, fmt.Errorf("its diverged journal store is closed or is not its only store: "+
 		"stop the node, set aside its other stores %q, and start it with the disk of the diverged store", otherPaths)

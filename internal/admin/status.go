@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Draining   bool         `json:"draining"`
 	HasJournal bool         `json:"has_journal"`
 	Disks      []DiskStatus `json:"disks"`
+	// ProtocolVersion is that of the build that the node last ran. It is 0 in a status from a build of protocol version 2.
+	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
 	// FailedJournalDisk is the path of the node's --journal-disk while that has failed. Disks has only the data disks.
 	FailedJournalDisk string `json:"failed_journal_disk,omitempty"`
 	// DivergedShards are the shards whose replica on this node contradicts the committed entries of other voters.
@@ -192,7 +194,7 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 	nodeStatus := NodeStatus{
 		Name: node.Name, Zone: node.Zone, Address: node.Address,
 		Up: heartbeat != nil, Draining: node.Draining, HasJournal: node.StoreId != 0, Disks: []DiskStatus{},
-		DivergedShards: heartbeat.GetDivergedShards(), FailedJournalDisk: heartbeat.GetFailedJournalDisk(),
+		DivergedShards: heartbeat.GetDivergedShards(), FailedJournalDisk: heartbeat.GetFailedJournalDisk(), ProtocolVersion: node.ProtocolVersion,
 	}
 	if len(nodeStatus.DivergedShards) > 0 {
 		s.addProblem("node %s has diverged: it holds committed writes that shards %v have lost (see \"Diverged replicas\" in docs/operations.md)",

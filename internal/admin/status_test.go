@@ -30,3 +30,8 @@ func TestUncheckedRecordsAreAProblem(t *testing.T) {
 		require.Equal(t, []string{"the records have not been compared with the extents since " + event}, status.Problems)
 	}
 }
+
+func TestStatusHasTheProtocolVersionOfAStoppedGateway(t *testing.T) {
+	status := BuildStatus(&control.ReportsResponse{Map: &topology.Map{Nodes: []*topology.Node{{Id: 1, Name: "g1", ProtocolVersion: 2}}}})
+	require.Equal(t, []NodeStatus{{Name: "g1", Disks: []DiskStatus{}, ProtocolVersion: 2}}, status.Nodes)
+}

@@ -31,6 +31,18 @@ func TestClosedReplicaWithAnotherHistoryIDHasDiverged(t *testing.T) {
 	require.True(t, isClosedReplicaDiverged(closed, serving))
 }
 
+func TestClosedReplicaOfASupersededRebuildWithTheSameTermHasDiverged(t *testing.T) {
+	makeRebuiltState := func(historyID uint64) *ShardState {
+		start, state := getRebuildStart(1), makeStateWithTerms(1, 2)
+		state.TermGaps = append(state.extendTermGaps(start.term),
+			&TermGap{LastTerm: start.term, LastIndex: start.index, NextTerm: start.term + 1, HistoryId: historyID})
+		state.AppliedTerm, state.AppliedIndex = start.term+1, start.index+5
+		return state
+	}
+	require.True(t, isClosedReplicaDiverged(makeRebuiltState(11), makeRebuiltState(22)))
+	require.False(t, isClosedReplicaDiverged(makeRebuiltState(22), makeRebuiltState(22)))
+}
+
 func TestClosedReplicaOfTheServingHistoryHasNotDiverged(t *testing.T) {
 	terms := []uint64{2, 5000, 5001, 9000, 20000, 20000}
 	for closedCount := range len(terms) + 1 {

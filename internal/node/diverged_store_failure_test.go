@@ -202,7 +202,8 @@ func TestSavedLineagesAloneShowTheDivergenceOfAMissingStore(t *testing.T) {
 			root.AppliedTerm += 5000
 		}
 		disks := stopped.listWorkingDisks()
-		require.NotEmpty(t, stopped.saveLineages(disks[len(disks)-1], stores, nil))
+		_, err := saveLineages(disks[len(disks)-1], stores, nil)
+		require.NoError(t, err)
 		config := cloneDisks(cluster.configs["b1"])
 		config.JournalDisk = disk.NewMemory()
 		cluster.startNode(config)

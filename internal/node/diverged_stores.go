@@ -118,21 +118,25 @@ func (s *services) keepDivergedStoresSaved(ctx context.Context, target *nodeDisk
 	if errors.Is(err, fs.ErrNotExist) {
 		saved = []byte("{}")
 	}
-	savedLineages := s.node.loadLineages(target)
+	savedLineages, hasWarned := s.node.loadLineages(target), false
 	for isRunning := true; isRunning && target.Err() == nil; isRunning = clock.Sleep(ctx, storeCheckInterval) {
 		stores := s.divergedStores.getAll()
 		if disks := s.node.listWorkingDisks(); slices.Index(disks, target) == len(disks)-1 {
 			stores = s.divergedStores.getEntries() // Positions change with every write, and a store prefers the first disk.
 		}
-		savedLineages = s.node.saveLineages(target, stores, savedLineages)
+		var lineagesErr error
+		savedLineages, lineagesErr = saveLineages(target, stores, savedLineages)
 		content, err := json.Marshal(stores)
 		if err == nil && !slices.Equal(content, saved) {
 			err = target.WriteChecksummedFile(path, content)
 		}
 		if saved = content; err != nil {
 			saved = nil
+		}
+		if err = errors.Join(err, lineagesErr); err != nil && !hasWarned {
 			s.node.logger.Warn("cannot save the list of diverged journal stores", "disk", target.Path(), "error", err)
 		}
+		hasWarned = err != nil
 	}
 }
 

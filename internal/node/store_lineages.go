@@ -29,7 +29,7 @@ func (n *Node) loadLineages(source *nodeDisk) (lineages lineagesByNonce) {
 }
 
 // saveLineages writes the lineages of stores unless they are those in saved, and returns what target then holds.
-func (n *Node) saveLineages(target *nodeDisk, stores map[uint64]divergedStore, saved lineagesByNonce) lineagesByNonce {
+func saveLineages(target *nodeDisk, stores map[uint64]divergedStore, saved lineagesByNonce) (lineagesByNonce, error) {
 	lineages := make(lineagesByNonce)
 	for nonce, store := range stores {
 		if len(store.lineages) > 0 {
@@ -37,15 +37,14 @@ func (n *Node) saveLineages(target *nodeDisk, stores map[uint64]divergedStore, s
 		}
 	}
 	if maps.EqualFunc(lineages, saved, maps.Equal) {
-		return saved
+		return saved, nil
 	}
 	content, err := json.Marshal(lineages)
 	if err == nil {
 		err = target.WriteChecksummedFile(target.Join(lineagesFileName), content)
 	}
 	if err != nil {
-		n.logger.Warn("cannot save the lineages of journal stores", "disk", target.Path(), "error", err)
-		return saved
+		return saved, err
 	}
-	return lineages
+	return lineages, nil
 }

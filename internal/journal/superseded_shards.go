@@ -144,19 +144,29 @@ func (s *Store) listOverlappingGroups(shard *topology.Shard) (groups []*group) {
 	return groups
 }
 
-// raiseGeneration makes the directory and the routers prefer the leader's shard to those that it supersedes. The step
-// of a rebuild also changes HashRebuilds, since other shards may keep the results of scans of the superseded history.
+// raiseGeneration makes the directory and the routers prefer the leader's shard to those that it supersedes, and to an
+// entry that a rollback has lost. It takes a committed change, so a former leader raises nothing.
 func (g *group) raiseGeneration() {
-	step := uint64(RebuildGenerationStep)
-	if g.id == topology.RootShardID {
-		step = 1 // After a rebuild's step, the controller would continue from the newest map, even from a superseded one.
-	}
 	l, shard := g.leadership, g.state.Shard
-	if g.supersededGeneration == 0 || shard.Generation > g.supersededGeneration+step/2 || !g.isMembershipSettled() ||
+	minGeneration := max(g.getSupersedingGeneration(), g.getGenerationAfterLostMembers())
+	if minGeneration == 0 || !g.isMembershipSettled() ||
 		l.suspension != nil || l.isHandingOver || !g.store.config.View.Snapshot().HasProtocolVersion(3) {
 		return
 	}
 	// Adding the last voter again changes no member. An empty change would end a joint configuration.
 	addition := &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(shard.Voters[len(shard.Voters)-1])}
-	g.proposeChanges([]*raftpb.ConfChangeSingle{addition}, binary.AppendUvarint(nil, g.supersededGeneration+step))
+	g.proposeChanges([]*raftpb.ConfChangeSingle{addition}, binary.AppendUvarint(nil, minGeneration))
+}
+
+// getSupersedingGeneration returns 0 if the shard's generation is far enough above supersededGeneration. The step
+// of a rebuild also changes HashRebuilds, since other shards may keep the results of scans of the superseded history.
+func (g *group) getSupersedingGeneration() uint64 {
+	step := uint64(RebuildGenerationStep)
+	if g.id == topology.RootShardID {
+		step = 1 // After a rebuild's step, the controller would continue from the newest map, even from a superseded one.
+	}
+	if g.supersededGeneration == 0 || g.state.Shard.Generation > g.supersededGeneration+step/2 {
+		return 0
+	}
+	return g.supersededGeneration + step
 }

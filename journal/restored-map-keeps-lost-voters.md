@@ -22,6 +22,8 @@ The directory's rule is unchanged. A former leader can see such an entry in plai
 - The lost history has a rebuild. A higher generation would remove the entry by which superseded replicas stop.
 - A node still runs `b42705b`, which ignores the generation in the change. The correction follows the upgrade.
 
+The first of these cases also follows [two rebuilds](map-of-earlier-rebuild-keeps-its-voters.md), without a restore.
+
 **Cost.** One binary search of the directory for each leader and tick. No format or message changes.
 
 **Tests.** `TestRestoreWithANewerMapReplacesItsLostVoters`, `TestLeaderRaisesItsGenerationOnlyAboveLostMembers`, `TestFormerLeaderCannotRaiseItsGeneration`.

@@ -9,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -53,6 +55,21 @@ func TestFurtherRebuildKeepsTheAccessKeysOfTheWinningRebuild(t *testing.T) {
 	})
 }
 
+// healDuringRootRebuild rebuilds the root shard on c3. A map behind the partition arrives after that rebuild, which it
+// would prevent, and before the controller's first change.
+func (c *testCluster) healDuringRootRebuild() {
+	store, earlierRoot := c.nodes["c3"].services.Load().store.Load(), c.getView("c3").Snapshot().Shards[0]
+	go func() {
+		for clock.Sleep(c.t.Context(), 10*time.Millisecond) {
+			if root := store.Replica(topology.RootShardID); root != nil && journal.IsRebuiltSince(earlierRoot, root.Shard()) {
+				c.network.Heal()
+				return
+			}
+		}
+	}()
+	c.rebuildRootShard("c3")
+}
+
 // Only the gateway keeps the map of the first rebuild. Each of the two histories has revoked one key.
 func TestRebuildOfTheMajorityKeepsTheRevocationsOfBothHistories(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
@@ -75,17 +92,7 @@ func TestRebuildOfTheMajorityKeepsTheRevocationsOfBothHistories(t *testing.T) {
 
 		cluster.stopNodes(slices.DeleteFunc(slices.Clone(nineNodes), func(name string) bool { return slices.Contains(secondGroup, name) }))
 		time.Sleep(20 * time.Second)
-		// The gateway's map arrives after the rebuild, which it would prevent, and before the controller's first change.
-		store, earlierRoot := cluster.nodes["c3"].services.Load().store.Load(), cluster.getView("c3").Snapshot().Shards[0]
-		go func() {
-			for clock.Sleep(t.Context(), 10*time.Millisecond) {
-				if root := store.Replica(topology.RootShardID); root != nil && journal.IsRebuiltSince(earlierRoot, root.Shard()) {
-					cluster.network.Heal()
-					return
-				}
-			}
-		}()
-		cluster.rebuildRootShard("c3")
+		cluster.healDuringRootRebuild()
 		time.Sleep(10 * time.Second)
 		for name := range cluster.nodes {
 			clusterMap := cluster.getView(name).Snapshot().Map
@@ -93,6 +100,38 @@ func TestRebuildOfTheMajorityKeepsTheRevocationsOfBothHistories(t *testing.T) {
 			require.Len(t, clusterMap.RootRebuildIds, 2, name)
 		}
 		require.NoError(t, cluster.getObjects("g1").CreateBucket(t.Context(), "bucket"))
+	})
+}
+
+// Only the gateway keeps the map of the first rebuild, whose voters are down.
+func TestKnownIssueMapOfAnEarlierRebuildKeepsItsVoters(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addGateway("g1")
+		cluster.network.Partition(append(slices.Clone(firstGroup), "g1"), slices.DeleteFunc(cluster.listOtherNodes(firstGroup...), func(name string) bool { return name == "g1" }))
+		time.Sleep(20 * time.Second)
+		cluster.rebuildRootShard("a1")
+		time.Sleep(10 * time.Second)
+		stopped := cluster.stopNodes(firstGroup)
+		cluster.stopNodes([]string{"a3", "b2", "c1"})
+		time.Sleep(20 * time.Second)
+		cluster.healDuringRootRebuild()
+		time.Sleep(30 * time.Second)
+		require.NoError(t, cluster.getObjects("g1").CreateBucket(t.Context(), "bucket"))
+		listRootVoters := func() []string {
+			status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"])
+			require.NoError(t, err)
+			return status.Shards[0].Voters
+		}
+		var violation error
+		if voters := listRootVoters(); !slices.Contains(voters, "c3") {
+			require.ElementsMatch(t, firstGroup, voters)
+			violation = fmt.Errorf("the status lists voters %v of the root shard, expected %v", voters, secondGroup)
+		}
+		knownissue.ExpectFailure(t, violation)
+
+		cluster.startNodes(stopped[:1])
+		time.Sleep(20 * time.Second)
+		require.Subset(t, listRootVoters(), secondGroup)
 	})
 }
 

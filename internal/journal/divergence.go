@@ -115,7 +115,22 @@ func (g *group) contradictsEntry(entry position) bool {
 func (g *group) contradictsState(other *ShardState) bool {
 	return !failpoint.IsEnabled("ignore-divergence") && (g.contradictsEntry(other.getApplied()) || haveConflictingGaps(g.state.TermGaps, other.TermGaps) ||
 		isInTermGap(g.getCommitted(), other.TermGaps) || isInTermGap(other.getApplied(), g.state.TermGaps) ||
-		g.isCollidingState(other))
+		g.isCollidingState(other) || g.state.lacksRebuildOf(other) || other.lacksRebuildOf(g.state))
+}
+
+// lacksRebuildOf reports whether s has reached the position of other by way of another rebuild with the same number.
+// A tentative other has no history ID, and counts only if s also lacks an entry of its origin.
+func (s *ShardState) lacksRebuildOf(other *ShardState) bool {
+	number := other.getRebuildNumber()
+	if number == 0 || s.AppliedIndex < other.AppliedIndex {
+		return false
+	}
+	if !other.isTentative() {
+		return findRebuildID(s.TermGaps, number) != findRebuildID(other.TermGaps, number)
+	}
+	return s.getRebuildNumber() == number && slices.ContainsFunc(other.TermGaps, func(gap *TermGap) bool {
+		return gap.isFromRebuild() && isInTermGap(position{gap.LastTerm, gap.LastIndex}, s.TermGaps)
+	})
 }
 
 // compareHistory records and returns whether the applied state of another store belongs to this replica's history.

@@ -116,7 +116,9 @@ func (g *group) handlePoll(from topology.StoreID, poll *Message) {
 // recordDescription takes note of a poll or a report, and returns false if its sender has another history.
 func (g *group) recordDescription(from topology.StoreID, description *Message) bool {
 	evidence, state := &g.recovery.evidence, description.State
-	if !g.compareHistory(from, state) {
+	// Generations rise along one history, so such a state is of another rebuild, even if it contradicts no entry.
+	isOtherRebuild := state.isTentative() && state.AppliedIndex <= g.state.AppliedIndex && state.Shard.Generation > g.state.Shard.Generation
+	if !g.compareHistory(from, state) || isOtherRebuild {
 		delete(evidence.sightings, from)
 		return false
 	}

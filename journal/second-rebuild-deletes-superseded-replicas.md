@@ -16,6 +16,8 @@ a history ID, its tentative state contradicted nothing. So the seven took it for
 | Of a rebuild with the same number, which lacks an entry of the own origin | Tentative | They contradict each other. The replica stays and is reported as diverged. |
 | Further along, with another history ID after the own rebuild. One ID can be absent, as in `b42705b` | Committed | The same. |
 
+A replica also compares the histories again just before its removal. After a restart, a report can arrive before it has applied its log.
+
 In the tester's case the first rebuild now keeps serving, and the two nodes are reported as diverged again.
 
 **Failed attempt.** A check in `acceptReportedState` changed nothing: its result counts only while the replica is fenced or superseded.

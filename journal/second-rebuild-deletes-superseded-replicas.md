@@ -16,8 +16,6 @@ a history ID, its tentative state contradicted nothing. So the seven took it for
 | Of a rebuild with the same number, which lacks an entry of the own origin | Tentative | They contradict each other. The replica stays and is reported as diverged. |
 | Further along, with another history ID after the own rebuild. One ID can be absent, as in `b42705b` | Committed | The same. |
 
-A replica also compares the histories again just before its removal. After a restart, a report can arrive before it has applied its log.
-
 In the tester's case the first rebuild now keeps serving, and the two nodes are reported as diverged again.
 
 **Failed attempt.** A check in `acceptReportedState` changed nothing: its result counts only while the replica is fenced or superseded.
@@ -26,6 +24,8 @@ By reading, the first row alone would also move the loss to the two nodes, whose
 **Open.** A rebuild with a higher number still removes a tentative replica, and by reading so does a merge. An origin applies its whole log, and its state does not
 record which entries were committed. A repeated lossless rebuild may rightly drop the others, so the second row would report false divergences there.
 A fix needs the origin's commit position in the term gap, which is a format change.
+
+A report that arrives before the log is applied is [a separate bug](diverged-replica-is-removed.md).
 
 **Cost.** After two independent rebuilds, a tentative replica can be reported as diverged for entries that were never acknowledged. A node of `b42705b` has none of the checks.
 

@@ -63,3 +63,10 @@ func (s *Store) ClearDivergence() {
 		}
 	})
 }
+
+// AdoptNewestState has the effect of a report from sender that arrives before the replica of shard has applied its log.
+func (s *Store) AdoptNewestState(shard topology.ShardID, sender *Store) {
+	var state *ShardState
+	sender.update(func() { state = sender.groups[shard].state.CloneVT() })
+	s.update(func() { s.groups[shard].recovery.newest = state })
+}

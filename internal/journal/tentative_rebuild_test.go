@@ -106,6 +106,23 @@ func TestRebuildWithoutAHistoryIDDivergesFromOneWithAnID(t *testing.T) {
 	})
 }
 
+func TestStateAdoptedBeforeTheLogIsAppliedRemovesNoDivergedReplica(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {
+		first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
+		c.requireConvergence(1)
+		c.rebuildOnNodes(first, "first")
+		c.rebuildOnNodes(second, "second")
+		added := c.listZoneNodes('b')[0]
+		c.Restart(added)
+		c.replaceVoter(1, 0, added.StoreID) // The second rebuild now has the higher generation.
+		c.restartEach(first)
+		time.Sleep(time.Second)
+		first[0].Store.AdoptNewestState(1, second[0].Store)
+		time.Sleep(3 * journal.LostShardDelay)
+		c.requireDivergedValue(first, "first")
+	})
+}
+
 // Zone c has the fence of an interrupted rebuild, so its rebuild has number 2.
 func TestKnownIssueRebuildWithAHigherNumberRemovesATentativeReplica(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -26,6 +27,7 @@ func (f *fixture) sealWithTheEndInOneZone() (last *extenttest.Object, id extent.
 	f.setAllDisksFull(true)
 	f.kill(append(f.GetZone("c"), f.gateway)...)
 	f.WaitUntil(10*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
+	synctest.Wait() // A copy that started at this instant must fail before the caller frees the disks.
 	require.Len(f.t, content, int(f.GetRow(id).Length))
 	return last, id, disks, content
 }

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -68,5 +70,24 @@ func TestKnownIssueDecommissionedNodesBehindAPartitionKeepARevokedKey(t *testing
 			violation = fmt.Errorf("node %s accepts the revoked key", spares[0])
 		}
 		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestKnownIssueNodeWithAStoppedClockKeepsARevokedKey(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addS3Node(cluster.newGatewayConfig("g1"))
+		cluster.getClock("g1").SetStopped(true)
+		cluster.network.Partition([]string{"g1"}, nineNodes)
+		cluster.revokeKey("old")
+		time.Sleep(2 * revocationBound)
+		var violation error
+		if key, _ := cluster.nodes["g1"].findAccessKey("old"); key != nil {
+			violation = errors.New("node g1 accepts the revoked key")
+		}
+		knownissue.ExpectFailure(t, violation)
+
+		cluster.getClock("g1").SetStopped(false)
+		time.Sleep(revocationBound)
+		require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("g1", "old"))
 	})
 }

@@ -4,7 +4,7 @@
 
 **Cause.** `validateTags` accepted characters that XML 1.0 forbids even as references, and GetObjectTagging has no `encoding-type`.
 
-**Fix.** Every operation that takes tags refuses them with `InvalidTag`. For tags that are already stored, or that a node of `b42705b` accepts during an upgrade,
+**Fix.** Every operation that takes `x-amz-tagging` refuses them with `InvalidTag`. In a document they get `MalformedXML`. For tags that are already stored, or that a node of `b42705b` accepts during an upgrade,
 GetObjectTagging writes `?` for each such character, as error documents do. Omitting the tag was rejected, because it would hide that the tag exists.
 
 **Cost.** The stored bytes are unchanged and a copy keeps them, but a client with a lenient parser no longer gets them. Two stored keys that differ only in such characters read alike.

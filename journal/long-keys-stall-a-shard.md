@@ -14,7 +14,7 @@ one shard of its cache. The profile of a voter showed 70% of its CPU time in rea
 
 **Result.** On a quiet machine the script now uploads its parts in 109 s (one run). The former build was not timed there, so the fix's share of that is unknown.
 
-**Cost.** An index block that is not cached costs a read of up to 64 KiB. The effect on ordinary keys was not measured.
+**Cost.** An index block that is not cached costs a read of up to 64 KiB. With 20,000 ordinary keys, which fit in the cache, [no effect showed](cost-of-all-fixes.md). Larger sets were not measured.
 
 **Limit.** The top-level index still grows with a table. It takes over ten times as many such rows in one table to reach the same state.
 

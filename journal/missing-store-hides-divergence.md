@@ -14,7 +14,7 @@ because the leaders may need that space. On nine processes, the same steps kept 
 Suspecting every store that was absent during a term gap would need no periodic write. It was rejected without a trial: lossless recoveries leave gaps too,
 so a plain disk failure would need an operator.
 
-**Cost.** One small file replacement with two syncs a second on one disk of each node, while any local shard applies entries. Its effect on latency was not measured.
+**Cost.** One small file replacement with two syncs a second on one disk of each node, while any local shard applies entries. At 5,000 requests/s, [no effect on latency showed](cost-of-all-fixes.md).
 A node with a closed store frees no space while any shard has no leader. If `--accept-data-loss` drops writes that a dead journal disk held,
 its node is now reported as diverged, and gets no voter of those shards until the operator deletes the file.
 

@@ -63,18 +63,24 @@ func (c *testCluster) getS3Status(name, keyID string) int {
 
 // sendS3Request signs request with keyID, and returns the HTTP status from a node of startS3Node.
 func (c *testCluster) sendS3Request(name, keyID string, request *http.Request) int {
-	request.Header.Set("x-amz-content-sha256", sigv4.UnsignedPayload)
-	credentials := aws.Credentials{AccessKeyID: keyID, SecretAccessKey: "secret"}
-	require.NoError(c.t, v4.NewSigner().SignHTTP(c.t.Context(), credentials, request, sigv4.UnsignedPayload, "s3", DefaultRegion, c.getClock(name).Wall()))
-	connection, serverEnd := net.Pipe()
+	connection := c.startS3Request(name, keyID, request)
 	defer connection.Close()
-	c.configs[name].S3Listener.(*pipeListener).accepted <- serverEnd
-	require.NoError(c.t, connection.SetDeadline(time.Now().Add(5*time.Second)))
-	require.NoError(c.t, request.Write(connection))
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
 	require.NoError(c.t, err)
 	defer response.Body.Close()
 	return response.StatusCode
+}
+
+// startS3Request signs and sends request. The connection has a deadline of 5 s.
+func (c *testCluster) startS3Request(name, keyID string, request *http.Request) net.Conn {
+	request.Header.Set("x-amz-content-sha256", sigv4.UnsignedPayload)
+	credentials := aws.Credentials{AccessKeyID: keyID, SecretAccessKey: "secret"}
+	require.NoError(c.t, v4.NewSigner().SignHTTP(c.t.Context(), credentials, request, sigv4.UnsignedPayload, "s3", DefaultRegion, c.getClock(name).Wall()))
+	connection, serverEnd := net.Pipe()
+	c.configs[name].S3Listener.(*pipeListener).accepted <- serverEnd
+	require.NoError(c.t, connection.SetDeadline(time.Now().Add(5*time.Second)))
+	require.NoError(c.t, request.Write(connection))
+	return connection
 }
 
 func (c *testCluster) changeMap(name string, change *control.ChangeRequest) {

@@ -207,6 +207,8 @@ func (n *Node) Err() error { return context.Cause(n.ctx) }
 // Stop finishes the requests in progress and hands over the node's shards, and then closes it.
 func (n *Node) Stop(ctx context.Context) {
 	n.isStopping.Store(true)
+	// Shutdown waits for every handler, and a download retries until the node's context ends.
+	defer context.AfterFunc(ctx, func() { n.cancel(nil) })()
 	var handover sync.WaitGroup
 	if started := n.services.Load(); started != nil {
 		handover.Go(func() { started.agent.HandOverLeadership(ctx) })

@@ -1,0 +1,43 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestStopEndsTheRetriesOfADownloadAtItsTimeout(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const objectSize, stopTimeout = 16 << 20, 10 * time.Second
+		cluster.addS3Node(cluster.newGatewayConfig("g1"))
+		require.NoError(t, cluster.putObject("a1", "bucket", "large", strings.Repeat("x", objectSize)))
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://host/bucket/large", nil)
+		require.NoError(t, err)
+		connection := cluster.startS3Request("g1", "old", request)
+		defer connection.Close()
+		response, err := http.ReadResponse(bufio.NewReader(connection), request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.NoError(t, connection.SetDeadline(time.Time{}))
+
+		cluster.network.Partition([]string{"g1"}, nineNodes)
+		downloadErr := make(chan error, 1)
+		go func() {
+			_, err := io.Copy(io.Discard, response.Body)
+			downloadErr <- err
+		}()
+		ctx, cancel := context.WithTimeout(t.Context(), stopTimeout)
+		defer cancel()
+		start := time.Now()
+		cluster.nodes["g1"].Stop(ctx)
+		require.GreaterOrEqual(t, time.Since(start), stopTimeout)
+		require.Less(t, time.Since(start), stopTimeout+5*time.Second)
+		require.ErrorIs(t, <-downloadErr, io.ErrUnexpectedEOF)
+	})
+}

@@ -1,0 +1,14 @@
+# A download kept a stopping node running
+
+**Found by** the lead developer (a model), with `test/record` on 18 nodes.
+
+**Symptom.** All nodes got SIGTERM at once. One still ran 20 s later, and its goroutines showed a download that retried the lookup of an extent.
+The server gives up at that time, exits with an error and blames a stalled disk. No data was lost.
+
+**Cause.** A download retries for 30 s, or until the node's context ends. `Node.Stop` ended that context only after every handler had returned.
+
+**Fix.** `Stop` ends the context when its own 10 s are over. The attempt in progress can take up to 4.5 s more.
+
+**Cost.** None: the download's connection is closed at that time anyway.
+
+**Test.** `TestStopEndsTheRetriesOfADownloadAtItsTimeout`. The stop took 35.7 s of virtual time without the fix.

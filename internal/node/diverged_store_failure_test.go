@@ -187,13 +187,19 @@ func TestNodeThatReturnsWithoutAStoreOfTheServingHistoryDeletesReplicas(t *testi
 	})
 }
 
+// stopB1AndLoadStores stops b1 after it has saved the entry of its only store, and reads that entry from its disks.
+func (c *testCluster) stopB1AndLoadStores() (*Node, map[uint64]divergedStore) {
+	time.Sleep(3 * storeCheckInterval)
+	stopped := c.nodes["b1"]
+	c.stopNode("b1")
+	stores := stopped.loadDivergedStores().getEntries()
+	require.Len(c.t, stores, 1)
+	return stopped, stores
+}
+
 func TestSavedLineagesAloneShowTheDivergenceOfAMissingStore(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		time.Sleep(3 * storeCheckInterval)
-		stopped := cluster.nodes["b1"]
-		cluster.stopNode("b1")
-		stores := stopped.loadDivergedStores().getEntries()
-		require.Len(t, stores, 1)
+		stopped, stores := cluster.stopB1AndLoadStores()
 		for _, store := range stores {
 			require.Len(t, store.lineages, len(store.Positions))
 			// Every entry of the serving history is in this gap.
@@ -209,6 +215,25 @@ func TestSavedLineagesAloneShowTheDivergenceOfAMissingStore(t *testing.T) {
 		cluster.startNode(config)
 		require.NoError(t, cluster.checkNoDeletionFor(6*time.Second))
 		cluster.requireB1IsReportedAsDiverged()
+	})
+}
+
+func TestOpenStoreReplacesTheLineagesOfADiscardedHistory(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const discardedIndex = uint64(1_000_000)
+		stopped, stores := cluster.stopB1AndLoadStores()
+		for _, store := range stores {
+			// After a restore of the journal disk, the saved state is ahead of the store.
+			store.lineages[topology.RootShardID].AppliedIndex = discardedIndex
+		}
+		disks := stopped.listWorkingDisks()
+		_, err := saveLineages(disks[len(disks)-1], stores, nil)
+		require.NoError(t, err)
+		cluster.startNode(cloneDisks(cluster.configs["b1"]))
+		_, stores = cluster.stopB1AndLoadStores()
+		for _, store := range stores {
+			require.Less(t, store.lineages[topology.RootShardID].AppliedIndex, discardedIndex)
+		}
 	})
 }
 

@@ -70,10 +70,9 @@ func (d *divergedStores) getEntries() map[uint64]divergedStore {
 }
 
 // update records what store, which may have failed, knows of its history. An entry stays until that is confirmed.
-func (d *divergedStores) update(directory *storeDirectory, store *journal.Store) {
+func (d *divergedStores) update(directory *storeDirectory, store *journal.Store, lineages journal.Lineages) {
 	shards, isConfirmed := store.CheckHistory()
 	positions := store.GetAppliedPositions()
-	lineages := store.GetLineages(d.getEntries()[directory.nonce].lineages)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(shards) > 0 {

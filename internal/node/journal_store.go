@@ -132,7 +132,13 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 	}
 	s.setStore(store)
 	defer s.setStore(nil)
-	defer s.divergedStores.update(directory, store)
+	// lineages starts empty: after a restore of the store's disk, the saved states may belong to a discarded history.
+	var lineages journal.Lineages
+	recordHistory := func() {
+		lineages = store.GetLineages(lineages)
+		s.divergedStores.update(directory, store, lineages)
+	}
+	defer recordHistory()
 	// A random interval keeps nodes that each have two needed stores from alternating in step.
 	reviews := time.NewTicker(storeReviewInterval + rand.N(storeReviewInterval))
 	defer reviews.Stop()
@@ -143,7 +149,7 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 		case <-store.Failed():
 			return store.Err()
 		case <-time.After(storeCheckInterval):
-			s.divergedStores.update(directory, store)
+			recordHistory()
 			hasOldStores = hasOldStores && s.removeOldStores(ctx)
 		case <-reviews.C:
 			s.node.isStoreDown.Store(false)

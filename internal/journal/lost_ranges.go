@@ -87,13 +87,22 @@ func (c *ClusterSurvey) isOverlappedByRebuild(index int, directory *topology.Sna
 		entry.GetId() == next.Shard.Id && entry.Generation > state.Shard.Generation && c.isRangeConfirmed(state)
 }
 
-// checkTruncation returns an error unless later shards own all keys that c.states[index] loses if it ends at the next one.
+// checkTruncation returns an error unless later shards own all keys that c.states[index] loses if it ends at the next
+// one, which must exist. If no rebuild has raised the generation of that one, it is from a split that c.states[index]
+// has missed, and so all those keys have other shards, even if the survey lacks them.
 func (c *ClusterSurvey) checkTruncation(index int) error {
-	shard := c.states[index].Shard
-	for next := index + 1; endsBefore(c.states[next].Shard, shard); next++ {
-		if end := c.states[next].Shard.EndKey; next+1 == len(c.states) || !bytes.Equal(c.states[next+1].Shard.StartKey, end) {
-			return fmt.Errorf("journal: only shard %d has the keys from %x, which a rebuild would delete", shard.Id, end)
+	shard, covering := c.states[index].Shard, c.states[index+1].Shard
+	if covering.Generation < RebuildGenerationStep {
+		return nil
+	}
+	// The later states overlap each other if they have missed splits.
+	for _, later := range c.states[index+2:] {
+		if endsBefore(covering, later.Shard) {
+			covering = later.Shard
 		}
+	}
+	if endsBefore(covering, shard) {
+		return fmt.Errorf("journal: only shard %d has the keys from %x, which a rebuild would delete", shard.Id, covering.EndKey)
 	}
 	return nil
 }

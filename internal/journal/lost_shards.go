@@ -144,7 +144,7 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 			isLost = true
 		} else if survey.isOverlappedByRebuild(index, snapshot) {
 			shard.markRangeRolledBack(lostRange{maxGeneration: state.Shard.Generation})
-			shard.OverlappingShard, shard.rangeConflict, isLost = survey.states[index+1].Shard.Id, survey.checkTruncation(index), true
+			shard.OverlappingShard, isLost = survey.states[index+1].Shard.Id, true
 		}
 		// A frozen shard needs no majority to be absorbed, but still bounds its left neighbor.
 		if !isLost || state.IsFrozen && !state.isTentative() {
@@ -158,12 +158,12 @@ func findLeaderlessShards(ctx context.Context, transport *rpc.Transport, view *t
 				shard, candidates = reduced, fenceable.stores
 			}
 		}
+		if index+1 < len(survey.states) {
+			shard.next, shard.rangeConflict = survey.states[index+1], survey.checkTruncation(index)
+		}
 		// Object rows refer to the extent rows of other shards, so no shard may change its history unless all can.
 		if !shard.HasMajority && rangeConflict != nil {
 			shard.rangeConflict = rangeConflict
-		}
-		if index+1 < len(survey.states) {
-			shard.next = survey.states[index+1]
 		}
 		// A superseded replica refuses the result of the rebuild, so its store could not vote.
 		shard.SupersededStores = survey.listSupersededStores(state.Shard)

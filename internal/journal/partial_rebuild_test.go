@@ -16,8 +16,8 @@ import (
 var withTwoSpares = journaltest.Config{SpareNodeCount: 2}
 
 // rebuildAbsorbedShard rebuilds shard 2, which starts at "p", on a spare node that has missed its merge into shard 1.
-// prepare runs before the spare joins shard 2.
-func (c *testCluster) rebuildAbsorbedShard(prepare, afterMerge func()) {
+// prepare runs before the spare joins shard 2. The voters of shard 1 stay stopped.
+func (c *testCluster) rebuildAbsorbedShardAlone(prepare, afterMerge func()) {
 	survivor, majority := c.Nodes[9], c.Nodes[:9]
 	c.split(1, "p", 2)
 	prepare()
@@ -36,7 +36,12 @@ func (c *testCluster) rebuildAbsorbedShard(prepare, afterMerge func()) {
 	c.rebuildAllLostShards(survivor)
 	c.put(2, "q", "rebuilt")
 	c.publishDirectory()
-	c.restartEach(majority)
+}
+
+// rebuildAbsorbedShard also restarts the voters of shard 1.
+func (c *testCluster) rebuildAbsorbedShard(prepare, afterMerge func()) {
+	c.rebuildAbsorbedShardAlone(prepare, afterMerge)
+	c.restartEach(c.Nodes[:9])
 	time.Sleep(2 * journal.LostShardDelay)
 }
 
@@ -72,6 +77,63 @@ func TestKnownIssueOverlapRemainsIfOnlyTheAbsorberHasLaterKeys(t *testing.T) {
 		require.Len(t, lost, 1)
 		c.requireValue(1, "z", "majority")
 		knownissue.ExpectFailure(t, lost[0].Err)
+	})
+}
+
+func TestLeaderlessAbsorberKeepsTheKeysThatNoOtherShardHas(t *testing.T) {
+	for _, voterCount := range []int{1, 4} {
+		t.Run(fmt.Sprintf("%d voters", voterCount), func(t *testing.T) {
+			runCluster(t, withTwoSpares, func(t *testing.T, c *testCluster) {
+				c.rebuildAbsorbedShardAlone(func() { c.split(2, "t", 3) }, func() {
+					c.merge(1, 3)
+					c.put(1, "z", "majority")
+				})
+				c.restartEach(c.Nodes[:voterCount])
+				lost := c.rebuildAllLostShards(c.Nodes[9])
+				require.NotEmpty(t, lost)
+				require.ErrorContains(t, lost[0].Err, "only shard 1 has the keys from 74")
+				c.restartEach(c.Nodes[voterCount:9])
+				time.Sleep(2 * journal.LostShardDelay)
+				c.requireValue(1, "z", "majority")
+			})
+		})
+	}
+}
+
+func TestLeaderlessAbsorberIsTruncatedIfAllItsKeysHaveAShard(t *testing.T) {
+	runCluster(t, withTwoSpares, func(t *testing.T, c *testCluster) {
+		c.rebuildAbsorbedShardAlone(func() {}, func() {})
+		c.restartEach(c.Nodes[:4])
+		c.rebuildAllLostShards(c.Nodes[9])
+		c.requireValue(1, "a", "majority")
+		c.requireValue(2, "q", "rebuilt")
+		require.Equal(t, "p", string(c.getLeaderReplica(1).Shard().EndKey))
+	})
+}
+
+// The stores that have merged shard 2 keep its tombstone, and refuse the result of each rebuild.
+func TestKnownIssueRebuildChoosesVotersThatHaveMergedTheShard(t *testing.T) {
+	runCluster(t, withTwoSpares, func(t *testing.T, c *testCluster) {
+		c.rebuildAbsorbedShard(func() {}, func() {})
+		c.rebuildAllLostShards(c.Nodes[0])
+		survivor, majority := c.Nodes[9], c.Nodes[:9]
+		c.Kill(c.Nodes[10])
+		lost := c.rebuildAllLostShards(survivor)
+		require.NotEmpty(t, lost)
+		time.Sleep(2 * journal.LostShardDelay)
+		var violation error
+		if survivor.Store.Replica(2).LeaderTerm() == 0 {
+			violation = fmt.Errorf("shard 2 has no leader after a rebuild with the voters %v", lost[len(lost)-1].NewVoters)
+		}
+		knownissue.ExpectFailure(t, violation)
+
+		// The workaround of docs/operations.md.
+		c.killEach(majority)
+		c.rebuildAllLostShards(survivor)
+		c.restartEach(majority)
+		time.Sleep(2 * journal.LostShardDelay)
+		c.requireValue(1, "a", "majority")
+		c.requireValue(2, "q", "rebuilt")
 	})
 }
 

@@ -14,11 +14,11 @@ The directory's rule is unchanged. A former leader can see such an entry in plai
 
 - The controller accepts a lower generation from a current leader. It cannot tell that report from a delayed one, and the routers would keep the higher generation.
 - Raising the generation unconditionally. If only former voters were rolled back, the listed ones may still serve, and the gateways would leave them for the older history.
-  So a majority of the listed voters must be caught up with this leader, or have a store that the map no longer lists.
+  So every listed member must be caught up with this leader, or have a store that the map no longer lists. A majority [was not enough](raised-generation-deletes-newer-replica.md).
 
 **Open** (`TestKnownIssueRestoredMapKeepsLostVoters`, which installs the maps directly):
 
-- Five listed voters are stores that the map still has and that do not follow the leader. Nothing shows that they have stopped.
+- A listed voter is a store that the map still has and that does not follow the leader. It may hold the lost writes.
 - The lost history has a rebuild. A higher generation would remove the entry by which superseded replicas stop.
 - A node still runs `b42705b`, which ignores the generation in the change. The correction follows the upgrade.
 

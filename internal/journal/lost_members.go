@@ -18,12 +18,13 @@ func (g *group) getGenerationAfterLostMembers() uint64 {
 		return 0
 	}
 	followers := g.listFollowers()
-	// The other listed voters may still serve the newer history, so they must be too few to commit.
-	isOutsideListedHistory := func(voter topology.StoreID) bool {
-		return voter == g.store.ID() || clusterMap.FindNode(topology.GetStoreNode(voter)).GetStoreId() != voter ||
-			slices.ContainsFunc(followers, func(f FollowerStatus) bool { return f.Store == voter && f.IsCaughtUp })
+	// Such a member would take a higher generation for its removal, and delete the writes that the shard has lost.
+	mayHoldListedHistory := func(member topology.StoreID) bool {
+		node := clusterMap.FindNode(topology.GetStoreNode(member))
+		return member != g.store.ID() && node != nil && (node.StoreId == member || node.StoreId == 0) &&
+			!slices.ContainsFunc(followers, func(f FollowerStatus) bool { return f.Store == member && f.IsCaughtUp })
 	}
-	if !(&ShardState{Shard: listed}).hasMajority(isOutsideListedHistory) {
+	if slices.ContainsFunc(slices.Concat(listed.Voters, listed.Learners), mayHoldListedHistory) {
 		return 0
 	}
 	return listed.Generation + 1

@@ -37,21 +37,25 @@ func (c *testCluster) installLostEntry(generation uint64, replacedCount int, cha
 }
 
 func TestLeaderRaisesItsGenerationOnlyAboveLostMembers(t *testing.T) {
+	replaceSpareStores := func(clusterMap *topology.Map) {
+		for _, node := range clusterMap.Nodes[9:] {
+			node.StoreId++
+		}
+	}
 	for name, test := range map[string]struct {
 		listedGeneration, expectedGeneration uint64
 		replacedCount                        int
 		changeMap                            func(*topology.Map)
 	}{
-		"current entry":     {listedGeneration: 1, expectedGeneration: 1},
-		"equal generation":  {listedGeneration: 1, expectedGeneration: 2, replacedCount: 1},
-		"equal members":     {listedGeneration: 3, expectedGeneration: 4},
-		"four other voters": {listedGeneration: 13, expectedGeneration: 14, replacedCount: 4},
-		"five erased stores": {listedGeneration: 16, expectedGeneration: 17, replacedCount: 5, changeMap: func(clusterMap *topology.Map) {
-			for _, node := range clusterMap.Nodes[9:] {
-				node.StoreId++
-			}
+		"current entry":                           {listedGeneration: 1, expectedGeneration: 1},
+		"equal generation":                        {listedGeneration: 1, expectedGeneration: 2, replacedCount: 1, changeMap: replaceSpareStores},
+		"equal members":                           {listedGeneration: 3, expectedGeneration: 4},
+		"five erased stores":                      {listedGeneration: 16, expectedGeneration: 17, replacedCount: 5, changeMap: replaceSpareStores},
+		"one voter that may have the lost writes": {listedGeneration: 4, expectedGeneration: 1, replacedCount: 1},
+		"five voters that may serve":              {listedGeneration: 16, expectedGeneration: 1, replacedCount: 5},
+		"one voter with a closed store": {listedGeneration: 4, expectedGeneration: 1, replacedCount: 1, changeMap: func(clusterMap *topology.Map) {
+			clusterMap.Nodes[9].StoreId = 0
 		}},
-		"five voters that may serve": {listedGeneration: 16, expectedGeneration: 1, replacedCount: 5},
 		"lost split": {listedGeneration: 2, expectedGeneration: 1, changeMap: func(clusterMap *topology.Map) {
 			clusterMap.Shards[0].EndKey = []byte("m")
 		}},
@@ -89,9 +93,9 @@ func TestKnownIssueRestoredMapKeepsLostVoters(t *testing.T) {
 		replacedCount    int
 		changeMap        func(*topology.Map)
 	}{
-		"five registered stores": {listedGeneration: 16, replacedCount: 5},
-		"lost rebuild":           {listedGeneration: 1 + journal.RebuildGenerationStep + 3, replacedCount: 1},
-		"upgrade in progress": {listedGeneration: 4, replacedCount: 1, changeMap: func(clusterMap *topology.Map) {
+		"registered store": {listedGeneration: 4, replacedCount: 1},
+		"lost rebuild":     {listedGeneration: 1 + journal.RebuildGenerationStep + 3},
+		"upgrade in progress": {listedGeneration: 4, changeMap: func(clusterMap *topology.Map) {
 			clusterMap.Nodes[0].ProtocolVersion = 2
 		}},
 	} {

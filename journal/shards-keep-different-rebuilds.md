@@ -13,6 +13,6 @@ The groups had given the bucket different IDs. The root shard kept one of them, 
 That changes the rebuild's messages and the rule by which replicas stop, and no time was left to test it. No fix was attempted.
 
 **Procedure.** `docs/operations.md` now says how to keep one group, which worked with processes for the winner and the loser of the root shard (1 run each). A further rebuild alone failed for the group that had lost the root shard:
-its replicas [serve again](superseded-rebuild-resumes.md), so `tyto recover` lists nothing, and the 404 returns with the other group. The other stores must be set aside.
+its replicas served again, as they now do after [a reactivation](superseded-rebuild-resumes.md), so `tyto recover` lists nothing, and the 404 returns with the other group. The other stores must be set aside.
 
 **Tests.** `TestKnownIssueShardsKeepDifferentRebuilds`, `TestOperatorKeepsOneGroupAfterShardsHadDifferentWinners`.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -75,6 +76,9 @@ func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([
 		if err := recoverer.CheckDivergedStores(ctx); err != nil {
 			return nil, err
 		}
+		if hasRebuiltShard(snapshot.Map) {
+			journal.ReactivateSupersededReplicas(ctx, recoverer.Transport, recoverer.View)
+		}
 	}
 	listNames := func(stores []topology.StoreID) []string { return listNodeNames(snapshot, stores) }
 	shards := []LostShard{}
@@ -107,8 +111,12 @@ func listNodeNames(snapshot *topology.Snapshot, stores []topology.StoreID) (name
 // describeAbsentVoters names the nodes or disks for which the lost shards wait, or returns "" if there are none.
 func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 	var shards []topology.ShardID
-	var voters, superseding, superseded []topology.StoreID
+	var voters, superseding, superseded, stopped []topology.StoreID
 	var descriptions []string
+	var survey sync.WaitGroup
+	if hasRebuiltShard(recoverer.View.Snapshot().Map) {
+		survey.Go(func() { stopped = journal.ListStoresAwaitingReactivation(ctx, recoverer.Transport, recoverer.View) })
+	}
 	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
 		if lost.IsRangeRolledBack && lost.OverlappingShard == 0 {
 			descriptions = append(descriptions, fmt.Sprintf("shard %d was rolled back to before a split or a merge: "+
@@ -129,6 +137,11 @@ func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 	}
 	if len(superseding) > 0 {
 		descriptions = append(descriptions, DescribeSupersededNodes(listNames(superseding), listNames(superseded)))
+	}
+	if survey.Wait(); len(stopped) > 0 {
+		descriptions = append(descriptions, fmt.Sprintf("a rebuild on unreachable nodes has superseded the replicas on %s: start those nodes, "+
+			"or give up their writes with 'tyto recover --confirm --accept-data-loss' (see \"Two rebuilds\" in docs/operations.md)",
+			strings.Join(listNames(stopped), ", ")))
 	}
 	return strings.Join(descriptions, "; ")
 }
@@ -162,9 +175,13 @@ func (s *Status) reportAbsentVoters(ctx context.Context, recoverer Recoverer) {
 	}
 }
 
+func hasRebuiltShard(clusterMap *topology.Map) bool {
+	return slices.ContainsFunc(clusterMap.Shards, func(shard *topology.Shard) bool { return shard.Generation > journal.RebuildGenerationStep })
+}
+
 // reportForkedShards asks all stores, because the other group of a forked shard may have its own controller.
 func (s *Status) reportForkedShards(ctx context.Context, recoverer Recoverer, clusterMap *topology.Map) {
-	if !slices.ContainsFunc(clusterMap.Shards, func(shard *topology.Shard) bool { return shard.Generation > journal.RebuildGenerationStep }) {
+	if !hasRebuiltShard(clusterMap) {
 		return
 	}
 	survey := journal.SurveyCluster(ctx, recoverer.Transport, recoverer.View)

@@ -70,6 +70,7 @@ type group struct {
 	offerAfter clock.Instant
 	// Until supersededUntil the replica is passive, because a rebuild or a merge has excluded it.
 	supersededUntil clock.Instant
+	supersession    supersession
 	// supersededGeneration is the highest generation that a replica which this one supersedes has reported.
 	supersededGeneration uint64
 	// formerVoters may have a replica of another history in the shard's range, and lastAnnouncement is their last poll.
@@ -102,6 +103,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	}
 	g.recovery.isRolledBack = log.isRolledBack || s.marker.marks[g.id].GetIsRolledBack()
 	g.divergence.wasReportedBeforeStart = log.isDiverged
+	g.supersession.rebuildsHash = log.supersededRebuildsHash
 	s.groups[g.id] = g
 	return g
 }
@@ -156,6 +158,7 @@ func (g *group) closeNode() {
 
 func (g *group) tick(pause time.Duration) {
 	g.checkDirectoryForRebuild()
+	g.enforceSupersession()
 	g.election.extendDeadlines(g.store.now, pause)
 	if g.leadership != nil {
 		g.leadership.quorumDeadline = g.leadership.quorumDeadline.Add(pause)

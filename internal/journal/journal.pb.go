@@ -43,6 +43,8 @@ const (
 	Kind_KIND_RELEASE Kind = 11
 	// Answers a poll while the store or the replica is being opened.
 	Kind_KIND_OPENING Kind = 15
+	// From a leader, with its state, to a replica of an independent rebuild that it supersedes. It has no response.
+	Kind_KIND_SUPERSEDED Kind = 16
 )
 
 // Enum value maps for Kind.
@@ -58,6 +60,7 @@ var (
 		10: "KIND_RELEASE_REQUEST",
 		11: "KIND_RELEASE",
 		15: "KIND_OPENING",
+		16: "KIND_SUPERSEDED",
 	}
 	Kind_value = map[string]int32{
 		"KIND_RAFT":            0,
@@ -70,6 +73,7 @@ var (
 		"KIND_RELEASE_REQUEST": 10,
 		"KIND_RELEASE":         11,
 		"KIND_OPENING":         15,
+		"KIND_SUPERSEDED":      16,
 	}
 )
 
@@ -575,9 +579,11 @@ type LogRecord struct {
 	// A marker has shown that the store lost a promise, and the replica is not restored yet.
 	IsRolledBack bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The replica holds committed entries that contradict those of other voters.
-	IsDiverged    bool `protobuf:"varint,8,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiverged bool `protobuf:"varint,8,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// The hash of the rebuilds of the replica's history, if a leader of an independent rebuild has superseded it.
+	SupersededRebuildsHash uint64 `protobuf:"fixed64,9,opt,name=superseded_rebuilds_hash,json=supersededRebuildsHash,proto3" json:"superseded_rebuilds_hash,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -664,6 +670,13 @@ func (x *LogRecord) GetIsDiverged() bool {
 		return x.IsDiverged
 	}
 	return false
+}
+
+func (x *LogRecord) GetSupersededRebuildsHash() uint64 {
+	if x != nil {
+		return x.SupersededRebuildsHash
+	}
+	return 0
 }
 
 // Envelope carries the messages of all shards from one store to another.
@@ -1842,7 +1855,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\bLogFrame\x121\n" +
 	"\arecords\x18\x01 \x03(\v2\x17.tyto.journal.LogRecordR\arecords\x124\n" +
 	"\x16previous_segment_bytes\x18\x02 \x01(\x03R\x14previousSegmentBytes\x12\x15\n" +
-	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xf7\x01\n" +
+	"\x06run_id\x18\x03 \x01(\x06R\x05runId\"\xb1\x02\n" +
 	"\tLogRecord\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1852,7 +1865,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\v2\x13.tyto.journal.EntryR\aentries\x12$\n" +
 	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12\x1f\n" +
 	"\vis_diverged\x18\b \x01(\bR\n" +
-	"isDiverged\"w\n" +
+	"isDiverged\x128\n" +
+	"\x18superseded_rebuilds_hash\x18\t \x01(\x06R\x16supersededRebuildsHash\"w\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
@@ -1973,7 +1987,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\x12\x1f\n" +
 	"\vis_diverged\x18\x03 \x01(\bR\n" +
 	"isDiverged\x12$\n" +
-	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\xb9\x01\n" +
+	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\xce\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -1985,7 +1999,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x14KIND_RELEASE_REQUEST\x10\n" +
 	"\x12\x10\n" +
 	"\fKIND_RELEASE\x10\v\x12\x10\n" +
-	"\fKIND_OPENING\x10\x0fB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\fKIND_OPENING\x10\x0f\x12\x13\n" +
+	"\x0fKIND_SUPERSEDED\x10\x10B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_journal_proto_rawDescOnce sync.Once

@@ -199,6 +199,7 @@ func (m *LogRecord) CloneVT() *LogRecord {
 	r.IsReset = m.IsReset
 	r.IsRolledBack = m.IsRolledBack
 	r.IsDiverged = m.IsDiverged
+	r.SupersededRebuildsHash = m.SupersededRebuildsHash
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -840,6 +841,9 @@ func (this *LogRecord) EqualVT(that *LogRecord) bool {
 		return false
 	}
 	if this.IsDiverged != that.IsDiverged {
+		return false
+	}
+	if this.SupersededRebuildsHash != that.SupersededRebuildsHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1819,6 +1823,12 @@ func (m *LogRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupersededRebuildsHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SupersededRebuildsHash))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.IsDiverged {
 		i--
@@ -3159,6 +3169,9 @@ func (m *LogRecord) SizeVT() (n int) {
 	}
 	if m.IsDiverged {
 		n += 2
+	}
+	if m.SupersededRebuildsHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4786,6 +4799,16 @@ func (m *LogRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededRebuildsHash", wireType)
+			}
+			m.SupersededRebuildsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SupersededRebuildsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8636,6 +8659,16 @@ func (m *LogRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededRebuildsHash", wireType)
+			}
+			m.SupersededRebuildsHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SupersededRebuildsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

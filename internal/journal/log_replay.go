@@ -109,6 +109,7 @@ func (l *shardLog) replayRecord(record *LogRecord, location *frameLocation, appl
 	}
 	l.term, l.vote, l.commit = record.Term, record.Vote, record.Commit
 	l.isRolledBack, l.isDiverged = record.IsRolledBack, record.IsDiverged
+	l.supersededRebuildsHash = record.SupersededRebuildsHash
 	for _, entry := range record.Entries {
 		if entry.Index > appliedIndex {
 			entry.Data = bytes.Clone(entry.Data)

@@ -66,6 +66,7 @@ func (w *logWriter) noteHardState(record *LogRecord) {
 	}
 	state.Term, state.Vote, state.Commit = record.Term, record.Vote, record.Commit
 	state.IsRolledBack, state.IsDiverged = record.IsRolledBack, record.IsDiverged
+	state.SupersededRebuildsHash = record.SupersededRebuildsHash
 }
 
 func (w *logWriter) writeFrame(frame *LogFrame, payloadBytes int) (frameLocation, error) {

@@ -11,12 +11,13 @@ import (
 const maxEnvelopeBytes = 4 << 20
 
 var (
-	deliverMethod  = rpc.NewMethod[Envelope, rpc.Empty](0x0101, rpc.ClassControl)
-	snapshotMethod = rpc.NewMethod[SnapshotRequest, SnapshotResponse](0x0102, rpc.ClassBulk)
-	mergeMethod    = rpc.NewMethod[MergeRequest, MergeResponse](0x0103, rpc.ClassBulk)
-	surveyMethod   = rpc.NewMethod[rpc.Empty, SurveyResponse](0x0104, rpc.ClassControl)
-	rebuildMethod  = rpc.NewMethod[RebuildRequest, rpc.Empty](0x0105, rpc.ClassControl)
-	fenceMethod    = rpc.NewMethod[FenceRequest, SurveyResponse](0x010A, rpc.ClassControl)
+	deliverMethod    = rpc.NewMethod[Envelope, rpc.Empty](0x0101, rpc.ClassControl)
+	snapshotMethod   = rpc.NewMethod[SnapshotRequest, SnapshotResponse](0x0102, rpc.ClassBulk)
+	mergeMethod      = rpc.NewMethod[MergeRequest, MergeResponse](0x0103, rpc.ClassBulk)
+	surveyMethod     = rpc.NewMethod[rpc.Empty, SurveyResponse](0x0104, rpc.ClassControl)
+	rebuildMethod    = rpc.NewMethod[RebuildRequest, rpc.Empty](0x0105, rpc.ClassControl)
+	fenceMethod      = rpc.NewMethod[FenceRequest, SurveyResponse](0x010A, rpc.ClassControl)
+	reactivateMethod = rpc.NewMethod[rpc.Empty, ReactivateResponse](0x010B, rpc.ClassControl)
 )
 
 // outbox collects the messages of one update, in one envelope per destination.
@@ -101,7 +102,7 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 				continue
 			}
 			// KIND_MISSING ends the polls of a store that is not a member.
-			hasConflict := s.compareOverlappingShards(envelope.FromStore, message.State) && !message.State.isMember(s.ID())
+			hasConflict := s.compareOverlappingShards(envelope.FromStore, message) && !message.State.isMember(s.ID())
 			group := s.groups[message.ShardId]
 			if group != nil {
 				group.handleMessage(envelope.FromStore, message)

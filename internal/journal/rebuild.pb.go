@@ -33,8 +33,10 @@ type SurveyResponse struct {
 	SupportsFences bool `protobuf:"varint,11,opt,name=supports_fences,json=supportsFences,proto3" json:"supports_fences,omitempty"`
 	// Why the store cannot write its marker, or empty.
 	MarkerFailure string `protobuf:"bytes,12,opt,name=marker_failure,json=markerFailure,proto3" json:"marker_failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A leader of an independent rebuild has superseded a replica, which now reaches no replica of that rebuild.
+	IsAwaitingReactivation bool `protobuf:"varint,13,opt,name=is_awaiting_reactivation,json=isAwaitingReactivation,proto3" json:"is_awaiting_reactivation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
@@ -109,6 +111,58 @@ func (x *SurveyResponse) GetMarkerFailure() string {
 	return ""
 }
 
+func (x *SurveyResponse) GetIsAwaitingReactivation() bool {
+	if x != nil {
+		return x.IsAwaitingReactivation
+	}
+	return false
+}
+
+type ReactivateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the store had no replica that awaited reactivation.
+	HasReactivated bool `protobuf:"varint,1,opt,name=has_reactivated,json=hasReactivated,proto3" json:"has_reactivated,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ReactivateResponse) Reset() {
+	*x = ReactivateResponse{}
+	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReactivateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReactivateResponse) ProtoMessage() {}
+
+func (x *ReactivateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReactivateResponse.ProtoReflect.Descriptor instead.
+func (*ReactivateResponse) Descriptor() ([]byte, []int) {
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReactivateResponse) GetHasReactivated() bool {
+	if x != nil {
+		return x.HasReactivated
+	}
+	return false
+}
+
 type ReplicaSurvey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	State     *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -129,7 +183,7 @@ type ReplicaSurvey struct {
 
 func (x *ReplicaSurvey) Reset() {
 	*x = ReplicaSurvey{}
-	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +195,7 @@ func (x *ReplicaSurvey) String() string {
 func (*ReplicaSurvey) ProtoMessage() {}
 
 func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +208,7 @@ func (x *ReplicaSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaSurvey.ProtoReflect.Descriptor instead.
 func (*ReplicaSurvey) Descriptor() ([]byte, []int) {
-	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{1}
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaSurvey) GetState() *ShardState {
@@ -231,7 +285,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_internal_journal_rebuild_proto_msgTypes[2]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +297,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_rebuild_proto_msgTypes[2]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +310,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{2}
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RebuildRequest) GetToStore() uint64 {
@@ -319,7 +373,7 @@ type RebuildFence struct {
 
 func (x *RebuildFence) Reset() {
 	*x = RebuildFence{}
-	mi := &file_internal_journal_rebuild_proto_msgTypes[3]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +385,7 @@ func (x *RebuildFence) String() string {
 func (*RebuildFence) ProtoMessage() {}
 
 func (x *RebuildFence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_rebuild_proto_msgTypes[3]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +398,7 @@ func (x *RebuildFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildFence.ProtoReflect.Descriptor instead.
 func (*RebuildFence) Descriptor() ([]byte, []int) {
-	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{3}
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RebuildFence) GetShardId() uint64 {
@@ -397,7 +451,7 @@ type FenceRequest struct {
 
 func (x *FenceRequest) Reset() {
 	*x = FenceRequest{}
-	mi := &file_internal_journal_rebuild_proto_msgTypes[4]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +463,7 @@ func (x *FenceRequest) String() string {
 func (*FenceRequest) ProtoMessage() {}
 
 func (x *FenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_rebuild_proto_msgTypes[4]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +476,7 @@ func (x *FenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceRequest.ProtoReflect.Descriptor instead.
 func (*FenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FenceRequest) GetToStore() uint64 {
@@ -457,7 +511,7 @@ var File_internal_journal_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"\x82\x02\n" +
+	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"\xbc\x02\n" +
 	"\x0eSurveyResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\x12\x1d\n" +
@@ -466,7 +520,10 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
 	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\x12%\n" +
-	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\"\xae\x02\n" +
+	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\x128\n" +
+	"\x18is_awaiting_reactivation\x18\r \x01(\bR\x16isAwaitingReactivation\"=\n" +
+	"\x12ReactivateResponse\x12'\n" +
+	"\x0fhas_reactivated\x18\x01 \x01(\bR\x0ehasReactivated\"\xae\x02\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -512,22 +569,23 @@ func file_internal_journal_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_journal_rebuild_proto_rawDescData
 }
 
-var file_internal_journal_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_journal_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_journal_rebuild_proto_goTypes = []any{
-	(*SurveyResponse)(nil), // 0: tyto.journal.SurveyResponse
-	(*ReplicaSurvey)(nil),  // 1: tyto.journal.ReplicaSurvey
-	(*RebuildRequest)(nil), // 2: tyto.journal.RebuildRequest
-	(*RebuildFence)(nil),   // 3: tyto.journal.RebuildFence
-	(*FenceRequest)(nil),   // 4: tyto.journal.FenceRequest
-	(*ShardState)(nil),     // 5: tyto.journal.ShardState
+	(*SurveyResponse)(nil),     // 0: tyto.journal.SurveyResponse
+	(*ReactivateResponse)(nil), // 1: tyto.journal.ReactivateResponse
+	(*ReplicaSurvey)(nil),      // 2: tyto.journal.ReplicaSurvey
+	(*RebuildRequest)(nil),     // 3: tyto.journal.RebuildRequest
+	(*RebuildFence)(nil),       // 4: tyto.journal.RebuildFence
+	(*FenceRequest)(nil),       // 5: tyto.journal.FenceRequest
+	(*ShardState)(nil),         // 6: tyto.journal.ShardState
 }
 var file_internal_journal_rebuild_proto_depIdxs = []int32{
-	1, // 0: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
-	3, // 1: tyto.journal.SurveyResponse.fences:type_name -> tyto.journal.RebuildFence
-	5, // 2: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	5, // 3: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
-	5, // 4: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
-	3, // 5: tyto.journal.FenceRequest.fence:type_name -> tyto.journal.RebuildFence
+	2, // 0: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
+	4, // 1: tyto.journal.SurveyResponse.fences:type_name -> tyto.journal.RebuildFence
+	6, // 2: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
+	6, // 3: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
+	6, // 4: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
+	4, // 5: tyto.journal.FenceRequest.fence:type_name -> tyto.journal.RebuildFence
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -547,7 +605,7 @@ func file_internal_journal_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_rebuild_proto_rawDesc), len(file_internal_journal_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,8 +31,9 @@ type shardLog struct {
 	term, vote, commit uint64
 	// storedCommit is the highest commit index in a log record or a commit hint of this process.
 	storedCommit uint64
-	// isRolledBack and isDiverged are those of the last log record.
+	// isRolledBack, isDiverged and supersededRebuildsHash are those of the last log record.
 	isRolledBack, isDiverged bool
+	supersededRebuildsHash   uint64
 	// base precedes the first slot.
 	base  position
 	slots []logSlot

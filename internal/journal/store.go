@@ -175,6 +175,7 @@ func (s *Store) start() error {
 	mergeMethod.Handle(s.config.Transport, s.handleMerge)
 	surveyMethod.Handle(s.config.Transport, s.handleSurvey)
 	fenceMethod.Handle(s.config.Transport, s.handleFence)
+	reactivateMethod.Handle(s.config.Transport, s.handleReactivate)
 	rebuildMethod.Handle(s.config.Transport, s.handleRebuild)
 	return s.openGroups(groups)
 }

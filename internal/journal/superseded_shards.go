@@ -106,11 +106,13 @@ func (s *ShardState) supersedes(other *ShardState) bool {
 
 // compareOverlappingShards applies the state in a poll or a report to the local replicas. It returns true if
 // one of another shard conflicts with it, so that the sender must continue to poll.
-func (s *Store) compareOverlappingShards(from topology.StoreID, reported *ShardState) (hasConflict bool) {
+func (s *Store) compareOverlappingShards(from topology.StoreID, message *Message) (hasConflict bool) {
+	reported := message.State
 	if reported.GetShard() == nil {
 		return false
 	}
 	for _, g := range s.listOverlappingGroups(reported.Shard) {
+		g.compareIndependentRebuilds(from, message)
 		if g.state.supersedes(reported) {
 			g.supersededGeneration = max(g.supersededGeneration, reported.Shard.Generation)
 		}

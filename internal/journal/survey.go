@@ -35,6 +35,7 @@ func (s *Store) handleSurvey(context.Context, rpc.Peer, *rpc.Empty) (*SurveyResp
 		}
 		for _, g := range s.groups {
 			g.addToSurvey(response)
+			response.IsAwaitingReactivation = response.IsAwaitingReactivation || g.isAwaitingReactivation()
 		}
 		for shard := range s.fences {
 			response.Fences = append(response.Fences, s.listPendingFences(shard)...)

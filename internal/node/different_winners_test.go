@@ -53,6 +53,13 @@ func TestKnownIssueShardsKeepDifferentRebuilds(t *testing.T) {
 	})
 }
 
+// recoverWithDataLoss is 'tyto recover --confirm --accept-data-loss' on the named node.
+func (c *testCluster) recoverWithDataLoss(name string) {
+	for _, shard := range c.callRecoverOnNode(c.t.Context(), name, admin.RecoverOptions{Confirm: true, AcceptDataLoss: true}) {
+		require.Empty(c.t, shard.Error)
+	}
+}
+
 // The steps are those of "Two rebuilds" in docs/operations.md.
 func TestOperatorKeepsOneGroupAfterShardsHadDifferentWinners(t *testing.T) {
 	t.Parallel()
@@ -62,7 +69,7 @@ func TestOperatorKeepsOneGroupAfterShardsHadDifferentWinners(t *testing.T) {
 				cluster.createBucketWithDifferentWinners()
 				stopped := cluster.stopNodes(otherGroup)
 				time.Sleep(10 * time.Second)
-				cluster.rebuildWithDataLoss(keptName)
+				cluster.recoverWithDataLoss(keptName)
 				cluster.startNodes(setJournalStoresAside(t, stopped))
 				time.Sleep(20 * time.Second)
 				for name := range cluster.nodes {
@@ -74,18 +81,38 @@ func TestOperatorKeepsOneGroupAfterShardsHadDifferentWinners(t *testing.T) {
 }
 
 // The second group wins every shard, and acknowledges a write of a1 before it stops.
-func TestKnownIssueSupersededRebuildResumesWhileTheWinnerIsDown(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.stopNodes(cluster.listOtherNodes(slices.Concat(firstGroup, secondGroup)...))
-		cluster.createBucketInBothGroups()
-		time.Sleep(20 * time.Second)
-		require.NoError(t, cluster.putObject("a1", "bucket", "key", "new"))
-		cluster.stopNodes(secondGroup)
-		time.Sleep(20 * time.Second)
-		var violation error
-		if content := cluster.getContentOrError("a1", "bucket", "key"); content == "a1" {
-			violation = fmt.Errorf("a1 returned %q of the superseded rebuild, expected an error", content)
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
+func TestSupersededRebuildStaysStoppedWhileTheWinnerIsDown(t *testing.T) {
+	t.Parallel()
+	for _, remedy := range []string{"start the winner", "accept data loss"} {
+		t.Run(remedy, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				cluster.stopNodes(cluster.listOtherNodes(slices.Concat(firstGroup, secondGroup)...))
+				cluster.createBucketInBothGroups()
+				time.Sleep(20 * time.Second)
+				require.NoError(t, cluster.putObject("a1", "bucket", "key", "new"))
+				winners := cluster.stopNodes(secondGroup)
+				requireStopped := func() {
+					time.Sleep(20 * time.Second)
+					require.NotEqual(t, "a1", cluster.getContentOrError("a1", "bucket", "key"))
+					require.Error(t, cluster.putObject("a1", "bucket", "other", "lost"))
+					_, err := admin.GetStatus(t.Context(), cluster.nodes["a1"])
+					require.ErrorContains(t, err, "a rebuild on unreachable nodes has superseded the replicas on a1, a2, b1")
+				}
+				requireStopped()
+				cluster.startNodes(cluster.stopNodes(firstGroup))
+				requireStopped()
+
+				expected := "new"
+				if remedy == "accept data loss" {
+					cluster.recoverWithDataLoss("a1")
+					expected, winners = "a1", setJournalStoresAside(t, winners)
+				}
+				cluster.startNodes(winners)
+				time.Sleep(20 * time.Second)
+				for name := range cluster.nodes {
+					require.Equal(t, expected, cluster.getContentOrError(name, "bucket", "key"), name)
+				}
+			})
+		})
+	}
 }

@@ -40,12 +40,16 @@ func (c *testCluster) splitShard(splitKey []byte, newShardID topology.ShardID) {
 }
 
 // callRecover sends the request of 'tyto recover' to c3.
-func (c *testCluster) callRecover(ctx context.Context, options admin.RecoverOptions) (shards []admin.LostShard) {
+func (c *testCluster) callRecover(ctx context.Context, options admin.RecoverOptions) []admin.LostShard {
+	return c.callRecoverOnNode(ctx, "c3", options)
+}
+
+func (c *testCluster) callRecoverOnNode(ctx context.Context, name string, options admin.RecoverOptions) (shards []admin.LostShard) {
 	body, err := json.Marshal(options)
 	require.NoError(c.t, err)
 	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", bytes.NewReader(body)), httptest.NewRecorder()
 	request.SetBasicAuth(admin.UserName, admin.DerivePassword("token"))
-	admin.NewHandler(admin.Config{Backend: c.nodes["c3"], Token: "token"}).ServeHTTP(response, request)
+	admin.NewHandler(admin.Config{Backend: c.nodes[name], Token: "token"}).ServeHTTP(response, request)
 	require.NoError(c.t, json.Unmarshal(response.Body.Bytes(), &shards))
 	return shards
 }

@@ -8,8 +8,11 @@
 the entry with the history ID was applied again, and became the newest membership. The later contradiction did not undo that.
 
 **Fix.** Just before a removal, the replica compares its history with that membership again, and discards the membership if they contradict.
-By reading, a replica that does not apply that one entry within the 4 s before the removal is still removed.
+That alone still removed a replica that took over 4 s to apply the entry, as an in-process test showed. So the removal also waits until the committed entries are applied.
+It cannot wait for ever: the same worker applies and removes, and a replica that needs a snapshot to continue does not wait.
 
-**Cost.** One comparison for each removal.
+**Open.** A removal after a merge in the other history has no such wait. That case is untested.
 
-**Test.** `TestStateAdoptedBeforeTheLogIsAppliedRemovesNoDivergedReplica`. Without the fix, `TestRebuildWithoutAHistoryIDDivergesFromOneWithAnID` also fails in some runs.
+**Cost.** One comparison for each removal. A removed replica first applies its committed entries.
+
+**Tests.** `TestStateAdoptedBeforeTheLogIsAppliedRemovesNoDivergedReplica`, `TestDivergedReplicaIsNotRemovedWhileItsLogIsUnapplied`. Without the fix, `TestRebuildWithoutAHistoryIDDivergesFromOneWithAnID` also fails in some runs.

@@ -70,3 +70,18 @@ func (s *Store) AdoptNewestState(shard topology.ShardID, sender *Store) {
 	sender.update(func() { state = sender.groups[shard].state.CloneVT() })
 	s.update(func() { s.groups[shard].recovery.newest = state })
 }
+
+// SuspendWorker keeps the worker from starting any task until resume is called. It must be called from the
+// OpenShard of the store's start, which precedes the worker.
+func (r *Replica) SuspendWorker() (resume func()) {
+	g := r.group
+	wake := g.wake
+	g.wake = nil // The first worker waits on this channel until the store closes.
+	return func() {
+		g.store.update(func() {
+			g.wake = wake
+			g.store.startWorker((&worker{group: g, replica: r}).run)
+			signal(wake)
+		})
+	}
+}

@@ -135,7 +135,7 @@ func (s *Store) addFence(fence *RebuildFence, requiresNoLeader bool) error {
 func (s *Store) surveyFencedShard(shard topology.ShardID) *SurveyResponse {
 	response := &SurveyResponse{Store: s.ID(), SupportsFences: true, Fences: s.listPendingFences(shard)}
 	if g := s.groups[shard]; g != nil {
-		if !g.isIdle() || g.state.AppliedIndex < g.log.commit && !g.needsSnapshot {
+		if !g.isIdle() || g.hasEntriesToApply() {
 			return nil
 		}
 		g.addToSurvey(response)

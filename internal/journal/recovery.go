@@ -199,7 +199,7 @@ func (g *group) tickRecovery() {
 	}
 	// A member hears from its leader. The wait also outlasts any count of this replica's answers, in
 	// case the store is added again.
-	if g.store.now.Sub(g.election.lastHeard) > 2*g.getTiming().RecoveryWait && !g.isMember() {
+	if g.store.now.Sub(g.election.lastHeard) > 2*g.getTiming().RecoveryWait && !g.isMember() && !g.hasEntriesToApply() {
 		// The entries that were applied since the report, as after a restart, can show that it is of another history.
 		if newest := g.getNewestState(); newest != g.state && g.contradictsState(newest) {
 			g.recovery.newest = nil

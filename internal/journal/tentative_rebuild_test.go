@@ -123,6 +123,48 @@ func TestStateAdoptedBeforeTheLogIsAppliedRemovesNoDivergedReplica(t *testing.T)
 	})
 }
 
+// suspendingApplication suspends the worker of the first shard that it opens.
+type suspendingApplication struct {
+	journal.Application
+	resumeWorker func()
+}
+
+func (a *suspendingApplication) OpenShard(replica *journal.Replica, reader journal.Reader) (journal.StateMachine, error) {
+	if a.resumeWorker == nil {
+		a.resumeWorker = replica.SuspendWorker()
+	}
+	return a.Application.OpenShard(replica, reader)
+}
+
+// The crash loses the applied state, so the replica restarts from the tentative result of the first rebuild.
+func TestDivergedReplicaIsNotRemovedWhileItsLogIsUnapplied(t *testing.T) {
+	var application *suspendingApplication
+	configure := func(_ *node, config *journal.Config) {
+		if application != nil {
+			application.Application, config.Application = config.Application, application
+		}
+	}
+	runCluster(t, journaltest.Config{Configure: configure}, func(t *testing.T, c *testCluster) {
+		first := c.listZoneNodes('a')
+		c.requireConvergence(1)
+		c.rebuildOnNodes(first, "first")
+		c.crashEach(first)
+		c.rebuildOnNodes(c.listZoneNodes('c'), "second")
+		added := c.listZoneNodes('b')[0]
+		c.Restart(added)
+		c.replaceVoter(1, 0, added.StoreID) // The second rebuild now has the higher generation.
+		application = &suspendingApplication{}
+		c.Restart(first[0])
+		require.Empty(t, c.dump(first[0].Store.Replica(1))["key"], "the applied state survived the crash")
+		time.Sleep(3 * journal.LostShardDelay)
+		application.resumeWorker()
+		time.Sleep(3 * journal.LostShardDelay)
+		require.True(t, first[0].Store.HasGroup(1), "the replica was removed")
+		c.requireDivergedValue(first[:1], "first")
+		c.requireValue(1, "key", "second")
+	})
+}
+
 // Zone c has the fence of an interrupted rebuild, so its rebuild has number 2.
 func TestKnownIssueRebuildWithAHigherNumberRemovesATentativeReplica(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

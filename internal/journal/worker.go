@@ -117,6 +117,11 @@ func (w *worker) run() error {
 // isIdle reports whether the worker can be given a snapshot, a rebuild or a removal.
 func (g *group) isIdle() bool { return g.node != nil && g.incoming == nil && g.rebuild == nil }
 
+// hasEntriesToApply reports whether the log has committed entries that the worker will apply without help from another store.
+func (g *group) hasEntriesToApply() bool {
+	return g.state.AppliedIndex < g.log.commit && !g.needsSnapshot
+}
+
 func (w *worker) applyEntries(entries []*raftpb.Entry) error {
 	// Only the worker writes needsSnapshot while it runs.
 	for len(entries) > 0 && w.group.store.ctx.Err() == nil && !w.group.needsSnapshot {

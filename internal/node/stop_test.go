@@ -28,10 +28,10 @@ func TestStopEndsTheRetriesOfADownloadAtItsTimeout(t *testing.T) {
 
 		cluster.network.Partition([]string{"g1"}, nineNodes)
 		downloadErr := make(chan error, 1)
-		go func() {
-			_, err := io.Copy(io.Discard, response.Body)
+		go func(body io.Reader) {
+			_, err := io.Copy(io.Discard, body)
 			downloadErr <- err
-		}()
+		}(response.Body)
 		ctx, cancel := context.WithTimeout(t.Context(), stopTimeout)
 		defer cancel()
 		start := time.Now()

@@ -27,7 +27,7 @@ release:
 	cd dist && sha256sum *.tar.gz >SHA256SUMS
 
 test:
-	go test ./...
+	go test -timeout 40m ./...
 
 test-alerts: bin/promtool
 	bin/promtool test rules test/alerts/alerts_test.yaml

@@ -11,4 +11,5 @@ The server gives up at that time, exits with an error and blames a stalled disk.
 
 **Cost.** None: the download's connection is closed at that time anyway.
 
-**Test.** `TestStopEndsTheRetriesOfADownloadAtItsTimeout`. The stop took 35.7 s of virtual time without the fix.
+**Test.** `TestStopEndsTheRetriesOfADownloadAtItsTimeout`. The stop took 35.7 s of virtual time without the fix. On processes, an independent tester (a model) saw exit code 1
+after 20 s without it, and 0 after 14.7 s with it. The record that found it was stopped after 12 minutes; a new one of 30 minutes passed.

@@ -17,6 +17,7 @@ and a message takes 15 to 30 ms. A request would fail after 4.5 s.
 | Processes: `TestClusterGrowsAndShrinksUnderLoad`, three runs | No failure |
 | Processes: the rolling restart with `-nodes 30` | No failure, at a load average of 125 to 253 on 32 cores |
 | Processes: the same with `-nodes 120` | No failure until it was stopped during the 11th restart, which gives no verdict |
+| Twelve processes, `mixed` at 30,000/s for 25 s, while one node of each zone is decommissioned; three runs. The busy machine's peak was 33,000 to 55,000/s | No failure in 2.2 million requests; the slowest took 0.69 s |
 | Nine processes, 5 s each: `ingest` at its peak of 19,900 PUT/s, and full sizes with 256 connections | No failure |
 | Nine processes of one thread, 5 s: full sizes with 9,000 connections | 6,697 `SlowDown`, the documented answer to overload, and no other error or election |
 

@@ -24,7 +24,7 @@ set -euo pipefail
 tyto=${TYTO:-bin/tyto}
 rate=${RATE:-20000}
 warmup_seconds=0.5
-# A scenario writes about 2 GB, and a virtual disk can slow down after 13 GB (journal/disk-limit.md).
+# A scenario writes about 2 GB, and a virtual disk can slow down after 13 GB (journal/measurements/disk-limit.md).
 scenarios_per_cluster=4
 
 # throttle_process PID MILLISECONDS/PERIOD

@@ -5,7 +5,7 @@ script_directory=$(dirname "$0")
 tyto=${TYTO:-bin/tyto}
 output_directory=${OUTPUT_DIRECTORY:-bin/bench}
 
-# A virtual disk can be several times faster for its first gigabytes (journal/disk-limit.md). The short
+# A virtual disk can be several times faster for its first gigabytes (journal/measurements/disk-limit.md). The short
 # steps keep a cluster below 13 GB, and the warm-up of the "sustained" rows goes past that.
 short="--duration 4s --warmup 1s"
 sustained="--duration 8s --warmup 10s"

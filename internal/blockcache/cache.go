@@ -11,7 +11,7 @@ import (
 const cacheEntryOverhead = 160
 
 // Cache holds verified blocks by write ID and block index, so moving a frame invalidates nothing.
-// Admission is by frequency (W-TinyLFU), so a scan evicts no hot block; see journal/block-cache.md.
+// Admission is by frequency (W-TinyLFU), so a scan evicts no hot block; see journal/decisions/block-cache.md.
 // It is safe for concurrent use, and a nil Cache holds nothing.
 type Cache struct {
 	blocks *otter.Cache[blockKey, []byte]

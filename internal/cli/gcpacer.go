@@ -17,7 +17,7 @@ const (
 	// A collection in the load generator delays requests, and would be reported as server latency.
 	generatorGarbageBytes = 512 << 20
 	// Each collection scans, and often shrinks, the stack of every connection's goroutine. So many
-	// connections need rarer collections (journal/hot-key.md).
+	// connections need rarer collections (journal/decisions/hot-key.md).
 	garbageBytesPerGoroutine = 64 << 10
 	maxCountedGoroutines     = 8192
 	minGCPercent             = 15

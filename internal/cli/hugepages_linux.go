@@ -13,7 +13,7 @@ import (
 //
 // That saves about a tenth of a busy node's CPU, in page faults and TLB misses. It is off by default because
 // a hypervisor that backs memory on first use stalls a thread for about 25 ms per huge page while the heap
-// grows. Turn it on where the machine's memory is reserved; see journal/read-path-speed.md.
+// grows. Turn it on where the machine's memory is reserved; see journal/measurements/read-path-speed.md.
 //
 // The advice belongs to the address range. So it outlasts this allocation, and applies to whatever the
 // runtime later allocates there.

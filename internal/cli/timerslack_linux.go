@@ -10,7 +10,7 @@ import (
 // setTimerSlack lets the kernel end the sleeps of all threads, present and future, up to slack late.
 //
 // While any goroutines block in disk I/O, the runtime's monitor thread sleeps only 20 µs at a time. With
-// the default slack of 50 µs, its wake-ups take 8% of a busy node's CPU (journal/read-path-speed.md).
+// the default slack of 50 µs, its wake-ups take 8% of a busy node's CPU (journal/measurements/read-path-speed.md).
 // The cost is that it takes longer to reassign the processor of a blocked thread.
 func setTimerSlack(slack time.Duration) {
 	// A build with cgo refuses, which only costs speed.

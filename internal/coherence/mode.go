@@ -14,7 +14,7 @@ const (
 	// leases, and validates all other reads under the leader's lease. It is the
 	// fastest mode, but serves stale versions if clocks run slow or stop in two
 	// zones, as ModeValidate does. Use either only where that cannot happen.
-	// journal/two-stopped-clocks-stale-read.md has the figures.
+	// journal/bugs/two-stopped-clocks-stale-read.md has the figures.
 	ModeLease
 	// ModeValidate validates every read with the shard leader, which answers
 	// under its leader lease.

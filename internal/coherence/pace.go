@@ -21,7 +21,7 @@ const (
 
 // sessionPace says whether a gateway acknowledges invalidations in time. A slow session is not renewed, so
 // within one lease duration no write waits for it, and the gateway validates every read. This only withholds
-// leases, so safety does not depend on it (journal/slow-nodes.md).
+// leases, so safety does not depend on it (journal/decisions/slow-nodes.md).
 type sessionPace struct {
 	score     int
 	isSlow    bool

@@ -25,7 +25,7 @@ const (
 
 	// The default split load is maxSplitLoad on nine nodes, and falls with their number to minSplitLoad.
 	// More gateways send the same accesses in more messages, and messages are what a leader pays for.
-	// Reads at followers do not count. See journal/scale-out.md and journal/read-designs.md.
+	// Reads at followers do not count. See journal/measurements/scale-out.md and journal/decisions/read-designs.md.
 	maxSplitLoad, minSplitLoad = 60_000, 10_000
 	// A shard is hot above SplitLoad divided by hotLoadDivisor.
 	hotLoadDivisor = 8

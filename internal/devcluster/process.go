@@ -93,7 +93,7 @@ func (c *Cluster) startProcess(ctx context.Context, description *Description, no
 	command := exec.Command(description.Binary, c.buildArguments(description, node)...)
 	command.Stdout, command.Stderr, command.ExtraFiles = log, log, []*os.File{lock}
 	// The nodes share the machine. With one scheduler thread per core each, idle threads spin.
-	// With only an equal share, the busiest shard leader cannot use the idle cores (journal/read-path-speed.md).
+	// With only an equal share, the busiest shard leader cannot use the idle cores (journal/measurements/read-path-speed.md).
 	threadCount := max(2, (runtime.GOMAXPROCS(0)*5/2+len(description.Nodes)-1)/len(description.Nodes))
 	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

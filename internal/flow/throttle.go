@@ -32,7 +32,7 @@ const (
 	directionCount
 )
 
-// journal/repair-rate.md has the measurements behind these values.
+// journal/decisions/repair-rate.md has the measurements behind these values.
 const (
 	// Rates are in bytes per second. The floor guarantees that repair ends.
 	minBackgroundRate     = 2 << 20
@@ -50,7 +50,7 @@ const (
 	timerSlack = 2 * time.Millisecond
 
 	// Evacuating extents that are 60% dead moves 0.87 bytes out of a node for each byte of client
-	// writes that it stores. The rest of reclaimRateFactor works off a backlog; see journal/disk-limit.md.
+	// writes that it stores. The rest of reclaimRateFactor works off a backlog; see journal/measurements/disk-limit.md.
 	reclaimRateFactor = 1.5
 	// writeRateWindow is the time constant of the moving average of client writes.
 	writeRateWindow = 5 * time.Second

@@ -78,7 +78,7 @@ func (c *connection) serve() {
 		waitForRequest = func() bool { return c.serveBufferedRequests(raw) }
 	}
 	// A request needs a stack of 8 KiB, and the collector halves a stack of which under a quarter is in use.
-	// Without the padding, each collection copies every idle connection's stack twice (journal/hot-key.md).
+	// Without the padding, each collection copies every idle connection's stack twice (journal/decisions/hot-key.md).
 	var stackPadding [1 << 10]byte
 	for !c.isFinished && (c.input != nil || waitForRequest()) {
 		c.serveRequest()

@@ -2,7 +2,7 @@
 //
 // It passes paths and headers to the handler as they were sent, because request signatures cover them,
 // and sends 100 Continue only when the handler reads the body. An idle connection holds no buffer, and
-// a small request costs one read, one write and one allocation. journal/http-server.md compares it
+// a small request costs one read, one write and one allocation. journal/decisions/http-server.md compares it
 // with fasthttp.
 package httpserver
 

@@ -18,7 +18,7 @@ const firstBootID = 1
 // bootVector keeps a vote or an acknowledgment from counting once its sender has restarted, without any
 // clock (I3). Every majority includes a voter that answered the restarted replica's poll. If it did so
 // after its own vote or acknowledgment, the report covers that. Otherwise its response carries the new
-// boot ID, which voids the responses of earlier boots. See journal/boot-ids.md.
+// boot ID, which voids the responses of earlier boots. See journal/decisions/boot-ids.md.
 type bootVector struct {
 	// own exceeds the boot IDs of the store's earlier replicas of the shard. The wall clock is only the
 	// first guess: a replica that learns of a higher one raises its own and polls again. An intact replica has
@@ -94,7 +94,7 @@ func (g *group) mergeBootIDs(from topology.StoreID, message *Message) {
 }
 
 // repeatRecovery makes a recovered replica passive again. The higher boot ID may be that of a process on a copy of the
-// store's disk, whose promises this replica lacks as after a rollback. See journal/copied-node-admitted.md.
+// store's disk, whose promises this replica lacks as after a rollback. See journal/bugs/copied-node-admitted.md.
 func (g *group) repeatRecovery() {
 	if g.leadership != nil {
 		g.resign(0, "another voter knows a later start of this store")

@@ -66,7 +66,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 	}
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// With the default of 4 KiB, long keys make a top-level index that is too large for the cache (journal/long-keys-stall-a-shard.md).
+	// With the default of 4 KiB, long keys make a top-level index that is too large for the cache (journal/bugs/long-keys-stall-a-shard.md).
 	options.Levels[0].IndexBlockSize = 64 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Without a write-ahead log, an ingestion that is queued behind memtables is not durable.
@@ -106,7 +106,7 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 // fileBoundaries are the keys at which every file ends: the start of table 0, of its first few key
 // spaces, and of the other tables together. Every flush holds the journal's own rows, so without them
 // each file would overlap all earlier ones, and every compaction would rewrite ascending keys. They are
-// few because a range deletion makes one file for each that it crosses (journal/journal-batching.md).
+// few because a range deletion makes one file for each that it crosses (journal/decisions/journal-batching.md).
 var fileBoundaries = [][]byte{{tablePrefix}, {tablePrefix, 1}, {tablePrefix, 2}, {tablePrefix + 1}}
 
 func findFileBoundary(startKey []byte) (pebble.SpanPolicy, []byte, error) {

@@ -20,7 +20,7 @@ const (
 
 // divergence tracks the replicas whose committed entries contradict this one's. That happens if a shard
 // recovers from rolled-back disks while every holder of a committed entry is absent. The two sides
-// ignore each other and keep their data until an operator chooses. See journal/divergence.md.
+// ignore each other and keep their data until an operator chooses. See journal/decisions/divergence.md.
 type divergence struct {
 	// peers are the stores of the other history.
 	peers map[topology.StoreID]bool

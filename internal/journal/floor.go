@@ -50,7 +50,7 @@ type logSighting struct {
 }
 
 // floorEvidence is what a replica knows of the other voters' logs (I3). It does no I/O.
-// See journal/zone-rollback.md.
+// See journal/decisions/zone-rollback.md.
 type floorEvidence struct {
 	answers   map[topology.StoreID]pollAnswer
 	sightings map[topology.StoreID]logSighting

@@ -14,7 +14,7 @@ import (
 
 // Raft takes two entries with the same term and index to be equal. Two histories can use the same terms after
 // recoveries that time out, and two rebuilds with the same number always do. So the first entry after either holds a
-// unique history ID, which also identifies the entries up to the next one. See journal/histories-with-equal-terms.md.
+// unique history ID, which also identifies the entries up to the next one. See journal/bugs/histories-with-equal-terms.md.
 
 const (
 	// historyEntry is the entry kind after mergeEntry. It is followed by a history ID.

@@ -9,7 +9,7 @@ import (
 
 // Generations order the owners of a key only within one history. So term gaps follow the keys through
 // splits and merges, and two different shards can be compared before one replaces the other.
-// See journal/divergence.md.
+// See journal/decisions/divergence.md.
 
 // inheritTermGaps adds the gaps of source, from which s takes keys.
 func (s *ShardState) inheritTermGaps(source *ShardState) {

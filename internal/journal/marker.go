@@ -22,7 +22,7 @@ const markerGrowthBytes = 64 << 10
 // marker records in the machine's memory what each replica has promised, before the promise is sent (I3). It
 // outlives the process but not the machine, and no restore of a disk changes it, so the next process can check
 // its disk against it. The file is a sequence of Marker messages, which decodes as their merge.
-// It is guarded by the store's mutex. See journal/rollback-timeout-serves-old-value.md.
+// It is guarded by the store's mutex. See journal/bugs/rollback-timeout-serves-old-value.md.
 type marker struct {
 	// disk is nil if the store keeps no marker.
 	disk *disk.Disk

@@ -20,7 +20,7 @@ const (
 	// maxPendingEntries bounds the entries that are proposed and not yet applied.
 	maxPendingEntries = 16
 	// delayPerCommand scales the time between entries with the number of commands that recent entries
-	// held. One client then never waits, and a busy shard waits MaxBatchDelay (journal/journal-batching.md).
+	// held. One client then never waits, and a busy shard waits MaxBatchDelay (journal/decisions/journal-batching.md).
 	delayPerCommand = 2 * time.Millisecond
 )
 

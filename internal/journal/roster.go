@@ -17,7 +17,7 @@ import (
 
 const (
 	// By default a roster needs defaultRosterReadRate, and more than smallClusterNodeCount nodes. Fewer gateways
-	// batch well enough at the leaders, and a roster then only delays writes (journal/read-designs.md).
+	// batch well enough at the leaders, and a roster then only delays writes (journal/decisions/read-designs.md).
 	defaultRosterReadRate = 200
 	smallClusterNodeCount = 2 * topology.ZoneCount * topology.VotersPerZone
 	// rosterIdleTimeout is how long a roster outlasts the reads that called for it.

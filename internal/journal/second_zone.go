@@ -15,7 +15,7 @@ import (
 
 // A rebuild can leave so few voters that one zone holds a majority. A commit, a lease and a pre-vote then also
 // need a minority voter, which is one of another zone. The library counts only majorities, so it gets the
-// majority zone's responses after that of a minority voter. See journal/rebuilt-shard-commits-in-one-zone.md.
+// majority zone's responses after that of a minority voter. See journal/bugs/rebuilt-shard-commits-in-one-zone.md.
 
 // listMinorityVoters returns the voters outside the zone that holds a majority, or nothing if no zone does.
 func (g *group) listMinorityVoters() []topology.StoreID {

@@ -10,7 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// journal/slow-nodes.md has the measurements behind these values.
+// journal/decisions/slow-nodes.md has the measurements behind these values.
 const (
 	// A latency is slow if it exceeds slowFactor times the median of the shard's followers, plus slowMargin.
 	slowFactor = 3
@@ -232,7 +232,7 @@ func (g *group) isSlow(latencies *StoreLatencies) bool {
 
 // isPartitioned reports whether a store has had no answer from a zone for minSilence, although the leader or most
 // live followers reach every zone. As leader it would keep its majority, but that zone's gateways could not use
-// the shard. See journal/partial-partitions.md.
+// the shard. See journal/decisions/partial-partitions.md.
 func (g *group) isPartitioned(latencies *StoreLatencies, minSilence time.Duration) bool {
 	isConnected := func(silence time.Duration) bool { return silence > 0 && silence < maxConnectedSilence }
 	return time.Duration(latencies.GetZoneSilenceNanoseconds()) >= minSilence &&

@@ -8,7 +8,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 )
 
-// journal/slow-nodes.md has the measurements behind these values.
+// journal/decisions/slow-nodes.md has the measurements behind these values.
 const (
 	// stallProbesPerTick is the number of timers in one HeartbeatInterval whose delays are measured.
 	stallProbesPerTick = 20

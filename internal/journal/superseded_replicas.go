@@ -15,7 +15,7 @@ import (
 const reactivationDelay = 3 * LostShardDelay
 
 // supersession keeps a replica passive once a leader of an independent rebuild has superseded it. That leader may
-// have acknowledged writes, so only an operator ends it. See journal/superseded-rebuild-resumes.md.
+// have acknowledged writes, so only an operator ends it. See journal/bugs/superseded-rebuild-resumes.md.
 type supersession struct {
 	// rebuildsHash is the RebuildSet.Hash of the superseded history, or 0. The log stores it.
 	rebuildsHash uint64

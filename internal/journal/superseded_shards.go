@@ -12,7 +12,7 @@ import (
 
 // A rebuild knows nothing of the splits and merges of the history that it supersedes, so two shards with different
 // IDs can claim one key, and their generations do not order them. The rebuilds in their term gaps do.
-// See journal/split-of-superseded-rebuild-serves.md.
+// See journal/bugs/split-of-superseded-rebuild-serves.md.
 
 // rebuildIdentity is the number of a rebuild and the history ID of its first entry. Each is 0 if it is absent.
 type rebuildIdentity struct{ number, historyID uint64 }

@@ -1,4 +1,4 @@
-// Package knownissue marks a test as expected to fail, because it shows a bug in the README's known issues.
+// Package knownissue marks a test as expected to fail, because it shows a bug in docs/known-issues.md.
 // The test runs the bug's trigger, and passes the broken promise as an error. Its name starts with TestKnownIssue.
 package knownissue
 
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Error("the known issue no longer occurs: make this a regression test, and remove the issue from README.md")
+		t.Error("the known issue no longer occurs: make this a regression test, and remove the issue from docs/known-issues.md")
 		return
 	}
 	t.Logf("expected failure: %v", violation)

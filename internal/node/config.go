@@ -80,7 +80,7 @@ type Config struct {
 	ScrubPeriod       time.Duration
 	RebalanceMinAge   time.Duration
 	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
-	// links and disks. Turn it on when redundancy matters more than latency; see journal/repair-rate.md.
+	// links and disks. Turn it on when redundancy matters more than latency; see journal/decisions/repair-rate.md.
 	UnthrottledRepair bool
 
 	Clock      clock.Clock

@@ -10,7 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// journal/rebalancing.md has the measurements behind these values.
+// journal/decisions/rebalancing.md has the measurements behind these values.
 const (
 	// A replica moves only to a disk whose utilization is lower by more than this factor.
 	maxUtilizationRatio = 1.1

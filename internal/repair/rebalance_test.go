@@ -168,7 +168,7 @@ func TestNoMoveIsPlanned(t *testing.T) {
 	}
 }
 
-// BenchmarkRebalancing reports the figures of journal/rebalancing.md. Each case is one shard.
+// BenchmarkRebalancing reports the figures of journal/decisions/rebalancing.md. Each case is one shard.
 func BenchmarkRebalancing(b *testing.B) {
 	for _, size := range []struct{ nodeCount, addedCount, diskCount, replicasPerDisk int }{
 		{9, 0, 2, 10}, {9, 0, 2, 100}, {9, 0, 2, 1000}, {120, 0, 12, 100}, {120, 0, 12, 1000}, {120, 12, 12, 1000}, {999, 0, 12, 250}, {999, 30, 12, 250},

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// journal/overload.md has the measurements behind these values.
+// journal/decisions/overload.md has the measurements behind these values.
 const (
 	// maxActiveRequests bounds the requests of one gate in any state, and with them their memory.
 	maxActiveRequests = 16384

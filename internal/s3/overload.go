@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// journal/overload.md has the measurements behind these values.
+// journal/decisions/overload.md has the measurements behind these values.
 const (
 	// overloadDelay is how long demand may exceed the slots before they are enforced. It is longer than
 	// a failover, so the requests that pile up behind one are delayed but not refused.

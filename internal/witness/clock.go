@@ -22,7 +22,7 @@ const (
 	// refreshInterval is how often the second witness is probed, and a failed one is replaced, while reads arrive.
 	refreshInterval = 200 * time.Millisecond
 	// Concurrent reads share one probe in every two round trips, within these bounds. A single client never
-	// waits for the interval. See journal/stopped-clocks.md.
+	// waits for the interval. See journal/decisions/stopped-clocks.md.
 	minProbeInterval, maxProbeInterval = 500 * time.Microsecond, 8 * time.Millisecond
 	// maxLoss keeps Now from overflowing. Beyond it no time is confirmed, so every read needs a quorum.
 	maxLoss = math.MaxInt64 / 2

@@ -30,7 +30,7 @@ const (
 // The penalty of a placement is the sum of those that apply. Each outweighs all that precede it.
 const (
 	// penaltyOwnZone prefers the two other zones for the write replicas. The writer's memory is then
-	// a copy in the third zone until the fifth copy is durable; see journal/extent-placement.md.
+	// a copy in the third zone until the fifth copy is durable; see journal/decisions/extent-placement.md.
 	penaltyOwnZone        = 1
 	penaltyNoAsyncReplica = 2
 	penaltySlowDisk       = 4

@@ -24,7 +24,7 @@ type laneProfile struct {
 	// earlyHedgeDelay, if not 0, shortens that time to this plus earlyHedgeFactor times the lane's mean latency.
 	earlyHedgeDelay time.Duration
 	// After a batch of n frames, the next starts no earlier than (n-1) * lingerPerFrame after it did.
-	// A lone writer never waits, and a busy lane amortizes its fsyncs; see journal/append-batching.md.
+	// A lone writer never waits, and a busy lane amortizes its fsyncs; see journal/decisions/append-batching.md.
 	lingerPerFrame time.Duration
 	// asyncReplicaTimeout is how long the lane waits for a fifth copy that has fallen far behind.
 	asyncReplicaTimeout time.Duration

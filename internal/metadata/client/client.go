@@ -27,7 +27,7 @@ type Config struct {
 	Coherence coherence.Mode
 	// TrustsClocks turns I14 off, which saves a leased hit its wait for a clock probe. It is off by default,
 	// because a paused virtual machine then serves stale versions. Turn it on only if every node is a physical
-	// machine. journal/stopped-clocks.md has the figures.
+	// machine. journal/decisions/stopped-clocks.md has the figures.
 	TrustsClocks bool
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
 	RecordCacheBytes uint64

@@ -14,7 +14,7 @@ import (
 const (
 	// maxBatchesInFlight is per client and shard. Commands that arrive while that many batches
 	// await replies form the next batch, so batches grow with the load and need no timer. A
-	// lower limit adds latency and saves no CPU; see journal/metadata-costs.md.
+	// lower limit adds latency and saves no CPU; see journal/measurements/metadata-costs.md.
 	maxBatchesInFlight = 32
 	maxBatchCommands   = 1000
 	maxBatchSize       = 512 << 10

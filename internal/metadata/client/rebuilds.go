@@ -14,7 +14,7 @@ import (
 
 // A rebuild behind a partition gives a shard two histories, and neither has the sessions or the buckets of the other.
 // So each attempt of a write names one history, and the leader of any other refuses it. The reply to a read lists its history.
-// See journal/delayed-write-after-rebuild.md.
+// See journal/bugs/delayed-write-after-rebuild.md.
 
 var errHistoryChanged = errors.New("an earlier attempt was sent to another rebuild of the shard")
 

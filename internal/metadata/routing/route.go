@@ -16,7 +16,7 @@ import (
 const (
 	// A route whose calls wait without a success asks other voters who leads: every probeInterval while
 	// a new leader is likely, and otherwise every slowProbeInterval. Frequent probes of a leader that is
-	// only slow would add to the overload; see journal/leader-discovery.md.
+	// only slow would add to the overload; see journal/decisions/leader-discovery.md.
 	probeInterval     = 40 * time.Millisecond
 	slowProbeInterval = 5 * probeInterval
 	// With the journal's default timing, an election ends between these times after a leader's last reply.

@@ -11,7 +11,7 @@ import (
 )
 
 // Read omits the keys that the directory gives to another shard of a higher generation, since the routers send their
-// writes there. A serving replica has such keys only after a rebuild or a rollback. See journal/partial-rebuild-lists-stale-keys.md.
+// writes there. A serving replica has such keys only after a rebuild or a rollback. See journal/bugs/partial-rebuild-lists-stale-keys.md.
 func (s *localShard) Read(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
 	other := findNewerShard(s.server.view.Snapshot().Shards, reader.Shard(), request.Key)
 	if other == nil {

@@ -1,0 +1,125 @@
+# Shedding overload
+
+## Problem
+
+At three times its peak rate the cluster should answer 503 SlowDown, keep 80% of its throughput and hold
+no election. Two other requirements pull against that. A failover stalls requests for up to 1.5 s and must
+cause no error, although it looks like overload to a counter. And slow clients, or a shard without a
+majority, must not keep other requests out.
+
+HTTP/1.1 has one request in flight per connection, so with few connections the excess queues in the client
+and the server never sees it. `scripts/bench-overload.sh` therefore uses 18,000 connections.
+
+## Options
+
+1. **A fixed limit on requests in progress.** A low one refuses requests in every failover. A high one
+   (16,384 is kept, to bound memory) is never reached.
+2. **Refusing at once.** Not built. A refusal costs about 20 µs of a request's 110, so with two refusals per
+   served request a client without backoff would leave about half of the throughput.
+3. **Scheduler delay as the signal.** Not built: it does not see a saturated disk or shard leader.
+4. **Slots that are enforced only after two seconds of excess demand** (chosen), with a queue that turns
+   last-in, first-out when it is behind. A request is refused after 400 ms in the queue, which limits
+   refusals to 2.5 a second per connection. A slot expires, so stalled requests do not hold it.
+
+`admission_test.go` runs each case in virtual time, and fails without the delay, the expiry or the order.
+
+## Measurements
+
+`mixed` small, nine nodes on 24 cores of an otherwise idle machine, three alternating runs, on `f90f67c`:
+
+| | peak (2,048 connections) | served at 3× (18,000) | SlowDown | elections |
+|---|---|---|---|---|
+| no slots | 84k, 151k, 152k | 106k, 100k, 98k | 0 | 0 |
+| slots that expire after 125 to 250 ms | 136k, 141k, 152k | 77k, 97k, 96k | 0 | 0 |
+
+(The host took much CPU from the first run.) **The first version did nothing.** Throughput fell to about 65%
+with or without it, and three of the six runs had 4 to 23 timeouts. One run at each connection count, with
+450,000 requests a second offered, showed why:
+
+| connections | served | GETs in progress per node | PUTs in progress per node |
+|---|---|---|---|
+| 2,048 | 146k | 100 | 105 |
+| 8,000 | 180k | 365 | 360 |
+| 18,000 | 106k (12% host steal) | 700 | 1,500 |
+
+The 512 slots are near the best concurrency, but at 1,500 a PUT took over a second. Every slot expired long
+before its request ended, so expiry admitted 2,700 PUTs a second to a node that completed 1,100. A slot's
+lifetime has to exceed the latency with all slots in use. Writes now hold theirs for one to two seconds,
+and streamed uploads and long copies give theirs up at once.
+
+That version has been measured only on a machine that other work was saturating, with `GOMAXPROCS=2` and
+`--cache-size 256MiB`, for 5 s a step. The figures show the mechanism, not the capacity:
+
+| connections | peak | served at 3× | SlowDown | other errors | elections | resident, nine nodes |
+|---|---|---|---|---|---|---|
+| 12,000 | 99k | 126k | 1,978 | 0 | 0 | 4.2 to 5.7 GiB |
+| 18,000 | 97k | 86k | 114,692 | 0 | 0 | 4.1 to 6.1 GiB |
+| 18,000 | 102k | 102k | 105,119 | 0 | 0 | 4.3 to 6.2 GiB |
+
+## Second version
+
+On machines of 8 cores (servers on 6) the version above kept 64 to 99% of the peak in 12 runs, and three of them had no SlowDown.
+With the servers on 4 cores it collapsed: 28 to 78% of the peak, thousands of 503 ServiceUnavailable, and leaders that lost
+their majority. Round trips between nodes took 100 to 600 ms, so leases lapsed and almost every read was validated.
+
+| change | reason | result |
+|---|---|---|
+| Time above the slots, less time below, decides; reads and writes count together | One dip in demand ended the control for two seconds. Demand dips often, because requests also wait in sockets. | On 4 cores, 88% instead of 59% (one pair). Last-in, first-out after 10 ms instead of 50 came with it. |
+| 64 or 32 slots a thread (rejected) | Shorter queues inside the node. | 30 to 57% on 4 cores. The refusals, about 30,000 a second, took the CPU. |
+| Refusals are delayed until there is one for eight admissions | Option 2 guessed a fifth of a request's cost for a refusal. Its system calls make it up to half. | About 2,000 refusals a second on 4 cores, and 68 to 79% of the peak. On 6 cores, 82 to 105% in four runs. |
+
+On nine machines with 54,000 connections, the previous release kept 84 to 129%, refused 487 to 23,371 requests, and let 43
+time out. This version kept 94 to 111%, refused 48,250 to 99,211, and let none time out. Its PUT rate was lower under
+overload: 84 to 92% of the peak's, against 88 to 115%. Both peaked at about 2.1 GiB a node. On 22 cores the previous
+release kept 107 and 110%, but refused nothing. [release-measurements.md](../measurements/release-measurements.md#overload) has the later runs.
+
+The script at first counted an election in some runs of both versions. The likely cause is the controller, which balances leaders from five seconds after
+its own election. The script now waits for that, and 17 further runs had none. The three runs just before that change, on 6 cores, kept 90, 79 and 69%.
+
+## On 32 quiet cores
+
+With the nodes on 24 cores, the cluster kept 90 to 136% of its peak but refused nothing in six of seven runs. The first guess
+was too few connections. With 36,000 and 54,000, two of three runs still refused nothing, and they kept 73 to 94% on a host that
+took more CPU. The generator was the limit: it used over 7 of its 8 cores and the nodes 20 to 22 of 24. The script now gives it
+half of the cores, and then every run refuses requests.
+
+Some runs counted an election. The logs showed a split by load and, a second later, a transfer by the controller. The script
+reports those apart, and still counts handovers by slow leaders, which [found a regression](slow-nodes.md).
+
+With full caches, the heap's goal levelled off at 1.6 GiB after about 45 s of overload. The resident size still rose by about
+1.5 MiB a second at 70 s, to 1,733 MiB of a budget of 2,042. The runtime's memory limit was not set: the budget depends on
+the connections and on large bodies, so a fixed limit is either never reached or can fall below the live heap, where the
+collector would take up to half of the CPU. The script checks the budget instead.
+
+Three attempts on 6 cores failed:
+
+| change | served under overload |
+|---|---|
+| none | 29,800 to 31,500 requests/s (three runs) |
+| Half of the slots, with the same threshold for overload | 26,500 to 27,200, with ten times the refusals. A first single run had suggested a gain. |
+| A quarter of the slots | 21,800 to 33,300 |
+| One refusal for 32 admissions instead of 8 | 28,000 against 30,400 (one run), and no refusal within the step |
+
+## ServiceUnavailable in a long overload
+
+One run of 70 s had 2,731 `503 ServiceUnavailable` besides its SlowDown. The guess was the virtual disk's slow state after 13 GB.
+That was wrong: four runs that each wrote over 30 GB, at about 400 MB/s, had none.
+
+The cause is the first use of memory. A process touched memory until one GiB took over 3 s instead of 0.8, and held it, so that the
+cluster had to grow into pages that the hypervisor had not backed. Three such runs had 1,505, 3,654 and 19,318 of these errors. In
+the three runs between them, that process had touched 30 GiB and released it, and they had none. During the errors of the first, 44% of
+the nodes' cores were in the kernel's `post_alloc_hook`, which clears a new page. Its log had only PUTs whose commit had reached its
+deadline, and no leader lost its majority. Unit tests ran on other cores during the last four runs.
+
+The server was not changed. A 503 at the deadline is its documented answer when nodes stall. Touching the caches at start would move
+the stall to the start, at up to 12 s per GiB, and make each of nine development nodes take its whole budget.
+
+## Limits
+
+- The slots follow `GOMAXPROCS`. Where a node gets a fraction of those threads' time, they admit too much, and nine nodes on
+  4 cores still answer some requests with 503 ServiceUnavailable.
+- A cache hit never waits, so a load of nothing but hits queues in Go's scheduler, ahead of the slots. It
+  is slowed down, not refused.
+- Writes to a shard without a majority would fill 512 slots at about 340 a second, so the metadata client
+  refuses most of them at once; see [the review](../reviews/review-data-path.md).
+- Most of the offered excess stayed in the generator, as unsent requests.

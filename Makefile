@@ -3,7 +3,7 @@ export AWS_EC2_METADATA_DISABLED := true
 INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
-RELEASE_COMMIT ?= b42705b
+RELEASE_COMMIT ?= 5292a6e
 
 .PHONY: bench release build test test-alerts test-upgrade lint generate
 
@@ -36,7 +36,7 @@ test-alerts: bin/promtool
 test-upgrade: bin/tyto-$(RELEASE_COMMIT)
 	go test -count 1 -run 'TestRollingUpgrade|TestDowngrade' ./test/cluster -release-binary $(CURDIR)/$<
 
-# The executable of a commit, such as bin/tyto-b42705b. It is built outside the repository.
+# The executable of a commit, such as bin/tyto-5292a6e. It is built outside the repository.
 bin/tyto-%:
 	set -e; directory=$$(mktemp -d); trap 'rm -rf $$directory' EXIT; \
 		git archive --output $$directory/source.tar $*; \

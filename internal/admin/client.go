@@ -4,21 +4,17 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 )
 
 const (
-	// checkedPathPrefix precedes the path of a request with clusterIDHeader. A node of b42705b or earlier, which
-	// would ignore the header, answers 404.
+	// checkedPathPrefix precedes the path of a request with clusterIDHeader. A server that would ignore the header answers 404.
 	checkedPathPrefix = "/checked"
-	// clusterPath has no effect besides the check of the cluster ID. Those nodes lack it too.
+	// clusterPath has no effect besides the check of the cluster ID.
 	clusterPath = "/v1/cluster"
 )
 
@@ -31,10 +27,6 @@ type Client struct {
 	// ClusterID, if not empty, makes a node of any other cluster refuse the requests, or not receive them.
 	ClusterID string
 }
-
-type httpStatusError int
-
-func (e httpStatusError) Error() string { return fmt.Sprintf("HTTP %d", int(e)) }
 
 // callJSON sends input as JSON and decodes the response.
 func callJSON[Output any](ctx context.Context, client Client, method, path string, input any) (Output, error) {
@@ -55,45 +47,9 @@ func (c Client) Fetch(ctx context.Context, method, path string, body []byte) ([]
 	// A shared transport keeps the connection of a cancelled request, and the server may have timed it
 	// out by the time a POST, which is never retried, picks it up.
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
-	if c.ClusterID == "" || !strings.HasPrefix(path, "/v1/") {
-		return c.sendRequest(ctx, transport, method, path, body)
+	if c.ClusterID != "" && strings.HasPrefix(path, "/v1/") {
+		path = checkedPathPrefix + path
 	}
-	response, err := c.sendRequest(ctx, transport, method, checkedPathPrefix+path, body)
-	if errors.Is(err, httpStatusError(http.StatusNotFound)) {
-		return c.fetchFromOlderNode(ctx, method, path, body)
-	}
-	return response, err
-}
-
-// fetchFromOlderNode compares c.ClusterID with the node's status, which needs the controller. It then sends
-// the request on the same connection, so that no node that takes over the address in between receives it.
-func (c Client) fetchFromOlderNode(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	var hasDialed atomic.Bool
-	transport := &http.Transport{
-		Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: 1,
-		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			if hasDialed.Swap(true) {
-				return nil, errors.New("the connection was closed after the check of the cluster ID")
-			}
-			return (&net.Dialer{}).DialContext(ctx, network, address)
-		},
-	}
-	defer transport.CloseIdleConnections()
-	var status Status
-	response, err := c.sendRequest(ctx, transport, http.MethodGet, "/v1/status", nil)
-	if err == nil {
-		err = json.Unmarshal(response, &status)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot verify the cluster ID of a node of an older release: %w", err)
-	}
-	if err := checkClusterID(status.ClusterID, c.ClusterID); err != nil || path == clusterPath {
-		return nil, err
-	}
-	return c.sendRequest(ctx, transport, method, path, body)
-}
-
-func (c Client) sendRequest(ctx context.Context, transport *http.Transport, method, path string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.Endpoint, "/")+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -110,7 +66,7 @@ func (c Client) sendRequest(ctx context.Context, transport *http.Transport, meth
 	defer response.Body.Close()
 	responseBody, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%s: %s (%w)", c.Endpoint, bytes.TrimSpace(responseBody), httpStatusError(response.StatusCode))
+		return nil, fmt.Errorf("%s: %s (HTTP %d)", c.Endpoint, bytes.TrimSpace(responseBody), response.StatusCode)
 	}
 	return responseBody, err
 }
@@ -118,9 +74,6 @@ func (c Client) sendRequest(ctx context.Context, transport *http.Transport, meth
 // CheckStarted returns nil if the node has opened its disks and serves the admin API. /livez answers before that.
 func (c Client) CheckStarted(ctx context.Context) error {
 	_, err := c.Fetch(ctx, http.MethodGet, clusterPath, nil)
-	if errors.Is(err, httpStatusError(http.StatusNotFound)) {
-		return nil // A node of b42705b or earlier answers only after its start.
-	}
 	return err
 }
 

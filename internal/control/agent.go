@@ -104,7 +104,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			if a.config.View.Update(newMap) {
 				interval /= 8
 			}
-			if !response.IsMapUnconfirmed && !a.config.CappedClock.needsMajorityTime(a.config.View.Snapshot().Map) {
+			if !response.IsMapUnconfirmed && !a.config.CappedClock.needsMajorityTime() {
 				a.config.KeyLease.renew(requested)
 			}
 			if response.Liveness != nil {

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -31,9 +30,7 @@ func (j *Joiner) checkCallerSeeds(ctx context.Context, nodes []*topology.Node, i
 	if isVerified && verified.address == address && (verified.incarnation == caller.GetIncarnation() || errors.Is(err, context.DeadlineExceeded)) {
 		return nil
 	}
-	if errors.Is(err, rpc.ErrNoHandler) {
-		return nil // An older build cannot tell, and must stay usable during an upgrade.
-	} else if err != nil {
+	if err != nil {
 		return fmt.Errorf("node %d is not registered at %s, and does not answer there: %w", id, address, err)
 	}
 	maxUnknownCount := len(caller.Seeds) - 1
@@ -103,20 +100,13 @@ func (j *Joiner) findUnknownSeeds(ctx context.Context, nodes []*topology.Node, s
 	type answer struct {
 		address  string
 		response *ProbeResponse
-		// isKnownOlderBuild is set if the process lacks the probe method, and advertises a known address or none.
-		isKnownOlderBuild bool
 	}
 	targets := slices.Concat(unknown, j.seeds)
 	answers := make(chan answer, len(targets))
 	for _, address := range targets {
 		calls.Go(func() {
-			response, err := probeMethod.Call(ctx, j.transport, address, &ProbeRequest{})
-			result := answer{address: address, response: response}
-			if errors.Is(err, rpc.ErrNoHandler) {
-				advertised, err := j.transport.GetAdvertisedAddress(ctx, address)
-				result.isKnownOlderBuild = err == nil && (advertised == "" || isKnownAddress(advertised))
-			}
-			answers <- result
+			response, _ := probeMethod.Call(ctx, j.transport, address, &ProbeRequest{}) // Nil after a failure.
+			answers <- answer{address, response}
 		})
 	}
 	received := map[string]answer{}
@@ -127,7 +117,7 @@ func (j *Joiner) findUnknownSeeds(ctx context.Context, nodes []*topology.Node, s
 		}
 		unknown = slices.DeleteFunc(unknown, func(seed string) bool {
 			response := received[seed].response
-			return response != nil && isKnownProcess[response.Incarnation] || received[seed].isKnownOlderBuild
+			return response != nil && isKnownProcess[response.Incarnation]
 		})
 		if len(unknown) <= maxUnknownCount {
 			return nil

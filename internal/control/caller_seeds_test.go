@@ -51,13 +51,3 @@ func TestLaterProcessAtAVerifiedAddressIsChecked(t *testing.T) {
 		require.ErrorContains(t, receiver.checkCallerSeeds(t.Context(), nil, 2, "caller"), "restored copy")
 	})
 }
-
-func TestSeedWithoutTheProbeMethodIsKnownByItsAdvertisedAddress(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := rpc.NewMemoryNetwork()
-		receiver := NewJoiner(startMemberTransport(t, network, 1, "receiver", ""), "receiver", "cluster", 1, []string{"receiver"})
-		startMemberTransport(t, network, 2, "alias", "member")
-		startMemberTransport(t, network, 2, "copy", "")
-		require.Equal(t, []string{"copy"}, receiver.findUnknownSeeds(t.Context(), []*topology.Node{{Address: "member"}}, []string{"alias", "copy"}, 0))
-	})
-}

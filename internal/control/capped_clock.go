@@ -16,8 +16,6 @@ const (
 	maxWallClockLead = 15 * time.Minute
 	// majorityTimeLifetime outlasts a failover of the controller, and bounds the effect of a stopped monotonic clock.
 	majorityTimeLifetime = time.Minute
-	// wallReportVersion is the first protocol version whose nodes report their wall clocks.
-	wallReportVersion = 3
 )
 
 // CappedClock dates objects. A key's time never decreases, so one write through a wall clock that is far ahead would
@@ -66,11 +64,11 @@ func (c *CappedClock) recordReading(reading *wallReading) {
 	}
 }
 
-// needsMajorityTime reports whether a KeyLease from now would outlast the check of the wall clock, although every node
-// of clusterMap reports its own. The lease is not renewed meanwhile, so the node does not serve with an unchecked clock.
-func (c *CappedClock) needsMajorityTime(clusterMap *topology.Map) bool {
+// needsMajorityTime reports whether a KeyLease from now would outlast the check of the wall clock.
+// The lease is not renewed meanwhile, so the node does not serve with an unchecked clock.
+func (c *CappedClock) needsMajorityTime() bool {
 	_, isKnown := c.majorityTime.Load().extrapolateTo(c.Now().Add(keyLeaseDuration))
-	return !isKnown && clusterMap.HasProtocolVersion(wallReportVersion)
+	return !isKnown
 }
 
 // computeMajorityTime applies findMajorityTime to the heartbeats.

@@ -63,7 +63,7 @@ func TestVotersConfirmTheMapOnlyWithTheirWallClocks(t *testing.T) {
 		})
 		view := topology.NewView(1, &topology.Map{
 			Version: 1, Shards: []*topology.Shard{{Id: 1, Voters: []topology.StoreID{topology.MakeStoreID(1, 1)}}},
-			Nodes: []*topology.Node{{Id: 1, Address: "voter", ProtocolVersion: wallReportVersion, Disks: []*topology.Disk{{Id: 1}}}},
+			Nodes: []*topology.Node{{Id: 1, Address: "voter", Disks: []*topology.Disk{{Id: 1}}}},
 		})
 		source := clock.System{}
 		discovery := &Discovery{config: Config{Transport: transport, View: view, KeyLease: NewKeyLease(view, source), CappedClock: &CappedClock{Clock: source}}}

@@ -423,7 +423,7 @@ type HeartbeatRequest struct {
 	BlockedShards []uint64 `protobuf:"varint,40,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
 	// The highest epoch below which a replica on the sender refuses all extents, or 0 if its build does not report it.
 	FenceWatermark uint32 `protobuf:"varint,47,opt,name=fence_watermark,json=fenceWatermark,proto3" json:"fence_watermark,omitempty"`
-	// The sender understands MapOffer.
+	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -909,7 +909,7 @@ type JoinRequest struct {
 	Seeds []string `protobuf:"bytes,2,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The operator gave no name, and the node has never been in a cluster.
 	IsNameDerived bool `protobuf:"varint,3,opt,name=is_name_derived,json=isNameDerived,proto3" json:"is_name_derived,omitempty"`
-	// The sender understands MapOffer.
+	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1194,7 +1194,7 @@ type DiscoveryRequest struct {
 	MapVersion uint64                 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	NodeId     uint32                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Address    string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	// The sender understands MapOffer.
+	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1569,7 +1569,7 @@ func (x *ChangeResponse) GetOutcome() *Outcome {
 
 type ReportsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender understands MapOffer.
+	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	// The next_node of the previous response.
 	FirstNode     uint32 `protobuf:"varint,31,opt,name=first_node,json=firstNode,proto3" json:"first_node,omitempty"`

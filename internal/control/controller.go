@@ -72,7 +72,7 @@ func NewController(config Config) *Controller {
 	heartbeatMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *HeartbeatRequest) (*HeartbeatResponse, error) {
 		response := &HeartbeatResponse{IsMapUnconfirmed: !config.hasCurrentMap(), UptimeNanoseconds: int64(config.Clock.Now().Sub(start))}
 		response.Outcome = buildOutcome(controller.handleHeartbeat(ctx, request, response))
-		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map, request.AcceptsPages)
+		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map)
 		return response, nil
 	})
 	changeMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *ChangeRequest) (*ChangeResponse, error) {
@@ -81,7 +81,7 @@ func NewController(config Config) *Controller {
 	reportsMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, request *ReportsRequest) (*ReportsResponse, error) {
 		response := &ReportsResponse{}
 		response.Outcome = buildOutcome(controller.handleReports(ctx, request, response))
-		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map, request.AcceptsPages)
+		response.Map, response.MapOffer = offerMap(config.Transport, config.View, response.Map)
 		return response, nil
 	})
 	return controller
@@ -300,9 +300,7 @@ func (c *Controller) handleReports(ctx context.Context, request *ReportsRequest,
 		snapshot, now := c.config.View.Snapshot(), c.config.Clock.Now()
 		response.Map, response.ControllerNode = snapshot.Map, c.config.View.SelfID()
 		response.Heartbeats = observed.getHeartbeats(now)
-		if request.AcceptsPages {
-			limitReports(response, request.FirstNode)
-		}
+		limitReports(response, request.FirstNode)
 		return observed.isComplete(snapshot, now), nil
 	})
 }

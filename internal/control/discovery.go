@@ -86,7 +86,7 @@ func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *Disc
 	response.MapVersion, response.MapNonce = snapshot.Version, snapshot.GetNonce()
 	response.Addresses[d.config.View.SelfID()] = d.config.Transport.Address()
 	if snapshot.Version > request.MapVersion {
-		response.Map, response.MapOffer = offerMap(d.config.Transport, d.config.View, snapshot.Map, request.AcceptsPages)
+		response.Map, response.MapOffer = offerMap(d.config.Transport, d.config.View, snapshot.Map)
 	}
 	if snapshot.Version >= request.MapVersion {
 		deleteMappedAddresses(response.Addresses, snapshot)

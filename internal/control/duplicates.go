@@ -26,7 +26,7 @@ const (
 	movedProbeTimeout = 3 * time.Second
 )
 
-var probeMethod = rpc.NewMethod[ProbeRequest, ProbeResponse](0x0405, rpc.ClassJoin).WithMinVersion(3)
+var probeMethod = rpc.NewMethod[ProbeRequest, ProbeResponse](0x0405, rpc.ClassJoin)
 
 func newDuplicateRefusal(name, address string) error {
 	return newRefusal("node name %q is in use by the running node at %s", name, address)
@@ -71,7 +71,7 @@ func (j *Joiner) CheckDuplicate(ctx context.Context, caller *rpc.Transport, clus
 			if identity, err := caller.GetIdentity(ctx, address); err != nil || identity.NodeID != self.Id {
 				return
 			}
-			// A build without the method is not this process either.
+			// A process without the handler is starting, and is not this one either.
 			response, err := probeMethod.CallNode(ctx, caller, self.Id, address, &ProbeRequest{})
 			if errors.Is(err, rpc.ErrNoHandler) || err == nil && response.Incarnation != j.incarnation {
 				errs[index] = newDuplicateRefusal(self.Name, address)
@@ -154,8 +154,7 @@ func (c *Controller) probeRegistered(ctx context.Context, node *topology.Node, r
 	response, err := probeMethod.Call(ctx, c.config.Transport, node.Address, &ProbeRequest{})
 	switch {
 	case err != nil:
-		// A build without the method has restarted at its address.
-		return errors.Is(err, rpc.ErrNoHandler) && node.Address == registration.Address, nil
+		return false, nil
 	case response.Incarnation == node.Incarnation:
 		return false, newDuplicateRefusal(node.Name, node.Address)
 	}

@@ -96,13 +96,13 @@ func (j *Joiner) handleJoin(ctx context.Context, _ rpc.Peer, request *JoinReques
 	clusterMap := view.Snapshot().Map
 	if node := clusterMap.FindNodeByName(registration.GetName()); node != nil && node.StoreId != 0 &&
 		node.StoreId == getStoreID(node.Id, registration.StoreNonce) {
-		inline, offer := offerMap(j.transport, view, clusterMap, request.AcceptsPages)
+		inline, offer := offerMap(j.transport, view, clusterMap)
 		return &JoinResponse{Name: j.name, Map: inline, MapOffer: offer}, nil
 	}
 	if name := chooseUnusedName(clusterMap, registration); request.IsNameDerived && name != registration.GetName() {
 		return &JoinResponse{Name: j.name, UnusedName: name}, nil
 	}
-	heartbeat := &HeartbeatRequest{Registration: registration, AcceptsPages: request.AcceptsPages}
+	heartbeat := &HeartbeatRequest{Registration: registration, AcceptsPages: true}
 	response, err := callController(ctx, client, heartbeatTimeout, heartbeat, heartbeatMethod.Call)
 	if refusal, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 		return &JoinResponse{Name: j.name, Refusal: refusal.Reason}, nil

@@ -174,13 +174,13 @@ func (d *Discovery) confirmMap(ctx context.Context, requested clock.Instant, ask
 			hasMajority = true
 			recordNodeTimes(membership, false)
 		}
-		if (response.IsController || hasMajority) && !d.config.CappedClock.needsMajorityTime(clusterMap) {
+		if (response.IsController || hasMajority) && !d.config.CappedClock.needsMajorityTime() {
 			return true
 		}
 	}
 	clusterMap := view.Snapshot().Map
 	recordNodeTimes(buildMembership(clusterMap), true)
-	return hasMajority && !d.config.CappedClock.needsMajorityTime(clusterMap)
+	return hasMajority && !d.config.CappedClock.needsMajorityTime()
 }
 
 // waitForKeyLeases returns nil once every later renewal yields at least the map of version, and no node without

@@ -21,9 +21,9 @@ func buildLongKey(index int) []byte {
 	return append(binary.BigEndian.AppendUint64(nil, uint64(index)), make([]byte, 1025)...)
 }
 
-func buildMapWithLongKeys(shardCount int, protocolVersion uint32) *topology.Map {
+func buildMapWithLongKeys(shardCount int) *topology.Map {
 	clusterMap := &topology.Map{
-		Version: 1, Nodes: []*topology.Node{{Id: 1, ProtocolVersion: protocolVersion}}, AccessKeys: []*topology.AccessKey{{Id: "key"}},
+		Version: 1, Nodes: []*topology.Node{{Id: 1}}, AccessKeys: []*topology.AccessKey{{Id: "key"}},
 	}
 	for index := range shardCount {
 		clusterMap.Shards = append(clusterMap.Shards, &topology.Shard{Id: uint64(index + 1), StartKey: buildLongKey(2 * index), EndKey: buildLongKey(2*index + 2)})
@@ -123,7 +123,7 @@ func (f *fakeRootTable) requireMap(t *testing.T, expected *topology.Map) {
 }
 
 func TestSplitRewritesAFractionOfTheStoredMap(t *testing.T) {
-	table, base := newFakeRootTable(), buildMapWithLongKeys(7400, 2)
+	table, base := newFakeRootTable(), buildMapWithLongKeys(7400)
 	table.commitMap(t, base)
 	table.writtenBytes = 0
 	table.commitMap(t, splitMappedShard(base, 10))
@@ -132,7 +132,7 @@ func TestSplitRewritesAFractionOfTheStoredMap(t *testing.T) {
 }
 
 func TestDeposedControllerCannotDamageTheStoredMap(t *testing.T) {
-	table, base := newFakeRootTable(), buildMapWithLongKeys(200, 2)
+	table, base := newFakeRootTable(), buildMapWithLongKeys(200)
 	table.commitMap(t, base)
 	deposed := table.readMap(t)
 	table.commitMap(t, splitMappedShard(base, 10))
@@ -147,17 +147,17 @@ func TestDeposedControllerCannotDamageTheStoredMap(t *testing.T) {
 	require.Equal(t, 1+len(topology.Paginate(restored, nil).Pages), len(table.rows), "no unused page remains")
 }
 
-func TestStoredMapStaysReadableForProtocolVersion1WhileItFits(t *testing.T) {
-	table, mixed := newFakeRootTable(), buildMapWithLongKeys(200, 1)
-	for _, paged := range []*topology.Map{buildMapWithLongKeys(200, 2), buildMapWithLongKeys(4100, 1)} {
-		table.commitMap(t, mixed)
-		actual := &topology.Map{}
-		require.NoError(t, actual.UnmarshalVT(table.rows[mapRowName].value))
-		require.True(t, mixed.EqualVT(actual))
+func TestMapThatRelease1StoredInOneRowIsReadAndReplaced(t *testing.T) {
+	table, expected := newFakeRootTable(), buildMapWithLongKeys(200)
+	encoded, err := expected.MarshalVT()
+	require.NoError(t, err)
+	_, err = table.SwapRootRow(t.Context(), mapRowName, 0, encoded)
+	require.NoError(t, err)
+	table.requireMap(t, expected)
 
-		table.commitMap(t, paged)
-		require.Error(t, actual.UnmarshalVT(table.rows[mapRowName].value))
-	}
+	expected = splitMappedShard(expected, 100)
+	table.commitMap(t, expected)
+	table.requireMap(t, expected)
 }
 
 // 62,000 shards on 1,000 nodes correspond to 7,400 on 120.
@@ -166,7 +166,7 @@ func TestMapLargerThanAFrameIsTransferredWhileItChanges(t *testing.T) {
 		transport, err := rpc.NewTransport(rpc.Config{AdvertiseAddress: "source", Token: "token"})
 		require.NoError(t, err)
 		defer transport.Close()
-		offered := buildMapWithLongKeys(62_000, 2)
+		offered := buildMapWithLongKeys(62_000)
 		require.Greater(t, offered.SizeVT(), rpc.MaxMessageBytes)
 		view := topology.NewView(1, offered)
 		NewDiscovery(Config{Transport: transport, View: view, KeyLease: NewKeyLease(view, clock.System{}), CappedClock: &CappedClock{Clock: clock.System{}}})
@@ -193,7 +193,7 @@ func (c changingRootTable) GetMapPage(ctx context.Context, hash string) ([]byte,
 }
 
 func TestCommittedMapIsReadWhileAChangeDeletesItsPages(t *testing.T) {
-	table, base := newFakeRootTable(), buildMapWithLongKeys(200, 2)
+	table, base := newFakeRootTable(), buildMapWithLongKeys(200)
 	table.commitMap(t, base)
 	expected, view := splitMappedShard(base, 10), topology.NewView(1, &topology.Map{})
 	actual, err := ReadCommittedMap(t.Context(), changingRootTable{table, sync.OnceFunc(func() {

@@ -7,17 +7,13 @@ import (
 	"maps"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
-	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const (
 	mapRowName = "cluster-map"
-	// manifestPrefix is an invalid protobuf tag, so a controller of protocol version 1 fails to decode the
-	// row, instead of replacing it with its own, possibly older, map.
+	// manifestPrefix is an invalid protobuf tag, which tells a manifest from the whole map that release 0.1 stored.
 	manifestPrefix = "\x00"
-	// maxSingleRowBytes leaves room for the rest of the command.
-	maxSingleRowBytes = journal.MaxCommandBytes - 64<<10
 )
 
 // rootTable is the part of metadataclient.Client that stores the map.
@@ -30,7 +26,7 @@ type rootTable interface {
 }
 
 // storedMap is one version of the map's row in the root shard. The row holds a manifest, and each page has a
-// row of its own. While a node of protocol version 1 may become the controller, it holds the whole map instead.
+// row of its own. On the disks of release 0.1 it holds the whole map instead.
 //
 // A change writes its new pages, and then swaps the map's row, which alone commits it. A page's row has the
 // version of the map's row that it was written for. The writer of version v deletes the pages up to version v that
@@ -107,8 +103,7 @@ func (s *storedMap) loadMap(ctx context.Context, known topology.Pages) (*topolog
 
 // replaceMap commits next, or returns metadata.ErrConflict. previous is that of topology.Paginate.
 func (s *storedMap) replaceMap(ctx context.Context, next *topology.Map, previous *topology.PagedMap) error {
-	// A map that exceeds one row is paged in any case, or the registrations that complete an upgrade could not commit.
-	if !next.HasProtocolVersion(2) && next.SizeVT() <= maxSingleRowBytes || failpoint.IsEnabled("store-map-in-one-row") {
+	if failpoint.IsEnabled("store-map-in-one-row") {
 		return s.swapRow(ctx, "", next)
 	}
 	paged := topology.Paginate(next, previous)

@@ -26,8 +26,8 @@ const (
 var mapPageMethod = rpc.NewMethod[MapPageRequest, MapPageResponse](0x0430, rpc.ClassBulk)
 
 // offerMap returns either clusterMap, one of the view's maps, or the manifest from which receiveMap fetches it.
-func offerMap(transport *rpc.Transport, view *topology.View, clusterMap *topology.Map, acceptsPages bool) (*topology.Map, *MapOffer) {
-	if !acceptsPages || clusterMap.SizeVT() <= maxInlineBytes || failpoint.IsEnabled("send-map-in-one-message") {
+func offerMap(transport *rpc.Transport, view *topology.View, clusterMap *topology.Map) (*topology.Map, *MapOffer) {
+	if clusterMap.SizeVT() <= maxInlineBytes || failpoint.IsEnabled("send-map-in-one-message") {
 		return clusterMap, nil
 	}
 	return nil, &MapOffer{Manifest: view.Paginate(clusterMap).Manifest, Address: transport.Address()}

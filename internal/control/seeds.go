@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
-	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 // seedCheckTimeout is how long an unreachable seed delays a join.
@@ -72,10 +70,8 @@ func (j *Joiner) checkSeeds(ctx context.Context, registration *Registration) []e
 			if clusterIDs[index], errs[index] = identity.ClusterID, err; identity.ClusterID == "" {
 				return
 			}
-			response, err := probeMethod.Call(ctx, j.transport, seed, &ProbeRequest{Seeds: j.seeds})
-			if knownSeeds[index] = response.GetKnownSeeds(); errors.Is(err, rpc.ErrNoHandler) {
-				knownSeeds[index] = j.seeds // An older build cannot tell, and must stay usable during an upgrade.
-			}
+			response, _ := probeMethod.Call(ctx, j.transport, seed, &ProbeRequest{Seeds: j.seeds}) // Nil after a failure.
+			knownSeeds[index] = response.GetKnownSeeds()
 		})
 	}
 	calls.Wait()

@@ -2,14 +2,12 @@ package control
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -26,7 +24,7 @@ func (a *Agent) canDial(ctx context.Context, node topology.NodeID) bool {
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	_, err := probeMethod.CallNode(ctx, a.config.Transport, node, a.config.View.GetAddress(node), &ProbeRequest{})
-	return err == nil || errors.Is(err, rpc.ErrNoHandler)
+	return err == nil
 }
 
 // canReachStore is also false for a node that runs although its store has failed, as on a full disk.

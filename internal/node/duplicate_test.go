@@ -231,6 +231,8 @@ func TestCopyIsDisconnectedWhenItsOriginalReturns(t *testing.T) {
 		defer copied.Close()
 		view := cluster.getView("a1")
 		copied.SetIdentity(rpc.Identity{ClusterID: view.Snapshot().ClusterId, NodeID: view.SelfID()})
+		// The copy has one of the cluster's seeds, so only an answer of its original can refuse it.
+		control.NewJoiner(copied, "a1", view.Snapshot().ClusterId, 1, cluster.configs["a1"].Join[:1])
 		copied.Start()
 		unservedMethod := rpc.NewMethod[control.ProbeRequest, control.ProbeResponse](0x7fff, rpc.ClassData)
 		// The repeated calls keep the connection from becoming idle. ErrNoHandler shows that c3 has received one.

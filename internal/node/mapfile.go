@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -22,14 +23,16 @@ const (
 	minMapSaveInterval = 250 * time.Millisecond
 )
 
-// getSavedFormatVersion replaces topology.MapFormatVersion in a saved base. It is the protocol version that all
-// nodes have, so an older build refuses the disk, whose delta and journal commands it would misread.
+// getSavedFormatVersion replaces topology.MapFormatVersion in a saved base. It is the oldest protocol version that may
+// open the disk, whose journal commands an older build would misread.
 func getSavedFormatVersion(clusterMap *topology.Map) uint32 {
-	version := uint32(topology.MapFormatVersion)
-	for version < topology.ProtocolVersion && clusterMap.HasBuildVersion(version+1) {
-		version++
+	// An upgrade that skips the previous release has no downgrade once a controller of this build has registered a node.
+	isPreviousSkipped := slices.ContainsFunc(clusterMap.Nodes, isUnsupportedVersion) &&
+		slices.ContainsFunc(clusterMap.Nodes, func(node *topology.Node) bool { return node.ProtocolVersion == topology.ProtocolVersion })
+	if isPreviousSkipped || clusterMap.HasBuildVersion(topology.ProtocolVersion) {
+		return topology.ProtocolVersion
 	}
-	return version
+	return topology.MinProtocolVersion
 }
 
 // loadMap returns the newest map on any disk, or nil.
@@ -114,10 +117,9 @@ type mapCopy struct {
 	deltaBytes int
 }
 
-// updateMapCopy writes a new base once the deltas have cost as much as one. A build of protocol version 1
-// reads only the base, so every map is a base while a node has that version. So is a map that completes an upgrade.
+// updateMapCopy writes a new base once the deltas have cost as much as one. A map that completes an upgrade is a base too.
 func (n *Node) updateMapCopy(target *nodeDisk, saved mapCopy, next *topology.Map) mapCopy {
-	if saved.base != nil && next.HasProtocolVersion(2) && getSavedFormatVersion(saved.base) == getSavedFormatVersion(next) {
+	if saved.base != nil && getSavedFormatVersion(saved.base) == getSavedFormatVersion(next) {
 		delta := topology.ComputeDelta(saved.base, next)
 		if saved.deltaBytes += max(delta.SizeVT(), disk.Alignment); saved.deltaBytes < next.SizeVT() {
 			n.saveMapFile(target, mapDeltaFileName, delta)

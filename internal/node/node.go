@@ -165,6 +165,9 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 			return err
 		}
 	}
+	if err := n.markDisksOfUnsupportedRelease(clusterMap); err != nil {
+		return err
+	}
 	view := topology.NewView(clusterMap.FindNodeByName(n.identity.name).Id, clusterMap)
 	n.logger.Info("joined the cluster", "cluster", clusterMap.ClusterId, "name", n.identity.name, "node_id", view.SelfID())
 	started := n.startServices(view, joiner)

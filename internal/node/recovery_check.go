@@ -12,7 +12,7 @@ import (
 
 const storeCheckTimeout = 2 * time.Second
 
-var checkStoresMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](0x0801, rpc.ClassControl).WithMinVersion(3)
+var checkStoresMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](0x0801, rpc.ClassControl)
 
 // handleCheckStores returns an error if the node has a diverged store that is closed, or that selectNeededStore could
 // close. A shard that is rebuilt from a closed store does not supersede the serving history.

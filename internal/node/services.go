@@ -50,7 +50,7 @@ type services struct {
 func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *services {
 	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock), cappedClock: &control.CappedClock{Clock: n.config.Clock}}
 	s.divergedStores = n.loadDivergedStores()
-	n.startLoop(s.retireOlderVersions)
+	s.startCalleeVersionUpdates()
 	s.startStorage()
 	s.startGateway()
 	s.startControl(joiner)

@@ -34,6 +34,8 @@ type connection struct {
 	remote   Identity
 	// remoteVersion is the protocol version in the other end's hello, or 0 before version 3.
 	remoteVersion uint32
+	// isUnsupported is set if remoteVersion is below MinProtocolVersion. Each request then gets errUnsupportedVersion.
+	isUnsupported bool
 	// remoteAddress is the address that the other end advertises.
 	remoteAddress string
 	// isJoinOnly restricts the connection to the methods of ClassJoin.

@@ -21,10 +21,10 @@ func encodeFrames(t testing.TB, headers ...frameHeader) (frames []byte) {
 func addFrameSeeds(f *testing.F) {
 	for kind := range kindKeepalive + 2 {
 		for method := range MethodID(4) {
-			f.Add(encodeFrames(f, frameHeader{kind: kindHello}, frameHeader{kind: kind, method: method, callID: 1}))
+			f.Add(encodeFrames(f, frameHeader{kind: kindHello, callID: ProtocolVersion << 32}, frameHeader{kind: kind, method: method, callID: 1}))
 		}
 	}
-	f.Add(encodeFrames(f, frameHeader{kind: kindHello, status: classCount}))
+	f.Add(encodeFrames(f, frameHeader{kind: kindHello, callID: ProtocolVersion << 32, status: classCount}))
 	f.Add(bytes.Repeat([]byte{0xff}, headerBytes))
 }
 

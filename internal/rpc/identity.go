@@ -85,7 +85,7 @@ func (t *Transport) runCallerChecks() {
 // checkCaller applies the check of SetCallerCheck to the other end, and logs a refusal.
 func (c *connection) checkCaller(local Identity) error {
 	t := c.transport
-	if t.checkCaller == nil || c.class == ClassJoin || local.ClusterID != c.remote.ClusterID {
+	if t.checkCaller == nil || c.isUnsupported || c.class == ClassJoin || local.ClusterID != c.remote.ClusterID {
 		return nil
 	}
 	err := t.checkCaller(c.ctx, c.remote.NodeID, c.remoteAddress)
@@ -97,28 +97,14 @@ func (c *connection) checkCaller(local Identity) error {
 
 // GetIdentity returns the identity of the node at address. It fails if the local node belongs to another cluster.
 func (t *Transport) GetIdentity(ctx context.Context, address string) (Identity, error) {
-	identity, _, err := t.getHello(ctx, address)
-	return identity, err
-}
-
-// GetAdvertisedAddress returns the address that the node at address advertises, which is empty for protocol version 1.
-func (t *Transport) GetAdvertisedAddress(ctx context.Context, address string) (string, error) {
-	_, advertisedAddress, err := t.getHello(ctx, address)
-	return advertisedAddress, err
-}
-
-func (t *Transport) getHello(ctx context.Context, address string) (identity Identity, advertisedAddress string, err error) {
 	c, err := t.getPeer(address).getJoinConnection()
 	if err == nil {
 		err = c.waitForHandshake(ctx)
 	}
 	if err != nil {
-		return Identity{}, "", err
+		return Identity{}, err
 	}
-	if c.isVersion1() {
-		c.close(errIdle) // Such a peer keeps its connections when it joins, so the next call must query it again.
-	}
-	return c.remote, c.remoteAddress, nil
+	return c.remote, nil
 }
 
 // writeFrame sends a frame of the handshake, before the writer runs.
@@ -137,21 +123,15 @@ const (
 	helloSeparator = "\x00"
 	// helloShared, in the method field of the dialer's hello, makes the connection shared.
 	helloShared MethodID = 1
-	// helloVersion is the upper half of a hello's call ID, which protocol version 2 sends as 0 and ignores.
-	helloVersion = 3
 )
 
+// writeHello puts the protocol version into the upper half of the call ID, where older versions than 3 send 0.
 func (c *connection) writeHello(local Identity) error {
-	header, payload := frameHeader{kind: kindHello, status: uint8(c.class)}, c.transport.address
-	if !c.isVersion1() {
-		header.callID, payload = uint64(c.transport.helloVersion)<<32|uint64(local.NodeID), payload+helloSeparator+local.ClusterID
-	} else if c.class == ClassJoin {
-		header.status = uint8(ClassControl)
-	}
+	header := frameHeader{kind: kindHello, status: uint8(c.class), callID: uint64(c.transport.helloVersion)<<32 | uint64(local.NodeID)}
 	if c.isShared {
 		header.method = helloShared
 	}
-	return c.writeFrame(header, payload)
+	return c.writeFrame(header, c.transport.address+helloSeparator+local.ClusterID)
 }
 
 // readHello sets c.remote and c.remoteAddress.
@@ -165,27 +145,26 @@ func (c *connection) readHello() (frameHeader, error) {
 	}
 	c.remoteAddress, c.remote.ClusterID, _ = strings.Cut(string(payload), helloSeparator)
 	c.remote.NodeID, c.remoteVersion = uint32(header.callID), uint32(header.callID>>32)
+	if c.remoteVersion < MinProtocolVersion {
+		c.markUnsupported(c.remoteAddress)
+	}
 	return header, nil
 }
 
 // exchangeHellosAsDialer precedes the first request, so the calls of a refused connection match ErrNotSent.
-func (c *connection) exchangeHellosAsDialer() (err error) {
-	if c.isShared && c.isVersion1() {
-		c.peer.convertToDedicated(c)
+func (c *connection) exchangeHellosAsDialer() error {
+	if c.isVersion1() {
+		c.markUnsupported(c.peer.address)
+		return errUnsupportedVersion
 	}
 	local := *c.transport.identity.Load()
 	if err := c.writeHello(local); err != nil {
 		return err
 	}
-	if c.isVersion1() {
-		c.remote.ClusterID, err = c.queryVersion1Cluster()
-	} else {
-		_, err = c.readHello()
-	}
-	if err != nil {
+	if _, err := c.readHello(); err != nil {
 		return err
 	}
-	return cmp.Or(local.checkPeer(c.remote, c.class), c.closeWithRetirement())
+	return cmp.Or(local.checkPeer(c.remote, c.class), c.checkCalleeVersion())
 }
 
 func (c *connection) exchangeHellosAsListener() error {
@@ -196,28 +175,22 @@ func (c *connection) exchangeHellosAsListener() error {
 	c.socket.peerAddress.Store(&c.remoteAddress)
 	class := Class(hello.status)
 	c.class, c.isShared = class, hello.method == helloShared && class < sharedClassCount
+	if c.isVersion1() && !c.isShared {
+		return nil // Such a peer expects no hello, and no request of it reaches a handler.
+	}
 	local := *c.transport.identity.Load()
 	if err := c.checkCaller(local); err != nil {
 		return err
 	}
 	if c.isShared && local.checkPeer(c.remote, class) == nil {
 		c.transport.getPeer(c.remoteAddress).addAccepted(c)
-		if err := c.closeWithRetirement(); err != nil {
+		if err := c.checkCalleeVersion(); err != nil {
 			for _, refused := range c.clients {
 				refused.close(err)
 			}
 		}
 	}
-	if c.isVersion1() && !c.isShared {
-		// Version 1 joins on ClassControl, so handleFrame alone restricts a peer that is not a member.
-		class = ClassJoin
-		var advertised Identity
-		advertised, err = c.transport.GetIdentity(c.ctx, c.remoteAddress)
-		c.remote.ClusterID = advertised.ClusterID
-	} else {
-		err = c.writeHello(local)
-	}
-	if err != nil {
+	if err := c.writeHello(local); err != nil {
 		return err
 	}
 	c.isJoinOnly = local.checkPeer(c.remote, ClassControl) != nil

@@ -2,9 +2,6 @@ package rpc
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
-	"net"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -61,11 +58,11 @@ func TestOlderPeerLacksANewJoinMethodWhicheverEndIsAMember(t *testing.T) {
 	for _, clusterIDs := range [][2]string{{"", "x"}, {"x", ""}, {"x", "x"}, {"", ""}} {
 		synctest.Test(t, func(t *testing.T) {
 			_, dialer, listener := startMemoryPair(t)
-			listener.helloVersion = 0
+			listener.helloVersion = MinProtocolVersion
 			dialer.SetIdentity(Identity{ClusterID: clusterIDs[0]})
 			listener.SetIdentity(Identity{ClusterID: clusterIDs[1]})
 			countDeliveries(listener)
-			_, err := NewMethod[blob, blob](0x7fff, ClassJoin).WithMinVersion(3).Call(t.Context(), dialer, "b", &blob{})
+			_, err := NewMethod[blob, blob](0x7fff, ClassJoin).WithMinVersion(ProtocolVersion).Call(t.Context(), dialer, "b", &blob{})
 			require.ErrorIs(t, err, ErrNoHandler, "cluster IDs %q", clusterIDs)
 			_, err = joinEchoMethod.Call(t.Context(), dialer, "b", &blob{})
 			require.NoError(t, err, "the join request that follows the probe")
@@ -84,84 +81,6 @@ func TestCallForOneNodeIsNotAnsweredByAnother(t *testing.T) {
 			_, err = echoMethod.CallNode(t.Context(), a, 3, address, &blob{})
 			require.ErrorContains(t, err, "expected node 3")
 		}
-	})
-}
-
-// version1Peer speaks protocol version 1 at the address "old".
-type version1Peer struct {
-	network       Network
-	tlsConfig     *tls.Config
-	clusterID     atomic.Value
-	deliveryCount atomic.Int32
-}
-
-func startVersion1Peer(t *testing.T, network *MemoryNetwork) *version1Peer {
-	tlsConfig, err := newTLSConfig(testToken)
-	require.NoError(t, err)
-	tlsConfig.NextProtos = []string{"tyto/1"}
-	p := &version1Peer{network: network.Host("old"), tlsConfig: tlsConfig}
-	listener, err := p.network.Listen("old")
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	go func() {
-		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
-			go p.serveConnection(tls.Server(raw, tlsConfig))
-		}
-	}()
-	return p
-}
-
-func (p *version1Peer) serveConnection(stream net.Conn) {
-	defer stream.Close()
-	reader := frameReader{source: stream}
-	if hello, address, _ := reader.readFrame(); hello.status > uint8(ClassBackground) || string(address) != "new" {
-		return
-	}
-	for header, _, err := reader.readFrame(); err == nil; header, _, err = reader.readFrame() {
-		payload := noPayload
-		switch clusterID := p.clusterID.Load(); {
-		case header.method != 0x0420:
-			p.deliveryCount.Add(1)
-		case clusterID == "":
-			header.status = statusNoHandler
-		default:
-			header.status, payload = statusError, text(fmt.Sprintf("the node belongs to cluster %s, not to cluster ", clusterID))
-		}
-		header.kind = kindResponse
-		response, _ := appendFrame(nil, header, payload, len(payload))
-		_, _ = stream.Write(response) // The next read fails too.
-	}
-}
-
-func (p *version1Peer) callMethod(t *testing.T, method MethodID) error {
-	raw, err := p.network.Dial(t.Context(), "new")
-	require.NoError(t, err)
-	defer raw.Close()
-	stream := tls.Client(raw, p.tlsConfig)
-	hello, _ := appendFrame(nil, frameHeader{kind: kindHello}, text("old"), len("old"))
-	_, err = stream.Write(append(hello, encodeFrames(t, frameHeader{kind: kindRequest, method: method, callID: 1})...))
-	for header := (frameHeader{}); err == nil && header.kind != kindResponse; {
-		header, _, err = (&frameReader{source: stream}).readFrame()
-	}
-	return err
-}
-
-func TestClusterOfAVersion1PeerIsCheckedInBothDirections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := NewMemoryNetwork()
-		old, current := startVersion1Peer(t, network), startMemoryTransport(t, network, "new")
-		current.SetIdentity(Identity{"own", 1})
-		deliveryCount := countDeliveries(current)
-		for _, clusterID := range []string{"", "other", "own"} {
-			old.clusterID.Store(clusterID)
-			time.Sleep(time.Second)
-			require.Equal(t, clusterID != "other", old.callMethod(t, joinEchoMethod.id) == nil, clusterID)
-			require.Equal(t, clusterID == "own", old.callMethod(t, customMethod.id) == nil, clusterID)
-			_, err := customMethod.CallNode(t.Context(), current, 2, "old", &blob{})
-			require.Equal(t, clusterID == "own", err == nil, clusterID)
-		}
-		require.EqualValues(t, 1, deliveryCount.Load())
-		require.EqualValues(t, 1, old.deliveryCount.Load())
 	})
 }
 

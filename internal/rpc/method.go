@@ -37,7 +37,7 @@ func (m Method[Request, Response]) WithClass(class Class) Method[Request, Respon
 	return m
 }
 
-// WithMinVersion declares that peers below protocol version, which must be at least 3, lack the method. Call and CallNode
+// WithMinVersion declares that peers below protocol version lack the method. Call and CallNode
 // then fail with ErrNoHandler even if one end has not joined a cluster, where such a peer closes the connection instead.
 func (m Method[Request, Response]) WithMinVersion(version uint32) Method[Request, Response] {
 	m.minVersion = version

@@ -131,7 +131,7 @@ func (p *peer) addAccepted(accepted *connection) {
 		accepted.peer, accepted.clients = p, p.newSharedClients()
 		if len(p.shared) > 0 && p.shared[0].isDialer {
 			dialed := p.shared[0]
-			if clients := p.replaceClientsLocked(dialed, nil); clients != nil {
+			if clients := p.takeClientsLocked(dialed); clients != nil {
 				superseded, accepted.clients = dialed, clients
 			}
 		}
@@ -144,40 +144,20 @@ func (p *peer) addAccepted(accepted *connection) {
 	}
 }
 
-// replaceClientsLocked removes dialed from p.shared and returns its previous clients. It returns nil and
+// takeClientsLocked removes dialed from p.shared and returns its clients. It returns nil and
 // changes nothing if dialed is established or closed.
-func (p *peer) replaceClientsLocked(dialed *connection, clients []*client) (previous []*client) {
+func (p *peer) takeClientsLocked(dialed *connection) (clients []*client) {
 	dialed.mutex.Lock()
 	defer dialed.mutex.Unlock()
 	if dialed.err == nil && !dialed.isEstablished() {
-		previous, dialed.clients = dialed.clients, clients
+		clients, dialed.clients = dialed.clients, nil
 		p.removeSharedLocked(dialed)
 	}
-	return previous
+	return clients
 }
 
 func (p *peer) removeSharedLocked(removed *connection) {
 	p.shared = slices.DeleteFunc(p.shared, func(listed *connection) bool { return listed == removed })
-}
-
-// convertToDedicated runs in the handshake of dialed, if the peer cannot share a connection. The class that
-// caused the dial keeps it, and each other class in use gets its own.
-func (p *peer) convertToDedicated(dialed *connection) {
-	dialed.isShared = false
-	var refused []*client
-	p.mutex.Lock()
-	if slices.Contains(p.shared, dialed) {
-		for _, other := range p.replaceClientsLocked(dialed, []*client{dialed.clients[dialed.class]}) {
-			isInUse := p.clients[other.class].Load() == other
-			if isInUse && other.class != dialed.class && !p.startDialLocked(other.class, []*client{other}) {
-				refused = append(refused, other)
-			}
-		}
-	}
-	p.mutex.Unlock()
-	for _, other := range refused {
-		other.close(ErrClosed)
-	}
 }
 
 func (p *peer) removeConnection(closed *connection, cause error) {

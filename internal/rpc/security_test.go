@@ -52,7 +52,7 @@ func TestListenerServesOnlyClientsThatHoldTheKey(t *testing.T) {
 		"other protocol version":  {withTLS(member, "tyto/3"), 0},
 		"no protocol version":     {withTLS(member), 0},
 	}
-	frames := encodeFrames(t, frameHeader{kind: kindHello}, frameHeader{kind: kindRequest, method: customMethod.id, callID: 1})
+	frames := encodeFrames(t, frameHeader{kind: kindHello, callID: ProtocolVersion << 32}, frameHeader{kind: kindRequest, method: customMethod.id, callID: 1})
 	for name, testCase := range cases {
 		raw, err := TCPNetwork.Dial(t.Context(), listener.Address())
 		require.NoError(t, err)

@@ -45,6 +45,13 @@ func (s *server) handleFrame(header frameHeader, payload []byte) error {
 	}
 	switch header.kind {
 	case kindRequest, kindOneWay:
+		if source.isUnsupported {
+			if header.kind == kindRequest {
+				s.unansweredCount.Add(1)
+				s.reply(header, nil, errUnsupportedVersion, writeInBackground)
+			}
+			return nil
+		}
 		if source.isJoinOnly && !s.transport.isJoinMethod(header.method) {
 			return errNotMember
 		}

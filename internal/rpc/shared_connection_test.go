@@ -165,28 +165,13 @@ func TestIdleCloseLeavesTheDialerReachable(t *testing.T) {
 	})
 }
 
-func TestVersion1PeerGetsAConnectionForEachClassInUse(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := NewMemoryNetwork()
-		network.SetDefaultConditions(Conditions{Delay: time.Millisecond})
-		startVersion1Peer(t, network).clusterID.Store("")
-		current, results := startMemoryTransport(t, network, "new"), make(chan error, 2)
-		for _, class := range []Class{ClassData, ClassControl} {
-			customMethod.WithClass(class).Go(current, "old", &blob{}, 0, func(_ *blob, err error) { results <- err })
-		}
-		require.NoError(t, <-results)
-		require.NoError(t, <-results)
-		require.Len(t, current.listConnections(), 2)
-	})
-}
-
 func TestPieceForAnUnknownChannelClosesOnlyItsConnection(t *testing.T) {
 	network, a, _ := startMemoryPair(t)
 	raw, err := network.Host("c").Dial(t.Context(), "b")
 	require.NoError(t, err)
 	defer raw.Close()
 	stream := tls.Client(raw, a.tlsConfig)
-	hello := encodeFrames(t, frameHeader{kind: kindHello, method: helloShared})
+	hello := encodeFrames(t, frameHeader{kind: kindHello, callID: ProtocolVersion << 32, method: helloShared})
 	_, err = stream.Write(appendPiece(hello, getChannelIndex(sharedClassCount, false), 0, nil))
 	require.NoError(t, err)
 	_, _ = io.Copy(io.Discard, stream)

@@ -51,21 +51,16 @@ type Transport struct {
 	startTime  time.Time
 	// refusalLog limits the warnings about refused peers, which redial continuously.
 	refusalLog rate.Sometimes
-	// version1Lifetime ends with RetireVersion1.
-	version1Lifetime context.Context
-	retireVersion1   context.CancelFunc
-	// version2Lifetime ends with RetireVersion2.
-	version2Lifetime context.Context
-	retireVersion2   context.CancelFunc
 	// helloVersion is the protocol version that the transport's hellos name.
 	helloVersion uint32
 	// checkCaller is nil unless SetCallerCheck has set it.
 	checkCaller func(ctx context.Context, nodeID uint32, address string) error
 
-	identity         atomic.Pointer[Identity]
-	handlers         atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
-	peers            atomic.Pointer[map[string]*peer]      // Copied on write, under mutex.
-	lastConnectionID atomic.Uint64
+	identity          atomic.Pointer[Identity]
+	calleeRequirement atomic.Pointer[calleeRequirement]
+	handlers          atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
+	peers             atomic.Pointer[map[string]*peer]      // Copied on write, under mutex.
+	lastConnectionID  atomic.Uint64
 	// healed is not nil while the transport is isolated, and is closed when that ends.
 	healed  atomic.Pointer[chan struct{}]
 	delays  atomic.Pointer[map[string]time.Duration]
@@ -97,7 +92,7 @@ func NewTransport(config Config) (*Transport, error) {
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		metrics:      newMetrics(config.Registerer),
 		startTime:    time.Now(),
-		helloVersion: helloVersion,
+		helloVersion: ProtocolVersion,
 		refusalLog:   rate.Sometimes{Interval: time.Second},
 		closed:       make(chan struct{}),
 		connections:  map[*connection]struct{}{},
@@ -108,8 +103,7 @@ func NewTransport(config Config) (*Transport, error) {
 		}
 		t.address = cmp.Or(t.address, t.listener.Addr().String())
 	}
-	t.version1Lifetime, t.retireVersion1 = context.WithCancel(context.Background())
-	t.version2Lifetime, t.retireVersion2 = context.WithCancel(context.Background())
+	t.SetMinCalleeVersion(MinProtocolVersion)
 	t.identity.Store(&Identity{})
 	t.handlers.Store(&map[MethodID]*handler{})
 	t.peers.Store(&map[string]*peer{})

@@ -25,9 +25,6 @@ const (
 	VotersPerZone = 3
 	// MapFormatVersion is the version of Map that this build reads and writes.
 	MapFormatVersion = 1
-	// ProtocolVersion increases when a release adds a journal command or a message that older builds would handle
-	// differently. It is sent only if Map.HasProtocolVersion.
-	ProtocolVersion = 3
 
 	storeNonceBits = 40
 )

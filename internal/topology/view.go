@@ -24,20 +24,6 @@ func (m *Map) FindNodeByName(name string) *Node {
 	return nil
 }
 
-// HasProtocolVersion reports whether the commands of version may be used: every node last ran a build with at least
-// version, and has marked its disks so that an older build refuses them.
-func (m *Map) HasProtocolVersion(version uint32) bool {
-	return !slices.ContainsFunc(m.Nodes, func(node *Node) bool {
-		return node.ProtocolVersion < version || node.ProtocolVersion == version && node.IsUpgradePending
-	})
-}
-
-// HasBuildVersion reports whether every node last ran a build with at least the protocol version. Older builds
-// are refused from then on.
-func (m *Map) HasBuildVersion(version uint32) bool {
-	return !slices.ContainsFunc(m.Nodes, func(node *Node) bool { return node.ProtocolVersion < version })
-}
-
 // Snapshot is an indexed Map. Neither it nor anything that it returns may be modified.
 type Snapshot struct {
 	*Map
@@ -50,6 +36,7 @@ type Snapshot struct {
 	replaced   chan struct{}
 	// meanAvailableBytes is over the active disks whose space is known, or 0.
 	meanAvailableBytes uint64
+	protocolVersion    uint32
 }
 
 type diskLocation struct {
@@ -80,6 +67,7 @@ func NewSnapshot(clusterMap *Map) *Snapshot {
 		}
 	}
 	snapshot.meanAvailableBytes = availableBytes / max(1, diskCount)
+	snapshot.protocolVersion = clusterMap.computeProtocolVersion()
 	slices.Sort(snapshot.Zones)
 	for _, key := range clusterMap.AccessKeys {
 		snapshot.accessKeys[key.Id] = key

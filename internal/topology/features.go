@@ -1,0 +1,78 @@
+package topology
+
+import "github.com/tyto-store/tyto/internal/rpc"
+
+const (
+	// ProtocolVersion increases when a release adds a Feature.
+	ProtocolVersion = rpc.ProtocolVersion
+	// MinProtocolVersion is the oldest version that runs beside this build. Its commands need no Feature.
+	MinProtocolVersion = rpc.MinProtocolVersion
+)
+
+// Feature is a journal command, a message or a file that an older build would handle differently.
+// It is used only if Map.Supports it. The values are not stored or sent.
+type Feature uint8
+
+const (
+	// FeatureClusterIncarnations is forced recovery by exclusion.
+	FeatureClusterIncarnations Feature = iota
+
+	// FeatureRollbackTermGaps is the term gap after a recovery that cannot exclude a rollback.
+	FeatureRollbackTermGaps
+
+	// FeatureBucketConfiguration is the configuration generation that shards enforce.
+	FeatureBucketConfiguration
+
+	// FeatureRevocationFloor is the revocation version that shards enforce.
+	FeatureRevocationFloor
+
+	// FeatureRequestIDs is the client's request ID in the result of a conditional write.
+	FeatureRequestIDs
+
+	featureCount
+)
+
+// featureVersions has the first protocol version of each Feature.
+var featureVersions = [featureCount]uint32{
+	FeatureClusterIncarnations: 4,
+	FeatureRollbackTermGaps:    4,
+	FeatureBucketConfiguration: 4,
+	FeatureRevocationFloor:     4,
+	FeatureRequestIDs:          4,
+}
+
+// GetVersion returns the first protocol version that has the feature.
+func (f Feature) GetVersion() uint32 { return featureVersions[f] }
+
+// Supports reports whether feature may be used.
+func (m *Map) Supports(feature Feature) bool { return m.HasProtocolVersion(feature.GetVersion()) }
+
+// Supports is Map.Supports in constant time.
+func (s *Snapshot) Supports(feature Feature) bool { return s.protocolVersion >= feature.GetVersion() }
+
+// HasProtocolVersion reports whether every node last ran a build with at least version, and has marked its disks
+// so that an older build refuses them.
+func (m *Map) HasProtocolVersion(version uint32) bool { return m.computeProtocolVersion() >= version }
+
+func (m *Map) computeProtocolVersion() uint32 {
+	version := ^uint32(0)
+	for _, node := range m.Nodes {
+		if node.IsUpgradePending && node.ProtocolVersion > 0 {
+			version = min(version, node.ProtocolVersion-1)
+		} else {
+			version = min(version, node.ProtocolVersion)
+		}
+	}
+	return version
+}
+
+// HasBuildVersion reports whether every node last ran a build with at least the protocol version. Older builds
+// are refused from then on.
+func (m *Map) HasBuildVersion(version uint32) bool {
+	for _, node := range m.Nodes {
+		if node.ProtocolVersion < version {
+			return false
+		}
+	}
+	return true
+}

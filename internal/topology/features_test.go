@@ -1,0 +1,26 @@
+package topology
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFeatureIsSupportedOnlyAfterEveryNodeHasCompletedItsUpgrade(t *testing.T) {
+	for feature := range featureCount {
+		version := feature.GetVersion()
+		require.Greater(t, version, uint32(MinProtocolVersion), "feature %d has no version, or needs no gate", feature)
+		require.LessOrEqual(t, version, uint32(ProtocolVersion), "feature %d", feature)
+		for last, expected := range map[*Node]bool{
+			{ProtocolVersion: 0}:                                   false,
+			{ProtocolVersion: version - 1}:                         false,
+			{ProtocolVersion: version, IsUpgradePending: true}:     false,
+			{ProtocolVersion: version}:                             true,
+			{ProtocolVersion: version + 1, IsUpgradePending: true}: true,
+		} {
+			clusterMap := &Map{Nodes: []*Node{{ProtocolVersion: version}, last}}
+			require.Equal(t, expected, clusterMap.Supports(feature), "feature %d, node %v", feature, last)
+			require.Equal(t, expected, NewSnapshot(clusterMap).Supports(feature), "feature %d, node %v", feature, last)
+		}
+	}
+}

@@ -33,6 +33,7 @@ linters:
             - github.com/tyto-store/tyto/internal/descriptors
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/rpc
         storage:
           list-mode: lax
           files: ["**/internal/journal/**", "**/internal/extent/*.go", "**/internal/coherence/**", "**/internal/witness/**", "!$test", "!**/*test/**"]

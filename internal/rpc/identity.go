@@ -16,9 +16,10 @@ import (
 const callerCheckInterval = time.Second
 
 var (
-	errOtherCluster    = errors.New("the peer belongs to another cluster")
-	errNotMember       = errors.New("one end of the connection has not joined a cluster")
-	errIdentityChanged = errors.New("the local node has joined a cluster")
+	errOtherCluster     = errors.New("the peer belongs to another cluster")
+	errNotMember        = errors.New("one end of the connection has not joined a cluster")
+	errOtherIncarnation = errors.New("the peer belongs to another incarnation of the cluster")
+	errIdentityChanged  = errors.New("the identity of the local node has changed")
 )
 
 // Identity names one end of a connection, and is constant while the connection lasts. The token does not
@@ -26,6 +27,8 @@ var (
 type Identity struct {
 	// ClusterID is empty until the node has joined a cluster.
 	ClusterID string
+	// Incarnation is empty until a forced recovery. Nodes of different incarnations exchange only ClassJoin.
+	Incarnation string
 	// NodeID is 0 if it is unknown.
 	NodeID uint32
 }
@@ -33,6 +36,9 @@ type Identity struct {
 // checkPeer returns nil if a connection of class may exist between the two identities. Both ends apply it.
 func (local Identity) checkPeer(remote Identity, class Class) error {
 	switch {
+	case local.ClusterID == remote.ClusterID && local.Incarnation != remote.Incarnation && class != ClassJoin &&
+		!failpoint.IsEnabled("connect-to-other-incarnation"):
+		return errOtherIncarnation
 	case local.ClusterID == remote.ClusterID || failpoint.IsEnabled("connect-to-other-cluster"):
 		return nil
 	case local.ClusterID != "" && remote.ClusterID != "":
@@ -121,6 +127,8 @@ func (c *connection) writeFrame(header frameHeader, payload string) error {
 
 const (
 	helloSeparator = "\x00"
+	// incarnationSeparator extends the cluster ID, so that a build without incarnations sees another cluster.
+	incarnationSeparator = "/"
 	// helloShared, in the method field of the dialer's hello, makes the connection shared.
 	helloShared MethodID = 1
 )
@@ -131,7 +139,11 @@ func (c *connection) writeHello(local Identity) error {
 	if c.isShared {
 		header.method = helloShared
 	}
-	return c.writeFrame(header, c.transport.address+helloSeparator+local.ClusterID)
+	payload := c.transport.address + helloSeparator + local.ClusterID
+	if local.Incarnation != "" {
+		payload += incarnationSeparator + local.Incarnation
+	}
+	return c.writeFrame(header, payload)
 }
 
 // readHello sets c.remote and c.remoteAddress.
@@ -144,6 +156,7 @@ func (c *connection) readHello() (frameHeader, error) {
 		return header, fmt.Errorf("invalid first frame: kind %d, class %d", header.kind, header.status)
 	}
 	c.remoteAddress, c.remote.ClusterID, _ = strings.Cut(string(payload), helloSeparator)
+	c.remote.ClusterID, c.remote.Incarnation, _ = strings.Cut(c.remote.ClusterID, incarnationSeparator)
 	c.remote.NodeID, c.remoteVersion = uint32(header.callID), uint32(header.callID>>32)
 	if c.remoteVersion < MinProtocolVersion {
 		c.markUnsupported(c.remoteAddress)

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -30,13 +31,15 @@ func TestOnlyMembersOfOneClusterExchangeMessages(t *testing.T) {
 		// Each step changes one identity, while the connections of the previous step are open.
 		for _, step := range []struct {
 			changed           *Transport
-			clusterID         string
+			identity          string
 			isMember, canJoin bool
 		}{
 			{listener, "x", false, true}, {dialer, "x", true, true}, {listener, "y", false, false},
 			{dialer, "y", true, true}, {dialer, "x", false, false}, {listener, "", false, true},
+			{listener, "x/1", false, true}, {dialer, "x/1", true, true}, {dialer, "x/2", false, true}, {listener, "y/2", false, false},
 		} {
-			step.changed.SetIdentity(Identity{ClusterID: step.clusterID})
+			clusterID, incarnation, _ := strings.Cut(step.identity, incarnationSeparator)
+			step.changed.SetIdentity(Identity{ClusterID: clusterID, Incarnation: incarnation})
 			time.Sleep(time.Second)
 			_, err := joinEchoMethod.Call(t.Context(), dialer, "b", &blob{})
 			require.Equal(t, step.canJoin, err == nil, err)
@@ -73,8 +76,8 @@ func TestOlderPeerLacksANewJoinMethodWhicheverEndIsAMember(t *testing.T) {
 func TestCallForOneNodeIsNotAnsweredByAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, a, b := startMemoryPair(t)
-		a.SetIdentity(Identity{"x", 1})
-		b.SetIdentity(Identity{"x", 2})
+		a.SetIdentity(Identity{ClusterID: "x", NodeID: 1})
+		b.SetIdentity(Identity{ClusterID: "x", NodeID: 2})
 		for address, node := range map[string]uint32{"a": 1, "b": 2} {
 			_, err := echoMethod.CallNode(t.Context(), a, node, address, &blob{})
 			require.NoError(t, err)

@@ -104,8 +104,12 @@ type Map struct {
 	// A random number for each rebuild of the root shard in the history of this map, oldest first. It omits the rebuilds
 	// before protocol version 3.
 	RootRebuildIds []uint64 `protobuf:"fixed64,16,rep,packed,name=root_rebuild_ids,json=rootRebuildIds,proto3" json:"root_rebuild_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The incarnation of the controller that wrote this map. Unset before the first forced recovery.
+	ClusterIncarnation *IncarnationID `protobuf:"bytes,30,opt,name=cluster_incarnation,json=clusterIncarnation,proto3" json:"cluster_incarnation,omitempty"`
+	// Unset unless an absent journal store may hold acknowledged writes that the shards lack.
+	DeletionHold  *DeletionHold `protobuf:"bytes,31,opt,name=deletion_hold,json=deletionHold,proto3" json:"deletion_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -250,6 +254,207 @@ func (x *Map) GetRootRebuildIds() []uint64 {
 	return nil
 }
 
+func (x *Map) GetClusterIncarnation() *IncarnationID {
+	if x != nil {
+		return x.ClusterIncarnation
+	}
+	return nil
+}
+
+func (x *Map) GetDeletionHold() *DeletionHold {
+	if x != nil {
+		return x.DeletionHold
+	}
+	return nil
+}
+
+// IncarnationID identifies a cluster incarnation. The fields order IDs in this sequence. An unset ID is incarnation 0.
+type IncarnationID struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Number               uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	WallUnixMilliseconds int64                  `protobuf:"varint,2,opt,name=wall_unix_milliseconds,json=wallUnixMilliseconds,proto3" json:"wall_unix_milliseconds,omitempty"`
+	Nonce                uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *IncarnationID) Reset() {
+	*x = IncarnationID{}
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IncarnationID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IncarnationID) ProtoMessage() {}
+
+func (x *IncarnationID) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IncarnationID.ProtoReflect.Descriptor instead.
+func (*IncarnationID) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *IncarnationID) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *IncarnationID) GetWallUnixMilliseconds() int64 {
+	if x != nil {
+		return x.WallUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *IncarnationID) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// ClusterIncarnation is the result of one forced recovery. It is unrelated to Node.incarnation.
+type ClusterIncarnation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     *IncarnationID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Parent *IncarnationID         `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
+	// The sorted IDs of the stores that pass from the parent to this incarnation. A gateway is listed with store nonce 0.
+	MemberStores  []uint64 `protobuf:"varint,3,rep,packed,name=member_stores,json=memberStores,proto3" json:"member_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClusterIncarnation) Reset() {
+	*x = ClusterIncarnation{}
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClusterIncarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClusterIncarnation) ProtoMessage() {}
+
+func (x *ClusterIncarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClusterIncarnation.ProtoReflect.Descriptor instead.
+func (*ClusterIncarnation) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClusterIncarnation) GetId() *IncarnationID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ClusterIncarnation) GetParent() *IncarnationID {
+	if x != nil {
+		return x.Parent
+	}
+	return nil
+}
+
+func (x *ClusterIncarnation) GetMemberStores() []uint64 {
+	if x != nil {
+		return x.MemberStores
+	}
+	return nil
+}
+
+// DeletionHold keeps the replicas that the records in excluded journal stores may reference.
+type DeletionHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every node keeps its replicas of the extents below this epoch.
+	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// These nodes keep all their replicas, because they may have served the excluded stores in any epoch. Sorted.
+	ExcludedNodes []uint32 `protobuf:"varint,2,rep,packed,name=excluded_nodes,json=excludedNodes,proto3" json:"excluded_nodes,omitempty"`
+	// The hold ends when each of these nodes has been removed, or has reported that its excluded stores are resolved. Sorted.
+	UnresolvedNodes []uint32 `protobuf:"varint,3,rep,packed,name=unresolved_nodes,json=unresolvedNodes,proto3" json:"unresolved_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *DeletionHold) Reset() {
+	*x = DeletionHold{}
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionHold) ProtoMessage() {}
+
+func (x *DeletionHold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionHold.ProtoReflect.Descriptor instead.
+func (*DeletionHold) Descriptor() ([]byte, []int) {
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DeletionHold) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DeletionHold) GetExcludedNodes() []uint32 {
+	if x != nil {
+		return x.ExcludedNodes
+	}
+	return nil
+}
+
+func (x *DeletionHold) GetUnresolvedNodes() []uint32 {
+	if x != nil {
+		return x.UnresolvedNodes
+	}
+	return nil
+}
+
 // Membership lists the nodes of one map whose majorities confirm access keys. Node ID 0 stands for a node that has stopped.
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -265,7 +470,7 @@ type Membership struct {
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +482,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[1]
+	mi := &file_internal_topology_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +495,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{1}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Membership) GetLastVersion() uint64 {
@@ -323,7 +528,7 @@ type ZoneMembership struct {
 
 func (x *ZoneMembership) Reset() {
 	*x = ZoneMembership{}
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +540,7 @@ func (x *ZoneMembership) String() string {
 func (*ZoneMembership) ProtoMessage() {}
 
 func (x *ZoneMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[2]
+	mi := &file_internal_topology_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +553,7 @@ func (x *ZoneMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ZoneMembership.ProtoReflect.Descriptor instead.
 func (*ZoneMembership) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{2}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ZoneMembership) GetStorageNodes() []uint32 {
@@ -373,7 +578,7 @@ type MapDelta struct {
 
 func (x *MapDelta) Reset() {
 	*x = MapDelta{}
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +590,7 @@ func (x *MapDelta) String() string {
 func (*MapDelta) ProtoMessage() {}
 
 func (x *MapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[3]
+	mi := &file_internal_topology_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +603,7 @@ func (x *MapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
 func (*MapDelta) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{3}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MapDelta) GetBaseVersion() uint64 {
@@ -449,7 +654,7 @@ type MapManifest struct {
 
 func (x *MapManifest) Reset() {
 	*x = MapManifest{}
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +666,7 @@ func (x *MapManifest) String() string {
 func (*MapManifest) ProtoMessage() {}
 
 func (x *MapManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[4]
+	mi := &file_internal_topology_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +679,7 @@ func (x *MapManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapManifest.ProtoReflect.Descriptor instead.
 func (*MapManifest) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{4}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MapManifest) GetHeader() *Map {
@@ -517,7 +722,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +734,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[5]
+	mi := &file_internal_topology_topology_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +747,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{5}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetId() uint32 {
@@ -632,7 +837,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +849,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[6]
+	mi := &file_internal_topology_topology_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +862,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{6}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Disk) GetId() uint32 {
@@ -721,7 +926,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +938,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[7]
+	mi := &file_internal_topology_topology_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +951,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{7}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -807,7 +1012,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_internal_topology_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topology_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1024,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[8]
+	mi := &file_internal_topology_topology_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1037,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{8}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AccessKey) GetId() string {
@@ -890,7 +1095,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_topology_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topology_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1107,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[9]
+	mi := &file_internal_topology_topology_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1120,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{9}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Grant) GetBucket() string {
@@ -952,7 +1157,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_topology_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topology_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1169,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_topology_topology_proto_msgTypes[10]
+	mi := &file_internal_topology_topology_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1182,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_topology_topology_proto_rawDescGZIP(), []int{10}
+	return file_internal_topology_topology_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Liveness) GetDownMilliseconds() map[uint32]int64 {
@@ -998,7 +1203,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\xb5\x05\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\xc6\x06\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1020,7 +1225,21 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x0eversion_nonces\x18\r \x03(\x06R\rversionNonces\x122\n" +
 	"\x15epoch_age_nanoseconds\x18\x0e \x01(\x03R\x13epochAgeNanoseconds\x12J\n" +
 	"\x13earlier_memberships\x18\x0f \x03(\v2\x19.tyto.topology.MembershipR\x12earlierMemberships\x12(\n" +
-	"\x10root_rebuild_ids\x18\x10 \x03(\x06R\x0erootRebuildIds\"\x85\x01\n" +
+	"\x10root_rebuild_ids\x18\x10 \x03(\x06R\x0erootRebuildIds\x12M\n" +
+	"\x13cluster_incarnation\x18\x1e \x01(\v2\x1c.tyto.topology.IncarnationIDR\x12clusterIncarnation\x12@\n" +
+	"\rdeletion_hold\x18\x1f \x01(\v2\x1b.tyto.topology.DeletionHoldR\fdeletionHold\"s\n" +
+	"\rIncarnationID\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x124\n" +
+	"\x16wall_unix_milliseconds\x18\x02 \x01(\x03R\x14wallUnixMilliseconds\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x9d\x01\n" +
+	"\x12ClusterIncarnation\x12,\n" +
+	"\x02id\x18\x01 \x01(\v2\x1c.tyto.topology.IncarnationIDR\x02id\x124\n" +
+	"\x06parent\x18\x02 \x01(\v2\x1c.tyto.topology.IncarnationIDR\x06parent\x12#\n" +
+	"\rmember_stores\x18\x03 \x03(\x04R\fmemberStores\"v\n" +
+	"\fDeletionHold\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12%\n" +
+	"\x0eexcluded_nodes\x18\x02 \x03(\rR\rexcludedNodes\x12)\n" +
+	"\x10unresolved_nodes\x18\x03 \x03(\rR\x0funresolvedNodes\"\x85\x01\n" +
 	"\n" +
 	"Membership\x12!\n" +
 	"\flast_version\x18\x01 \x01(\x04R\vlastVersion\x12\x1f\n" +
@@ -1105,42 +1324,49 @@ func file_internal_topology_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_topology_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_topology_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_topology_topology_proto_goTypes = []any{
-	(DiskState)(0),         // 0: tyto.topology.DiskState
-	(*Map)(nil),            // 1: tyto.topology.Map
-	(*Membership)(nil),     // 2: tyto.topology.Membership
-	(*ZoneMembership)(nil), // 3: tyto.topology.ZoneMembership
-	(*MapDelta)(nil),       // 4: tyto.topology.MapDelta
-	(*MapManifest)(nil),    // 5: tyto.topology.MapManifest
-	(*Node)(nil),           // 6: tyto.topology.Node
-	(*Disk)(nil),           // 7: tyto.topology.Disk
-	(*Shard)(nil),          // 8: tyto.topology.Shard
-	(*AccessKey)(nil),      // 9: tyto.topology.AccessKey
-	(*Grant)(nil),          // 10: tyto.topology.Grant
-	(*Liveness)(nil),       // 11: tyto.topology.Liveness
-	nil,                    // 12: tyto.topology.Liveness.DownMillisecondsEntry
-	nil,                    // 13: tyto.topology.Liveness.LeadersEntry
+	(DiskState)(0),             // 0: tyto.topology.DiskState
+	(*Map)(nil),                // 1: tyto.topology.Map
+	(*IncarnationID)(nil),      // 2: tyto.topology.IncarnationID
+	(*ClusterIncarnation)(nil), // 3: tyto.topology.ClusterIncarnation
+	(*DeletionHold)(nil),       // 4: tyto.topology.DeletionHold
+	(*Membership)(nil),         // 5: tyto.topology.Membership
+	(*ZoneMembership)(nil),     // 6: tyto.topology.ZoneMembership
+	(*MapDelta)(nil),           // 7: tyto.topology.MapDelta
+	(*MapManifest)(nil),        // 8: tyto.topology.MapManifest
+	(*Node)(nil),               // 9: tyto.topology.Node
+	(*Disk)(nil),               // 10: tyto.topology.Disk
+	(*Shard)(nil),              // 11: tyto.topology.Shard
+	(*AccessKey)(nil),          // 12: tyto.topology.AccessKey
+	(*Grant)(nil),              // 13: tyto.topology.Grant
+	(*Liveness)(nil),           // 14: tyto.topology.Liveness
+	nil,                        // 15: tyto.topology.Liveness.DownMillisecondsEntry
+	nil,                        // 16: tyto.topology.Liveness.LeadersEntry
 }
 var file_internal_topology_topology_proto_depIdxs = []int32{
-	6,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
-	8,  // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
-	9,  // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
-	8,  // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
-	2,  // 4: tyto.topology.Map.earlier_memberships:type_name -> tyto.topology.Membership
-	3,  // 5: tyto.topology.Membership.zones:type_name -> tyto.topology.ZoneMembership
-	1,  // 6: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
-	1,  // 7: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
-	7,  // 8: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
-	0,  // 9: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	10, // 10: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
-	12, // 11: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	13, // 12: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 0: tyto.topology.Map.nodes:type_name -> tyto.topology.Node
+	11, // 1: tyto.topology.Map.shards:type_name -> tyto.topology.Shard
+	12, // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
+	11, // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
+	5,  // 4: tyto.topology.Map.earlier_memberships:type_name -> tyto.topology.Membership
+	2,  // 5: tyto.topology.Map.cluster_incarnation:type_name -> tyto.topology.IncarnationID
+	4,  // 6: tyto.topology.Map.deletion_hold:type_name -> tyto.topology.DeletionHold
+	2,  // 7: tyto.topology.ClusterIncarnation.id:type_name -> tyto.topology.IncarnationID
+	2,  // 8: tyto.topology.ClusterIncarnation.parent:type_name -> tyto.topology.IncarnationID
+	6,  // 9: tyto.topology.Membership.zones:type_name -> tyto.topology.ZoneMembership
+	1,  // 10: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
+	1,  // 11: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
+	10, // 12: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
+	0,  // 13: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
+	13, // 14: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
+	15, // 15: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	16, // 16: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }
@@ -1154,7 +1380,7 @@ func file_internal_topology_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_topology_topology_proto_rawDesc), len(file_internal_topology_topology_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

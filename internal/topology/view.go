@@ -111,6 +111,7 @@ type View struct {
 	updateMutex sync.Mutex
 	snapshot    atomic.Pointer[Snapshot]
 	liveness    atomic.Pointer[Liveness]
+	incarnation atomic.Pointer[ClusterIncarnation]
 	// announcedAddresses is nil unless some addresses in the map are outdated.
 	announcedAddresses atomic.Pointer[map[NodeID]string]
 
@@ -161,7 +162,7 @@ func (v *View) Update(clusterMap *Map) bool {
 	v.updateMutex.Lock()
 	defer v.updateMutex.Unlock()
 	previous := v.Snapshot()
-	if clusterMap.GetVersion() <= previous.Version {
+	if !clusterMap.IsNewerThan(previous.Map) {
 		return false
 	}
 	v.snapshot.Store(NewSnapshot(clusterMap))

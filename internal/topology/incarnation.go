@@ -1,0 +1,46 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// Compare orders two IDs, either of which may be nil. Of two incarnations that meet, the higher one continues.
+func (id *IncarnationID) Compare(other *IncarnationID) int {
+	return cmp.Or(
+		cmp.Compare(id.GetNumber(), other.GetNumber()),
+		cmp.Compare(id.GetWallUnixMilliseconds(), other.GetWallUnixMilliseconds()),
+		cmp.Compare(id.GetNonce(), other.GetNonce()),
+	)
+}
+
+// Format returns the ID as logs and status reports show it.
+func (id *IncarnationID) Format() string {
+	if id == nil {
+		return "0"
+	}
+	return fmt.Sprintf("%d-%016x", id.Number, id.Nonce)
+}
+
+// HasMember reports whether c, which may be nil, lists store. It omits the stores that were created in c.
+func (c *ClusterIncarnation) HasMember(store StoreID) bool {
+	return slices.Contains(c.GetMemberStores(), store)
+}
+
+// Admits reports whether store, whose incarnation is current, may pass into c.
+func (c *ClusterIncarnation) Admits(store StoreID, current *IncarnationID) bool {
+	return c.HasMember(store) && c.Parent.Compare(current) == 0
+}
+
+// IsNewerThan orders maps by incarnation, and then by version. Either map may be nil.
+func (m *Map) IsNewerThan(other *Map) bool {
+	return cmp.Or(m.GetClusterIncarnation().Compare(other.GetClusterIncarnation()), cmp.Compare(m.GetVersion(), other.GetVersion())) > 0
+}
+
+// GetIncarnation returns the incarnation that the local node has durably adopted, or nil for incarnation 0. The map
+// names it only once the controller has stored it. The result must not be modified.
+func (v *View) GetIncarnation() *ClusterIncarnation { return v.incarnation.Load() }
+
+// SetIncarnation sets the result of GetIncarnation.
+func (v *View) SetIncarnation(incarnation *ClusterIncarnation) { v.incarnation.Store(incarnation) }

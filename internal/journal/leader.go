@@ -316,13 +316,17 @@ func (g *group) resumeReplication() {
 	g.processReady(nil)
 }
 
-// resign steps down in the same term, and tells the voters to elect a leader at once.
+// resign steps down, and tells the voters to elect a leader at once.
 func (g *group) resign(successor topology.StoreID, reason string) {
 	g.logger.Info("resigning as leader", "term", g.log.term, "reason", reason, "successor", successor)
 	g.announceResignation(successor)
 	// The first check marks every follower inactive, so the second finds no quorum.
 	g.stepLocal(raftpb.MsgCheckQuorum)
 	g.stepLocal(raftpb.MsgCheckQuorum)
+	if g.node.BasicStatus().RaftState == raft.StateLeader {
+		// A sole voter is always a quorum, so only a later term deposes it.
+		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(g.store.ID()), Term: new(g.log.term + 1)})
+	}
 	g.processReady(nil)
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -65,6 +66,8 @@ func (l LostShard) fenceSurvivors(ctx context.Context, transport *rpc.Transport,
 		if cancel(); err != nil {
 			return 0, fmt.Errorf("fence node %q: %w", getNodeName(store), err)
 		}
+		// Only the fences of earlier rebuilds require a majority of their new voters.
+		response.Fences = slices.DeleteFunc(response.Fences, fence.EqualVT)
 		responses = append(responses, response)
 	}
 	survey := newClusterSurvey(responses, []*topology.Shard{l.Shard})

@@ -188,9 +188,16 @@ func (g *group) advanceRecovery() {
 		g.postponeElection()
 	} else if start := g.store.getRecoveryStart(); g.store.now < start {
 		g.advanceAt(start)
+	} else if g.recovery.isIntact && g.isSoleVoter() {
+		g.updateFloor() // No report would trigger it.
 	} else {
 		g.repeatPolls()
 	}
+}
+
+// isSoleVoter reports whether the replica is the only voter of the newest membership that it or the directory knows.
+func (g *group) isSoleVoter() bool {
+	return slices.Equal(g.getNewestState().listVoters(), []topology.StoreID{g.store.ID()}) && g.findInDirectory() == nil
 }
 
 func (g *group) tickRecovery() {

@@ -18,7 +18,7 @@ journal disk that failed within those 15 s left five voters that could never rec
 ## Fix
 
 - A recovery outwaits at most one of nine voters, and none once a marker has shown a rollback.
-- That alone would make every wide restart with a zone down an outage. So each store keeps a [marker](../../docs/journal.md#the-marker) on tmpfs,
+- That alone would make every wide restart with a zone down an outage. So each store keeps a [marker](../../docs/recovery.md#the-marker) on tmpfs,
   and a replica whose disk matches it needs no floor from others.
 - `tyto status` names the awaited nodes, and `tyto recover` lists the shard.
 

@@ -47,6 +47,7 @@ func (f *fixture) completeUpload(key string, parts []*metadata.Part, data []byte
 }
 
 func TestI12MostlyDeadExtentIsReclaimedAndEveryKindOfReferenceMoves(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.putObject("overwritten", 30000)
 		f.putObject("overwritten", 10)
@@ -65,6 +66,7 @@ func TestI12MostlyDeadExtentIsReclaimedAndEveryKindOfReferenceMoves(t *testing.T
 }
 
 func TestThresholdIsLowerWhileADiskIsFull(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.fillExtent(8)
 		f.startCompaction()
@@ -78,6 +80,7 @@ func TestThresholdIsLowerWhileADiskIsFull(t *testing.T) {
 }
 
 func TestDeletingEverythingFreesEveryExtent(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.startCompaction()
 		f.waitUntilReclaimed(f.fillExtent(15))
@@ -95,6 +98,7 @@ func TestDeletingEverythingFreesEveryExtent(t *testing.T) {
 }
 
 func TestExtentDeletedDuringAPassIsNotEvacuatedAgain(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		row, service := f.extents.GetRow(f.fillExtent(20)), NewService(f.getConfig(0))
 		require.NoError(t, service.deleteExtent(row, 0))
@@ -106,6 +110,7 @@ func TestExtentDeletedDuringAPassIsNotEvacuatedAgain(t *testing.T) {
 
 // A former and a new leader can reclaim one extent at once. The later scan then finds no replica.
 func TestExtentDeletedDuringItsEvacuationIsNoFailure(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		row := f.extents.GetRow(f.fillExtent(15))
 		f.startCompaction()
@@ -124,6 +129,7 @@ func TestExtentDeletedDuringItsEvacuationIsNoFailure(t *testing.T) {
 }
 
 func TestLostReplicasOfAnExistingExtentAreAFailure(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.fillExtent(15)
 		row := f.extents.GetRow(id)
@@ -144,6 +150,7 @@ func TestLostReplicasOfAnExistingExtentAreAFailure(t *testing.T) {
 }
 
 func TestLeasedRecordsFollowTheMove(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.fillExtent(19)
 		f.startCompaction()
@@ -158,6 +165,7 @@ func TestLeasedRecordsFollowTheMove(t *testing.T) {
 var steps = []string{"before fence", "after fence", "before move", "after move", "before deletion", "after deletion"}
 
 func TestI12PowerLossAtAnyStepLosesNothing(t *testing.T) {
+	t.Parallel()
 	for _, step := range steps {
 		t.Run(step, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
@@ -185,6 +193,7 @@ func TestI12PowerLossAtAnyStepLosesNothing(t *testing.T) {
 }
 
 func TestI12WritesAtAnyStepAreNotUndone(t *testing.T) {
+	t.Parallel()
 	for _, step := range steps {
 		t.Run(step, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
@@ -215,6 +224,7 @@ func (f *fixture) sealExtent(id extent.ID) {
 
 // Its row is the only record that bytes may have been lost.
 func TestSealedExtentIsKeptUntilItsLengthIsConfirmed(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.putObject("key", 100)
 		f.sealExtent(id)
@@ -232,6 +242,7 @@ func TestSealedExtentIsKeptUntilItsLengthIsConfirmed(t *testing.T) {
 }
 
 func TestI12PausedGatewayCommitsBeforeTheFenceOrNotAtAll(t *testing.T) {
+	t.Parallel()
 	for _, step := range steps {
 		t.Run(step, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
@@ -278,6 +289,7 @@ func (f *fixture) sealStandbys() (sealed []extent.ID) {
 
 // Until the epoch of an empty extent ends, only the fences on its disks stop its writer.
 func TestI12ReturningGatewayDoesNotWriteIntoAReclaimedStandby(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		sealed := f.sealStandbys()
 		f.startCompaction()
@@ -290,6 +302,7 @@ func TestI12ReturningGatewayDoesNotWriteIntoAReclaimedStandby(t *testing.T) {
 }
 
 func TestI10ExtentIsKeptWhileAnUnexaminedReplicaCanReturn(t *testing.T) {
+	t.Parallel()
 	const unexamined topology.DiskID = 1
 	endings := map[string]func(*fixture, extent.ID){
 		"examined": func(f *fixture, id extent.ID) { f.setUnexaminedDisks(id) },
@@ -341,6 +354,7 @@ func (f *fixture) setUnexaminedDisks(id extent.ID, disks ...topology.DiskID) {
 }
 
 func TestI12SlowUploadKeepsItsExtent(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.startCompaction()
 		write := f.writeBytes("slow", 100)
@@ -352,6 +366,7 @@ func TestI12SlowUploadKeepsItsExtent(t *testing.T) {
 }
 
 func TestI12PausedCompactorCannotMoveRecordsIntoItsReclaimedCopy(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		source, paused := f.extents.GetRow(f.fillExtent(15)), NewService(f.getConfig(1))
 		waitForPause, resume := f.pauseAt("before move")
@@ -375,6 +390,7 @@ func TestI12PausedCompactorCannotMoveRecordsIntoItsReclaimedCopy(t *testing.T) {
 }
 
 func TestI12UnreadableExtentIsNotDeleted(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.fillExtent(15)
 		row := f.extents.GetRow(id)
@@ -389,6 +405,7 @@ func TestI12UnreadableExtentIsNotDeleted(t *testing.T) {
 }
 
 func TestIdleUploadExpiresAndItsPartsAreReclaimed(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		parts, _ := f.uploadParts("key", 2)
 		id := extent.ID(parts[0].Segments[0].ExtentId)
@@ -417,6 +434,7 @@ func TestIdleUploadExpiresAndItsPartsAreReclaimed(t *testing.T) {
 
 // Only the shards have the fence, as after an orphan check, so the disks still accept appends.
 func TestEvacuationLeavesADestinationThatTheShardsHaveFenced(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		source, worker := f.extents.GetRow(f.fillExtent(15)), NewService(f.getConfig(1))
 		waitForPause, resume := f.pauseAt("before move")

@@ -45,6 +45,7 @@ func (f *fixture) runRequestedReferenceScan(id extent.ID) {
 }
 
 func TestExtentWithALostUnitIsReclaimedOnlyAfterItsObjectIsDeleted(t *testing.T) {
+	t.Parallel()
 	const truncation = -1
 	for name, unitOffset := range map[string]int64{"header": 20, "block": 1000, "key": 5054, "batch": truncation} {
 		t.Run(name, func(t *testing.T) {
@@ -77,6 +78,7 @@ func TestExtentWithALostUnitIsReclaimedOnlyAfterItsObjectIsDeleted(t *testing.T)
 }
 
 func TestDeadExtentWithALostHeaderIsReclaimedBeforeAScrubHasFoundTheDamage(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.putObject("key", 5000)
 		f.waitUntilClosed(id)

@@ -37,6 +37,7 @@ func (f *fixture) writeSampledExtent() (id extent.ID, sampledKeys, otherKeys []s
 }
 
 func TestExtentWithAnUnrepresentativeSampleIsReclaimedAtTheThreshold(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id, _, otherKeys := f.writeSampledExtent()
 		for _, key := range otherKeys[:118] {
@@ -77,6 +78,7 @@ func TestExtentIsMeasuredFirstWhenItsSampleApproachesTheThreshold(t *testing.T) 
 }
 
 func TestNewExtentsDoNotPostponeTheNextMeasurementOfAnOldOne(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		table := garbageTable{entries: make(map[extent.ID]garbageEntry)}
 		table.recordEstimate(1, 0)
@@ -116,6 +118,7 @@ func (u *unavailableTable) GetExtent(_ context.Context, id extent.ID) (*extent.R
 }
 
 func TestRoutineMeasurementsAlternateWithPrioritizedOnes(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		ids := f.runMeasurements(2*testInterval, 0, 0.3, 0.4, 0.5)
 		require.Equal(t, []extent.ID{4, 1}, ids)
@@ -123,6 +126,7 @@ func TestRoutineMeasurementsAlternateWithPrioritizedOnes(t *testing.T) {
 }
 
 func TestExtentKeepsItsPriorityAfterAFailedMeasurement(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		ids := f.runMeasurements(4*testInterval, 0, 0, 0, 0.5)
 		require.Equal(t, []extent.ID{4, 1, 2, 4}, ids)

@@ -70,6 +70,7 @@ func (f *fixture) waitUntilAllReclaimed(ids []extent.ID) {
 
 // The reserves do not take the live bytes of two extents at once.
 func TestFullClusterReclaimsEveryExtentWithinItsReserve(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		var ids []extent.ID
 		for index := range 5 {
@@ -83,6 +84,7 @@ func TestFullClusterReclaimsEveryExtentWithinItsReserve(t *testing.T) {
 }
 
 func TestEvacuationThatCannotFinishDoesNotStart(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		large := f.writeExtent("large/", 64, 44)
 		f.fillDisks()
@@ -105,6 +107,7 @@ func TestEvacuationThatCannotFinishDoesNotStart(t *testing.T) {
 
 // With three disks in a zone, no second placement exists once one extent has exhausted two of them.
 func TestEvacuationSpreadsOverTheReserves(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, 2, 4, 6, 8, 10, 12, 14, 16, 18)
 		time.Sleep(testInterval)
@@ -118,6 +121,7 @@ func TestEvacuationSpreadsOverTheReserves(t *testing.T) {
 
 // The reserves do not take the live bytes of all four extents at once.
 func TestLeadersUseTheReservesInTurn(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		const liveCount = 9
 		var ids []extent.ID
@@ -139,6 +143,7 @@ func TestLeadersUseTheReservesInTurn(t *testing.T) {
 
 // The damaged extents have fewer live bytes, and their evacuations fail in every pass.
 func TestFailingEvacuationsDoNotStarveOthersInAFullCluster(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		for index := range 6 {
 			id := f.writeExtent(fmt.Sprint("damaged", index, "/"), 4, 4)
@@ -159,6 +164,7 @@ func TestFailingEvacuationsDoNotStarveOthersInAFullCluster(t *testing.T) {
 
 // A sealed extent has no estimate. Its partial copies would be live, and keep the reserves from all other extents.
 func TestSealedExtentThatDoesNotFitLeavesTheReservesToOthers(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		sealed, closed := f.writeExtent("sealed/", 64, 64), f.writeExtent("closed/", 20, 20)
 		for index := range 12 {

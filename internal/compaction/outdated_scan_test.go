@@ -13,6 +13,7 @@ import (
 
 // The row has the result of a reference scan in a history that an operator has since abandoned.
 func TestLiveFrameIsMovedAlthoughAnEarlierScanFoundNoReference(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.putObject("kept", 100)
 		for index := range 4 {
@@ -31,6 +32,7 @@ func TestLiveFrameIsMovedAlthoughAnEarlierScanFoundNoReference(t *testing.T) {
 }
 
 func TestEvacuationBeforeARebuildDoesNotJustifyADeletion(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.putObject("key", 100)
 		f.waitUntilClosed(id)
@@ -51,6 +53,7 @@ func TestEvacuationBeforeARebuildDoesNotJustifyADeletion(t *testing.T) {
 }
 
 func TestReferenceScanBeforeARebuildDoesNotJustifyADeletion(t *testing.T) {
+	t.Parallel()
 	for _, incompleteCount := range []int{0, 5} {
 		runInCluster(t, func(t *testing.T, f *fixture) {
 			id := f.putObject("key", 5000)

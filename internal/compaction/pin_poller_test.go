@@ -52,6 +52,7 @@ func (f *pollerFixture) requireWaitsAfter(duration time.Duration, expected ...ui
 }
 
 func TestPinLastsUntilItsLastDownloadReleasesIt(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		f.gateway.Reader.PinExtent(pinnedID)
 		f.gateway.Reader.UnpinExtent(pinnedID)
@@ -64,6 +65,7 @@ func TestPinLastsUntilItsLastDownloadReleasesIt(t *testing.T) {
 }
 
 func TestPinsAreFoundAcrossAPartialPartition(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		f.Network.Partition([]string{f.leader.Transport.Address()}, []string{f.gateway.Transport.Address()})
 		f.requireWaitsAfter(3*silentNodeTimeout, pinnedID)
@@ -71,6 +73,7 @@ func TestPinsAreFoundAcrossAPartialPartition(t *testing.T) {
 }
 
 func TestSilentNodeHoldsExtentsOnlyUntilTheTimeout(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		f.gateway.Transport.SetIsolated(true)
 		f.reportGatewayDown()
@@ -86,6 +89,7 @@ func (f *pollerFixture) reportGatewayDown() {
 }
 
 func TestIsolatedPollerDoesNotTakeItsFailedPollsForReleasedPins(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		f.leader.Transport.SetIsolated(true)
 		f.requireWaitsAfter(3*silentNodeTimeout, pinnedID, unpinnedID)
@@ -95,6 +99,7 @@ func TestIsolatedPollerDoesNotTakeItsFailedPollsForReleasedPins(t *testing.T) {
 }
 
 func TestRemovedNodeHoldsNoExtent(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		f.gateway.Kill()
 		f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes = slices.Delete(snapshot.Nodes, 4, 5) })
@@ -104,6 +109,7 @@ func TestRemovedNodeHoldsNoExtent(t *testing.T) {
 }
 
 func TestFormerLeaderCancelsItsWaitForPins(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		service := &Service{pins: f.poller, config: Config{GetStore: func() *journal.Store { return nil }}}
 		service.reclaiming.Store(uint64(pinnedID), topology.ShardID(2))
@@ -115,6 +121,7 @@ func TestFormerLeaderCancelsItsWaitForPins(t *testing.T) {
 }
 
 func TestNodeOfProtocolVersion1HoldsNoExtent(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		rpc.NewMethod[extent.PinsRequest, extent.PinsResponse](0x0240, rpc.ClassMetadata).RemoveHandler(f.gateway.Transport)
 		f.requireWaitsAfter(time.Second)
@@ -123,6 +130,7 @@ func TestNodeOfProtocolVersion1HoldsNoExtent(t *testing.T) {
 
 // A gateway that no node can reach cannot be told from a dead one.
 func TestKnownIssueGatewayThatIsCutOffForAMinuteLosesItsPins(t *testing.T) {
+	t.Parallel()
 	runWithPoller(t, func(f *pollerFixture) {
 		f.gateway.Transport.SetIsolated(true)
 		f.reportGatewayDown()

@@ -18,6 +18,7 @@ import (
 )
 
 func TestReplicasAreKeptUnlessTheCommittedMapExcludesARebuild(t *testing.T) {
+	t.Parallel()
 	for expected, readError := range map[error]error{errShardRebuilt: nil, extent.ErrUnavailable: extent.ErrUnavailable} {
 		runInCluster(t, func(t *testing.T, f *fixture) {
 			id := f.putObject("key", 100)
@@ -34,6 +35,7 @@ func TestReplicasAreKeptUnlessTheCommittedMapExcludesARebuild(t *testing.T) {
 }
 
 func TestMovedFrameIsCopiedAgainOnlyIfItsDestinationLacksTwoCopies(t *testing.T) {
+	t.Parallel()
 	for _, copyCount := range []int{0, 1, 2, 5} {
 		t.Run(fmt.Sprint(copyCount), func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
@@ -75,6 +77,7 @@ func (f *fixture) moveToLostCopy(source extent.ID, key string) {
 }
 
 func TestSourceOfALostMoveIsEvacuatedWhileMostlyLive(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		source := f.putObject("moved", 5000)
 		require.Equal(t, source, f.putObject("kept", 50_000))
@@ -90,6 +93,7 @@ func TestSourceOfALostMoveIsEvacuatedWhileMostlyLive(t *testing.T) {
 }
 
 func TestExtentThatMayGrowIsEvacuatedOnlyForALostMoveAndIsKept(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		source, service := f.putObject("moved", 5000), f.newReclaimer()
 		f.waitUntilClosed(source)
@@ -134,6 +138,7 @@ func TestExtentThatMayGrowIsEvacuatedOnlyForALostMoveAndIsKept(t *testing.T) {
 }
 
 func TestUnmeasuredExtentsHavePriorityOnlyWhileBytesAreUnreadable(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		services := f.newServices()
 		// The table is of a node that leads no extent shard, and runs no pass.
@@ -187,6 +192,7 @@ func (f *fixture) writeScannedSourceOfALostMove(incompleteCount int) *extent.Row
 }
 
 func TestSourceOfALostMoveIsEvacuatedWithoutACompleteReplica(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		row := f.writeScannedSourceOfALostMove(5)
 		require.NoError(t, f.newReclaimer().reclaimExtent(candidate{row: row}, func() {}))
@@ -197,6 +203,7 @@ func TestSourceOfALostMoveIsEvacuatedWithoutACompleteReplica(t *testing.T) {
 
 // The reachable replicas are empty, and the others return between the evacuation and the deletion.
 func TestReplicasThatAnEvacuationCouldNotReadAreLeftToTheOrphanCheck(t *testing.T) {
+	t.Parallel()
 	for _, reachableCount := range []int{0, 2} {
 		t.Run(fmt.Sprint(reachableCount), func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
@@ -231,6 +238,7 @@ func (f *fixture) expectDeletedSource(service *Service, row *extent.Row) {
 }
 
 func TestKnownIssueSourceOfALostMoveIsDeletedIfItsOwnerIsDamagedEverywhere(t *testing.T) {
+	t.Parallel()
 	for name, unitOffset := range map[string]int64{"header": 20, "key": 5054} {
 		t.Run(name, func(t *testing.T) {
 			runInCluster(t, func(_ *testing.T, f *fixture) {
@@ -256,6 +264,7 @@ func (m version2Metadata) FenceAndFindLiveFrames(ctx context.Context, id extent.
 }
 
 func TestKnownIssueSourceOfALostMoveIsDeletedDuringUpgrade(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(_ *testing.T, f *fixture) {
 		row, service := f.writeScannedSourceOfALostMove(0), f.newReclaimer()
 		for index := range f.extents.Nodes { // This replaces the worker of each node.
@@ -268,6 +277,7 @@ func TestKnownIssueSourceOfALostMoveIsDeletedDuringUpgrade(t *testing.T) {
 }
 
 func TestMovedFrameIsUndecidedWhileItsDestinationStallsAndLiveOnceThatHasFailed(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		source, service := f.putObject("key", 5000), f.newReclaimer()
 		f.waitUntilClosed(source)
@@ -299,6 +309,7 @@ func TestMovedFrameIsUndecidedWhileItsDestinationStallsAndLiveOnceThatHasFailed(
 
 // The complete replicas are unreachable during the first measurement, and the others are empty.
 func TestLostMoveIsFoundAfterAMeasurementOfTruncatedReplicas(t *testing.T) {
+	t.Parallel()
 	for _, reachableCount := range []int{0, 2} {
 		t.Run(fmt.Sprint(reachableCount), func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
@@ -324,6 +335,7 @@ func TestLostMoveIsFoundAfterAMeasurementOfTruncatedReplicas(t *testing.T) {
 
 // A seal lists all replicas but one as incomplete until repair has verified them.
 func TestMovedFrameIsUndecidedWhileItsDestinationAwaitsVerification(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		completeCount, fullLengthCount, expectedLiveCount int
 		expectedError                                     error

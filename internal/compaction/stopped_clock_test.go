@@ -19,6 +19,7 @@ func (f *fixture) endActiveEpochs() {
 }
 
 func TestI14WriterWithAStoppedClockCannotCommitIntoADeletedStandby(t *testing.T) {
+	t.Parallel()
 	for name, hasEpochEnded := range map[string]bool{"watermark": true, "single fence": false} {
 		t.Run(name, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
@@ -47,6 +48,7 @@ func TestI14WriterWithAStoppedClockCannotCommitIntoADeletedStandby(t *testing.T)
 }
 
 func TestSealedStandbysAreReclaimedWhenTheirEpochEnds(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		sealed := f.sealStandbys()
 		f.startCompaction()
@@ -62,6 +64,7 @@ func TestSealedStandbysAreReclaimedWhenTheirEpochEnds(t *testing.T) {
 }
 
 func TestI14GatewayWithAnOldEpochCannotCreateAnExpiredUpload(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.uploadParts("key", 0)
 		f.endActiveEpochs() // f.gateway has another view, which stays unchanged.
@@ -74,6 +77,7 @@ func TestI14GatewayWithAnOldEpochCannotCreateAnExpiredUpload(t *testing.T) {
 }
 
 func TestI14OldSealTimeAloneDoesNotEndTheWaitForAFailedDisk(t *testing.T) {
+	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.extents.SetDiskState(topology.DiskState_DISK_STATE_FAILED, 1)
 		require.True(t, NewService(f.getConfig(1)).mayGrow(&extent.Row{

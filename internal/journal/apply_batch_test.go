@@ -44,6 +44,7 @@ func (m *amplifyingMachine) Committed() {
 }
 
 func TestLaggingReplicaAppliesEntriesInBoundedBatches(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount = 24
 		applications := map[string]*amplifyingApplication{}

@@ -34,6 +34,7 @@ func runWithRestartedPeer(t *testing.T, body func(t *testing.T, s *script, sendR
 }
 
 func TestI3CandidateWithAStoppedClockCountsNoVoteOfAnEarlierBoot(t *testing.T) {
+	t.Parallel()
 	runWithRestartedPeer(t, func(t *testing.T, s *script, sendResponses func(*message)) {
 		sendResponses(makeMessage(raftpb.MsgVoteResp, &message{Term: s.makeCandidate()}))
 		require.False(t, s.getStatus().IsLeader)
@@ -41,6 +42,7 @@ func TestI3CandidateWithAStoppedClockCountsNoVoteOfAnEarlierBoot(t *testing.T) {
 }
 
 func TestI3LeaderWithAStoppedClockCountsNoAcknowledgmentOfAnEarlierBoot(t *testing.T) {
+	t.Parallel()
 	runWithRestartedPeer(t, func(t *testing.T, s *script, sendResponses func(*message)) {
 		sendResponses(makeMessage(raftpb.MsgAppResp, &message{Term: s.elect(time.Hour), Index: 2}))
 		require.Equal(t, uint64(1), s.getStatus().AppliedIndex)

@@ -41,6 +41,7 @@ func (c *testCluster) requireDivergedZoneB(keyShard topology.ShardID) {
 }
 
 func TestDivergedZoneKeepsItsDataAndReportsIt(t *testing.T) {
+	t.Parallel()
 	for name, continueHistory := range map[string]func(*testCluster){
 		"idle":      func(*testCluster) {},
 		"appends":   func(c *testCluster) { c.putMany(1, "fill", 1000, 10) },

@@ -73,6 +73,7 @@ func TestSeededFaults(t *testing.T) { runSeeds(t, (*faultRun).injectFault) }
 
 // Before each rollback, the zone takes part in writes, splits, merges and replacements while another zone is down.
 func TestSeededFaultsWithZoneRollbacks(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(r *faultRun) {
 		if r.random.IntN(8) == 0 {
 			r.rollBackZone()

@@ -16,6 +16,7 @@ import (
 )
 
 func TestFailedStoreRefusesReadsAfterABackoff(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		memory := disk.NewMemory()
 		require.NoError(t, memory.WriteFileAtomic(memory.Join("table"), []byte("content")))
@@ -36,6 +37,7 @@ func TestFailedStoreRefusesReadsAfterABackoff(t *testing.T) {
 }
 
 func TestDatabaseClosesPromptlyIfTheDiskFillsDuringACompaction(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		memory, failures := disk.NewMemory(), make(chan error, 1)
 		config := &Config{Disk: memory, Directory: memory.Join("journal"), Logger: slog.New(slog.DiscardHandler), MemtableBytes: 64 << 20, MaxOpenFiles: 100}

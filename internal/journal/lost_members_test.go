@@ -37,6 +37,7 @@ func (c *testCluster) installLostEntry(generation uint64, replacedCount int, cha
 }
 
 func TestLeaderRaisesItsGenerationOnlyAboveLostMembers(t *testing.T) {
+	t.Parallel()
 	replaceSpareStores := func(clusterMap *topology.Map) {
 		for _, node := range clusterMap.Nodes[9:] {
 			node.StoreId++
@@ -88,6 +89,7 @@ func TestFormerLeaderCannotRaiseItsGeneration(t *testing.T) {
 }
 
 func TestKnownIssueRestoredMapKeepsLostVoters(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		listedGeneration uint64
 		replacedCount    int

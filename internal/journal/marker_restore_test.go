@@ -50,6 +50,7 @@ func (c *testCluster) requireWaitForFifthHolder() {
 }
 
 func TestSecondRestoreKeepsADetectedRollback(t *testing.T) {
+	t.Parallel()
 	for name, recoversBetweenRestores := range map[string]bool{"without a recovery": false, "after a recovery": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {

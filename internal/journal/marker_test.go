@@ -58,6 +58,7 @@ func (c *testCluster) commitOnFiveVoters(holders []*node) map[*node]*disk.Disk {
 }
 
 func TestShardWaitsForTheOnlyHoldersOfAWrite(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		rolledBackCount int
 		isRebooted      bool
@@ -213,6 +214,7 @@ func TestIntactReplicaKeepsTheBootIDsOfOthers(t *testing.T) {
 
 // The kill comes after two voters have stored the commit of a split, and before they have applied it.
 func TestRestartDuringASplitLeavesTheNewShardAvailable(t *testing.T) {
+	t.Parallel()
 	for name, restartCount := range map[string]int{"one restart": 1, "two restarts": 2, "three restarts": 3} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

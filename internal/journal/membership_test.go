@@ -63,6 +63,7 @@ func TestAbandonedLearnerIsRemoved(t *testing.T) {
 }
 
 func TestRemovedReplicaIsDeletedAndCanReturn(t *testing.T) {
+	t.Parallel()
 	for name, isDown := range map[string]bool{"leader": false, "down during its removal": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
@@ -137,6 +138,7 @@ func TestTransferWaitsForNoLease(t *testing.T) {
 }
 
 func TestI4LeasesAreRevokedBeforeKeysChangeOwner(t *testing.T) {
+	t.Parallel()
 	operations := map[string]func(context.Context, *journal.Replica) error{
 		"transfer": func(ctx context.Context, replica *journal.Replica) error { return replica.TransferLeadership(ctx, 0) },
 		"split":    func(ctx context.Context, replica *journal.Replica) error { return replica.Split(ctx, []byte("x"), 3) },

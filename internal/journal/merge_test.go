@@ -89,6 +89,7 @@ func TestOldOfferDoesNotMergeAgainAfterASplitAtTheSameKey(t *testing.T) {
 }
 
 func TestReplicaThatMissedAMergeAndASplitCatchesUp(t *testing.T) {
+	t.Parallel()
 	cases := map[string]struct {
 		config            journaltest.Config
 		getsNewShardFirst bool

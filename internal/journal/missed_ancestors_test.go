@@ -12,6 +12,7 @@ import (
 // The lagging voter is replaced in every ancestor, but not yet in the newest shard, when four other voters are lost.
 // After 18 generations, the newest shard no longer lists the split of any shard that the voter had.
 func TestReplicaThatMissedManyGenerationsCompletesABareMajority(t *testing.T) {
+	t.Parallel()
 	for _, generationCount := range []int{17, 18} {
 		t.Run(fmt.Sprintf("%d generations", generationCount), func(t *testing.T) {
 			runCluster(t, journaltest.Config{SpareNodeCount: 3, Configure: shortLog.Configure}, func(_ *testing.T, c *testCluster) {

@@ -81,6 +81,7 @@ func TestKnownIssueOverlapRemainsIfOnlyTheAbsorberHasLaterKeys(t *testing.T) {
 }
 
 func TestLeaderlessAbsorberKeepsTheKeysThatNoOtherShardHas(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{1, 4} {
 		t.Run(fmt.Sprintf("%d voters", voterCount), func(t *testing.T) {
 			runCluster(t, withTwoSpares, func(t *testing.T, c *testCluster) {

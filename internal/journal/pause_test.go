@@ -11,6 +11,7 @@ import (
 )
 
 func TestPauseDoesNotExtendARenewedElectionDeadline(t *testing.T) {
+	t.Parallel()
 	for name, renew := range journal.DeadlineRenewals {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

@@ -39,6 +39,7 @@ func runRangeChanges(t *testing.T, body func(t *testing.T, c *testCluster, start
 }
 
 func TestLeaderWhoseDiskIsSlowDuringARangeChangeResigns(t *testing.T) {
+	t.Parallel()
 	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {
 		slow := c.WaitForLeader(1)
 		slow.Disk.SetDelay(700 * time.Millisecond)
@@ -53,6 +54,7 @@ func TestLeaderWhoseDiskIsSlowDuringARangeChangeResigns(t *testing.T) {
 }
 
 func TestLeaderStaysIfAllDisksAreSlowDuringARangeChange(t *testing.T) {
+	t.Parallel()
 	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {
 		expectedTerm := c.getLeaderReplica(1).Status().Term
 		for _, slow := range c.Nodes {
@@ -67,6 +69,7 @@ func TestLeaderStaysIfAllDisksAreSlowDuringARangeChange(t *testing.T) {
 }
 
 func TestLeaderWhoseDiskSlowsAfterTheSyncOfARangeChangeResigns(t *testing.T) {
+	t.Parallel()
 	runRangeChanges(t, func(t *testing.T, c *testCluster, startChange func(), owner topology.ShardID, key string) {
 		slow, replica := c.WaitForLeader(1), c.getLeaderReplica(1)
 		before := replica.Status()

@@ -13,6 +13,7 @@ import (
 )
 
 func TestLeaderWhoseDiskStallsDuringARangeChangeResigns(t *testing.T) {
+	t.Parallel()
 	split := func(ctx context.Context, replica *journal.Replica) error { return replica.Split(ctx, []byte("t"), 3) }
 	merge := func(ctx context.Context, replica *journal.Replica) error {
 		return replica.Merge(ctx, journal.MaxMergeBytes)

@@ -74,6 +74,7 @@ var rangeChanges = map[string]func(*testCluster){
 }
 
 func TestRebuildIsRefusedIfTheRangeOfADivergedShardHasChanged(t *testing.T) {
+	t.Parallel()
 	for name, changeRange := range rangeChanges {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
@@ -111,6 +112,7 @@ func TestRebuildAfterARestartKeepsTheRangeOfADivergedShard(t *testing.T) {
 
 // The origin has run protocol version 2, which logs no divergence, and has not reached a controller since its upgrade.
 func TestRebuildAfterAnUpgradeKeepsTheRangeOfADivergedShard(t *testing.T) {
+	t.Parallel()
 	for name, changeRange := range rangeChanges {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {

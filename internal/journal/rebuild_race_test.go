@@ -69,6 +69,7 @@ func (c *testCluster) requireAcknowledgedKeys(keys []string) {
 
 // One snapshot takes 3 s, as for a shard of 384 MiB at the default rate.
 func TestZoneThatReturnsDuringARebuildLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{100 * time.Millisecond, 2 * time.Second, 4 * time.Second, 30 * time.Second} {
 		t.Run(delay.String(), func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
@@ -191,6 +192,7 @@ func TestMajorityThatARebuildExcludedIsReportedAndStops(t *testing.T) {
 }
 
 func TestSeededFaultsDuringRebuildsLoseNoWrite(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))

@@ -12,6 +12,7 @@ import (
 )
 
 func TestOldMembershipStaysFencedAfterARollbackOfOneZone(t *testing.T) {
+	t.Parallel()
 	t.Run("default", func(t *testing.T) { checkFencesAfterRollback(t, false) })
 	// The fenced voter answers no poll, so two voters are silent, and by default that alone prevents an election.
 	t.Run("outwaitsZone", func(t *testing.T) { checkFencesAfterRollback(t, true) })

@@ -69,6 +69,7 @@ func (c *testCluster) rebuildOnlyLostShard() journal.LostShard {
 }
 
 func TestLossOfTheMajorityZoneOfARebuiltShardIsReported(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"loss", "rollback", "rollback and reboot"} {
 		t.Run(fault, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

@@ -76,6 +76,7 @@ func TestDivergedReplicaStaysReportedWhileItIsALearner(t *testing.T) {
 
 // Both rebuilds have number 1, and each group has all its voters.
 func TestOnlyTheLaterOfTwoIndependentRebuildsServes(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"return", "restart of all nodes", "partition"} {
 		t.Run(fault, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {

@@ -99,6 +99,7 @@ func TestFollowerAndOldTermAreRefused(t *testing.T) {
 }
 
 func TestFailoverTakesAboutOneLease(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*testCluster, *node){
 		"killed":      func(c *testCluster, leader *node) { c.Crash(leader) },
 		"partitioned": func(c *testCluster, leader *node) { c.isolate(leader) },

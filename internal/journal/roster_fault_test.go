@@ -31,6 +31,7 @@ func TestFollowerWithASlowLinkToTheLeaderLeavesTheRoster(t *testing.T) {
 }
 
 func TestSeededFaultsWithFollowerReads(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, func(r *faultRun) {
 		if r.followerReadCount.Load() == 0 {
 			r.WaitUntil("a follower answers", func() bool {

@@ -145,6 +145,7 @@ func TestTransferOutwaitsTheReadLeaseOfACutOffFollower(t *testing.T) {
 }
 
 func TestPlannedChangesDelayNoWriteByAReadLease(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]func(*rosterFixture){
 		"transfer": func(f *rosterFixture) {
 			require.NoError(f.test, f.getLeaderReplica(1).TransferLeadership(f.test.Context(), 0))

@@ -11,6 +11,7 @@ import (
 )
 
 func TestUnreadableSectorFailsTheStoreAndNotTheDisk(t *testing.T) {
+	t.Parallel()
 	for directory, suffix := range map[string]string{"log": ".log", "state": ".sst"} {
 		t.Run(directory, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

@@ -31,6 +31,7 @@ func (c *testCluster) writeFor(duration time.Duration) (electionCount int) {
 }
 
 func TestSlowLeaderHandsOverOnce(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*testCluster, *node, time.Duration){
 		"network": (*testCluster).delayNode,
 		"disk":    func(_ *testCluster, slow *node, delay time.Duration) { slow.Disk.SetDelay(delay) },

@@ -40,6 +40,7 @@ func TestSplitDividesKeysAndCopiesLocalState(t *testing.T) {
 }
 
 func TestReplicaThatMissedASplitGetsBothHalves(t *testing.T) {
+	t.Parallel()
 	for name, config := range map[string]journaltest.Config{"from the log": {}, "from snapshots": shortLog} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, config, func(t *testing.T, c *testCluster) {
@@ -139,6 +140,7 @@ func TestReplicaThatNeverHadTheParentCompletesABareMajority(t *testing.T) {
 }
 
 func TestReplicaThatMissedASplitCompletesABareMajority(t *testing.T) {
+	t.Parallel()
 	for name, isParentMerged := range map[string]bool{"the parent exists": false, "the parent was merged": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, shortLog, func(t *testing.T, c *testCluster) {

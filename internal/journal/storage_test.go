@@ -95,6 +95,7 @@ func TestShardWithoutMajorityDoesNotPinTheLog(t *testing.T) {
 }
 
 func TestFollowerWithLostWritesIsRebuilt(t *testing.T) {
+	t.Parallel()
 	removeAll := func(directory string) func(*testCluster, *node, *disk.Disk) {
 		return func(c *testCluster, node *node, _ *disk.Disk) {
 			require.NoError(c.test, node.Disk.FS().RemoveAll(node.Disk.Join("journal", directory)))
@@ -157,6 +158,7 @@ func TestI3RolledBackVoterElectsNoLeaderWithoutACommittedEntry(t *testing.T) {
 }
 
 func TestDamageIsFoundByScrubAndByOpen(t *testing.T) {
+	t.Parallel()
 	flipBit := func(offset int64) func(*disk.Disk, string) error {
 		return func(target *disk.Disk, path string) error { return target.FlipBits(path, offset) }
 	}
@@ -217,6 +219,7 @@ func TestOpenRefusesALogWhoseSegmentsAreAllTruncated(t *testing.T) {
 }
 
 func TestScrubFindsDamageInTheLastBlockOfTheManifest(t *testing.T) {
+	t.Parallel()
 	for name, isInherited := range map[string]bool{"written by this run": false, "inherited": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

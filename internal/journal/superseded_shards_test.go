@@ -43,6 +43,7 @@ func listStoreIDs(nodes []*node) (stores []topology.StoreID) {
 }
 
 func TestShardSplitFromASupersededRebuildStops(t *testing.T) {
+	t.Parallel()
 	for _, variant := range []string{"return", "partition", "both split", "higher number"} {
 		t.Run(variant, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
@@ -116,6 +117,7 @@ func TestShardThatALaterRebuildHasAbsorbedStops(t *testing.T) {
 
 // The first rebuild has the higher generations, and the cluster map lists its shards.
 func TestOneVoterOfALaterRebuildIsReportedAsTheSurvivor(t *testing.T) {
+	t.Parallel()
 	for _, remedy := range []string{"stop the voter", "start the other voters", "rebuild"} {
 		t.Run(remedy, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

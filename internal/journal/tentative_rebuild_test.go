@@ -48,6 +48,7 @@ func (c *testCluster) divergeZoneC() {
 
 // The second rebuild has number 1, and a higher generation than the first, whose cluster map it starts from.
 func TestTentativeRebuildRemovesNoReplicaOfAnotherRebuild(t *testing.T) {
+	t.Parallel()
 	for firstNumber := 1; firstNumber <= 2; firstNumber++ {
 		t.Run(fmt.Sprint("number ", firstNumber), func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

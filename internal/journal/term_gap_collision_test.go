@@ -69,6 +69,7 @@ func TestKnownIssueHistoriesOfTheLastReleaseWithTheSameTermGapPassAsOne(t *testi
 }
 
 func TestHistoriesWithTheSameTermGapStayApart(t *testing.T) {
+	t.Parallel()
 	for name, first := range map[string]*journal.Entry{
 		"two IDs": makeHistoryEntry(collidingTerm, ownHistoryID), "one ID": makeEntry(collidingTerm, 2, "key=first"),
 	} {
@@ -110,6 +111,7 @@ func TestUncommittedEntriesOfAnotherHistoryAreReplacedDespiteEqualTerms(t *testi
 }
 
 func TestAppendOfAnotherHistoryWithTheSameTermIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	entries := []*journal.Entry{
 		makeHistoryEntry(collidingTerm, otherHistoryID), makeEntry(collidingTerm, 3, "key=other"), makeEntry(collidingTerm, 4, "second=other"),
 	}

@@ -22,6 +22,7 @@ import (
 
 // No disk is rolled back. One bit flips in the log of each node of zone a.
 func TestCorruptLastFrameInOneZoneLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, zones := range []string{"abc", "bca", "cab"} {
 		t.Run(zones, func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
@@ -135,6 +136,7 @@ func (c *testCluster) blockZoneTraffic(from, to byte) {
 }
 
 func TestRolledBackZoneLosesNoWriteThatAReachableVoterHolds(t *testing.T) {
+	t.Parallel()
 	for name, returnZones := range map[string]func(*testCluster){
 		"holders run": func(c *testCluster) { c.restartZones("ac") },
 		"one holder is left": func(c *testCluster) {

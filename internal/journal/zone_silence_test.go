@@ -46,6 +46,7 @@ func TestOnlyConnectedLeaderHandsOverWhenItsDiskStalls(t *testing.T) {
 }
 
 func TestZoneRestartCausesNoElection(t *testing.T) {
+	t.Parallel()
 	for seed := range 4 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {

@@ -235,6 +235,7 @@ func TestKeyChangesWithoutAMajorityOfTheStorageNodes(t *testing.T) {
 }
 
 func TestNodeThatHasNotJoinedAnswers503(t *testing.T) {
+	t.Parallel()
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		cluster.startS3Node(cluster.newGatewayConfig("g1"))
 		require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("g1", "key"))
@@ -273,6 +274,7 @@ func (c *testCluster) buildRemoval(name string) *control.ChangeRequest {
 }
 
 func TestRevocationCountsNodesThatWereRemovedBehindAPartition(t *testing.T) {
+	t.Parallel()
 	for _, assumesStopped := range []bool{false, true} {
 		t.Run(fmt.Sprint("assumesStopped=", assumesStopped), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

@@ -95,6 +95,7 @@ func TestClockFarAheadIsCappedWithoutAController(t *testing.T) {
 
 // Nothing tells the wrong clocks from the correct ones. The order of a key's times and the date conditions must still hold.
 func TestKnownIssueMajorityOfWrongClocksDatesObjects(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{-1000 * time.Hour, 1000 * time.Hour} {
 		t.Run(step.String(), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

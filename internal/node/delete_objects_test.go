@@ -17,6 +17,7 @@ import (
 )
 
 func TestDeleteObjectsFailsIfOneOfItsShardsIsUnreachable(t *testing.T) {
+	t.Parallel()
 	for _, unreachableKey := range []string{"below", "key"} {
 		t.Run(unreachableKey, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

@@ -30,6 +30,7 @@ func (c *testCluster) waitForActiveDiskCount(name string, expected int) {
 }
 
 func TestNodeStartsWithoutAFaultyDisk(t *testing.T) {
+	t.Parallel()
 	for name, applyFault := range map[string]func(*testing.T, *disk.Disk) *disk.Disk{
 		"stalled": func(_ *testing.T, target *disk.Disk) *disk.Disk {
 			target.Stall()

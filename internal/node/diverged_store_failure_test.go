@@ -140,6 +140,7 @@ func (c *testCluster) rebuildWithoutZoneB() []Config {
 }
 
 func TestReturningNodeDeletesNoReplicaBeforeItFindsItsDivergence(t *testing.T) {
+	t.Parallel()
 	for name, isJournalDiskFull := range map[string]bool{"open store": false, "full journal disk": true} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

@@ -148,6 +148,7 @@ func TestDivergedNodesKeepBytesThatTheServingHistoryDoesNotReference(t *testing.
 }
 
 func TestOperatorKeepsTheHistoryOfOneReturningVoter(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		extraNodes      string
 		absence         time.Duration

@@ -42,6 +42,7 @@ func (c *testCluster) requireConnectionRefused(caller, receiver string) {
 }
 
 func TestCopyThatLeavesItsIsolationDoesNotReplaceAStoppedOriginal(t *testing.T) {
+	t.Parallel()
 	for _, seeds := range []string{"copy-a1,copy-b1,copy-c1", "copy-a1,b1,c1"} {
 		t.Run(seeds, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
@@ -137,6 +138,7 @@ func TestZoneWithoutAControllerRefusesACopyThatHasReplacedItsSeed(t *testing.T) 
 }
 
 func TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove(t *testing.T) {
+	t.Parallel()
 	for _, seeds := range []string{"a1,b1,c1", "copy-a3,b1,c1"} {
 		t.Run(seeds, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

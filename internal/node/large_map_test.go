@@ -66,6 +66,7 @@ func (c *testCluster) waitForDirectory(expected []*topology.Shard) {
 }
 
 func TestLargeMapIsCommittedDistributedAndReloaded(t *testing.T) {
+	t.Parallel()
 	defer debug.SetGCPercent(debug.SetGCPercent(25)) // All disks are in memory, and each has copies of the map.
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		for _, name := range nineNodes {

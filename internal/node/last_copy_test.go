@@ -59,6 +59,7 @@ func (c *testCluster) loseReplicas(isExtentClosed, sparesOne bool) (holder strin
 }
 
 func TestDecommissionRefusesADownNodeWithTheOnlyCopy(t *testing.T) {
+	t.Parallel()
 	for _, isExtentClosed := range []bool{false, true} {
 		t.Run(fmt.Sprint("closed=", isExtentClosed), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

@@ -13,6 +13,7 @@ import (
 
 // The lost history has a higher version than the serving one, or one that the serving history has used too.
 func TestMapOfALostHistoryIsReplaced(t *testing.T) {
+	t.Parallel()
 	for name, servingKeyCount := range map[string]int{"higher": 1, "reused": 14} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

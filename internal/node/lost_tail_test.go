@@ -36,6 +36,7 @@ func (c *testCluster) truncateReplicas(id extent.ID, disks []topology.DiskID, le
 
 // Repair cannot cut off an end whose keys the row lacks, as after a batch with over 64 KiB of keys or a seal by an earlier release.
 func TestClusterRecoversFromTheLossOfAnUnreferencedEndThatTheRowDoesNotDescribe(t *testing.T) {
+	t.Parallel()
 	for name, survivingBytes := range map[string]int64{"whole batches": 0, "partial frame": extent.Alignment} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

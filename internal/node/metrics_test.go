@@ -8,6 +8,7 @@ import (
 )
 
 func TestNodeThatHasNotJoinedExportsTheMetricsOfItsAlerts(t *testing.T) {
+	t.Parallel()
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		config, registry := cluster.newConfig("a1"), prometheus.NewRegistry()
 		config.Disks, config.JournalDisk = config.Disks[:1], nil // All memory disks have the same path label.

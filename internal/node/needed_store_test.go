@@ -60,6 +60,7 @@ func (s *storeFaultScenario) setJournalDisksFull(isFull bool) {
 
 // No disk loses or damages a byte. Some journal disks are full for three minutes.
 func TestShardRecoversAfterItsJournalDisksWereFull(t *testing.T) {
+	t.Parallel()
 	for _, counts := range [][2]int{{9, 5}, {18, 5}, {18, 9}} {
 		t.Run(fmt.Sprint(counts[1], " of ", counts[0], " nodes"), func(t *testing.T) {
 			runStoreFaultScenario(t, counts[0], counts[1], func(t *testing.T, s *storeFaultScenario) {

@@ -40,6 +40,7 @@ func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
 }
 
 func TestStoresOfAllNodesMoveToNewJournalDisksDespitePowerLoss(t *testing.T) {
+	t.Parallel()
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		names := []string{"a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3"}
 		for _, name := range names {

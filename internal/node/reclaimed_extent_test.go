@@ -74,6 +74,7 @@ func renameDirectories(t *testing.T, configs []Config, oldName, newName string) 
 }
 
 func TestScrubReportsARecordWhoseExtentWasReclaimed(t *testing.T) {
+	t.Parallel()
 	for _, resolution := range []string{"deletion", "restored replicas"} {
 		t.Run(resolution, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

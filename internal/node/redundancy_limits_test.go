@@ -45,6 +45,7 @@ func TestKnownIssueZoneAndTwoJournalDisksStopTheShards(t *testing.T) {
 }
 
 func TestKnownIssueDirectoriesOfOneFileSystemCountAsSeparateDisks(t *testing.T) {
+	t.Parallel()
 	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 		for _, name := range nineNodes {
 			config := cluster.newConfig(name)
@@ -101,6 +102,7 @@ func (c *testCluster) checkStatusContains(expected string) error {
 }
 
 func TestKnownIssueStatusDoesNotNameLostObjects(t *testing.T) {
+	t.Parallel()
 	t.Run("replicas", func(t *testing.T) {
 		runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 			cluster.loseReplicas(true, false)

@@ -109,6 +109,7 @@ func (c *testCluster) requireRestoredKeys() {
 }
 
 func TestRecoverRemovesARolledBackSplitFromTheMap(t *testing.T) {
+	t.Parallel()
 	// The short timeout ends the command after its fences, and the stores resume the rebuild.
 	for timeout, isRebuilt := range map[time.Duration]bool{time.Minute: true, 2 * time.Second: false} {
 		t.Run(timeout.String(), func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 
 // The journals have the moves of a compaction, and the data disks are from before it.
 func TestRestoreWithNewerJournalsKeepsMovedObjects(t *testing.T) {
+	t.Parallel()
 	for _, newerJournalCount := range []int{1, len(nineNodes)} {
 		t.Run(fmt.Sprint(newerJournalCount), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
@@ -93,6 +94,7 @@ func (c *testCluster) waitUntilReclaimed(id extent.ID) {
 
 // The journals have a record whose bytes the data disks lack. Its extent has no row, or was open.
 func TestStatusIsNeverHealthyAfterARestoreWithAnUnreadableObject(t *testing.T) {
+	t.Parallel()
 	for _, hasRow := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasRow), func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {

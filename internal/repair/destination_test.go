@@ -19,6 +19,7 @@ func (f *fixture) addEmptyDestination(id extent.ID, disks []topology.DiskID) {
 }
 
 func TestRepairReplacesADestinationThatKeepsFailing(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(*fixture, topology.DiskID){
 		"no space":    func(f *fixture, disk topology.DiskID) { f.GetDisk(disk).SetFull(true) },
 		"unreachable": func(f *fixture, disk topology.DiskID) { f.GetOwner(disk).Transport.SetIsolated(true) },
@@ -36,6 +37,7 @@ func TestRepairReplacesADestinationThatKeepsFailing(t *testing.T) {
 }
 
 func TestFailingDestinationsDoNotGrowARowWithoutBound(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeClosed(5000))
 		f.setAllDisksFull(true)
@@ -48,6 +50,7 @@ func TestFailingDestinationsDoNotGrowARowWithoutBound(t *testing.T) {
 }
 
 func TestFullDiskIsRepairedInPlaceAndDoesNotGrow(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeClosed(5000))
 		for _, node := range f.Nodes {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestScrubFinishesAPassThatIsLongerThanTheUptime(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		// The gateway's only working disk gets every fifth copy.
 		const replicaCount, scrubbedDisk = 12, topology.DiskID(1)
@@ -41,6 +42,7 @@ func TestScrubFinishesAPassThatIsLongerThanTheUptime(t *testing.T) {
 }
 
 func TestUnverifiedAgeFallsOnlyAfterACompletePass(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.writeClosed(5000)
 		service := f.services[f.gateway]

@@ -41,6 +41,7 @@ func (f *fixture) setAllDisksFull(isFull bool) {
 }
 
 func TestUnacknowledgedEndIsCutOffIfItIsLostBeforeItHasBeenCopied(t *testing.T) {
+	t.Parallel()
 	losses := map[string]func(*fixture, topology.DiskID, extent.ID){
 		"rolled back": func(f *fixture, disk topology.DiskID, id extent.ID) { f.TruncateReplica(disk, id, 0) },
 		"failed":      func(f *fixture, disk topology.DiskID, _ extent.ID) { f.failDisks(disk) },
@@ -71,6 +72,7 @@ func TestUnacknowledgedEndIsCutOffIfItIsLostBeforeItHasBeenCopied(t *testing.T) 
 }
 
 func TestUnconfirmedEndIsKeptWhileACopyIsOutOfReach(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.sealWithTheEndInOneZone()
 		f.TruncateReplica(disks[0], id, 0)
@@ -86,6 +88,7 @@ func TestUnconfirmedEndIsKeptWhileACopyIsOutOfReach(t *testing.T) {
 }
 
 func TestLossOfAnEndThatIsReferencedOrWasCopiedIsReported(t *testing.T) {
+	t.Parallel()
 	for _, isReferenced := range []bool{true, false} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			last, id, disks, content := f.sealWithTheEndInOneZone()
@@ -111,6 +114,7 @@ func TestLossOfAnEndThatIsReferencedOrWasCopiedIsReported(t *testing.T) {
 }
 
 func TestDelayedAppendIsNotCommittedBeyondAShortenedLength(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.gateway.Write(5000))
 		setBlocked := func(from *extenttest.Node, isBlocked bool, nodes ...*extenttest.Node) {
@@ -171,6 +175,7 @@ func TestDelayedAppendIsNotCommittedBeyondAShortenedLength(t *testing.T) {
 }
 
 func TestAcknowledgedEndSurvivesDisksThatFailTemporarily(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)
@@ -191,6 +196,7 @@ func TestAcknowledgedEndSurvivesDisksThatFailTemporarily(t *testing.T) {
 }
 
 func TestUnconfirmedBatchesAfterALostBlockAreCopied(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		first := f.gateway.Write(900 << 10)
 		id, disks := first.GetExtent(), first.Segments[0].Disks
@@ -229,6 +235,7 @@ func (f *fixture) countReplicasWithPrefix(id extent.ID, prefix []byte) (count in
 
 // The only permanent fault is the rollback of zone b.
 func TestRolledBackZoneDoesNotFinalizeAShorterLength(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)
@@ -252,6 +259,7 @@ func TestRolledBackZoneDoesNotFinalizeAShorterLength(t *testing.T) {
 
 // Zone b is rolled back and one disk of zone c has a corrupt block. No disk is FAILED or full.
 func TestProvisionalLengthDoesNotCapTheAcknowledgedLength(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		first := f.gateway.Write(900 << 10)
 		id, disks := first.GetExtent(), first.Segments[0].Disks
@@ -286,6 +294,7 @@ func TestProvisionalLengthDoesNotCapTheAcknowledgedLength(t *testing.T) {
 
 // A zone and two disks are lost after the fifth copy exists, and the fifth disk is FAILED for 40 s.
 func TestReturningAsyncReplicaRestoresTheEnd(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)
@@ -324,6 +333,7 @@ func (f *fixture) restartLeaderWithUnfenceableTable() {
 }
 
 func TestFailedLivenessCheckDoesNotBlockTheOtherCopies(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.sealWithTheEndInOneZone()
 		f.committedOffsets.Store(uint64(0), nil)
@@ -341,6 +351,7 @@ func TestFailedLivenessCheckDoesNotBlockTheOtherCopies(t *testing.T) {
 }
 
 func TestLossBeforeTheLastBatchDoesNotFenceOrCutIt(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.sealWithTheEndInOneZone()
 		for _, disk := range disks {
@@ -359,6 +370,7 @@ func TestLossBeforeTheLastBatchDoesNotFenceOrCutIt(t *testing.T) {
 
 // The first object fills its batch exactly, so that batch has no padding frame.
 func TestLostLastBatchIsCutOffAfterABatchWithoutPadding(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		probe := f.writeClosed(1)
 		first := f.gateway.Write(8192 - 48 - 4 - len(probe.Owner.Key) - 4)

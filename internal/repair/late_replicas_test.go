@@ -35,6 +35,7 @@ func (f *fixture) getOwners(disks []topology.DiskID) (nodes []*extenttest.Node) 
 }
 
 func TestReplicaThatReturnsAfterTheSealRestoresWhatARolledBackZoneLost(t *testing.T) {
+	t.Parallel()
 	// After ten minutes, the replicas that are down have been replaced and dropped.
 	for _, downtime := range []time.Duration{time.Second, 10 * time.Minute} {
 		for _, rolledBackCount := range []int{2, 3} {
@@ -53,6 +54,7 @@ func TestReplicaThatReturnsAfterTheSealRestoresWhatARolledBackZoneLost(t *testin
 }
 
 func TestCorruptReplicaThatReturnsFirstDoesNotEndTheWait(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.sealRolledBack(2, 8192)
 		require.NoError(t, f.GetDisk(disks[2]).FlipBits(f.GetPath(disks[2], id), 9000))
@@ -68,6 +70,7 @@ func TestCorruptReplicaThatReturnsFirstDoesNotEndTheWait(t *testing.T) {
 }
 
 func TestUnexaminedReplicaIsNotRemovedAsAnOrphan(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.sealRolledBack(3, 8192)
 		f.advance(3 * time.Minute)
@@ -84,6 +87,7 @@ func TestUnexaminedReplicaIsNotRemovedAsAnOrphan(t *testing.T) {
 }
 
 func TestEndOnDisksThatWereFailedDuringTheSealIsRestored(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.kill(f.gateway)
@@ -102,6 +106,7 @@ func TestEndOnDisksThatWereFailedDuringTheSealIsRestored(t *testing.T) {
 }
 
 func TestAsyncReplicaThatReturnsAfterTheSealRestoresTheEnd(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
@@ -120,6 +125,7 @@ func TestAsyncReplicaThatReturnsAfterTheSealRestoresTheEnd(t *testing.T) {
 }
 
 func TestTornWriteOnAReturningReplicaLeavesTheLengthUnchanged(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.sealRolledBack(3, 8192)
 		f.TruncateReplica(disks[3], id, 12288)
@@ -132,6 +138,7 @@ func TestTornWriteOnAReturningReplicaLeavesTheLengthUnchanged(t *testing.T) {
 }
 
 func TestDrainingNodeKeepsItsUnexaminedReplicaUntilItIsFenced(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.sealRolledBack(3, 0)
 		node := f.GetOwner(disks[3])
@@ -174,6 +181,7 @@ func (f *fixture) sealLargeRolledBack() (objects []*extenttest.Object, id extent
 }
 
 func TestIntactLateReplicaIsKeptAfterACorruptOneLengthenedTheExtent(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		objects, id, disks, content := f.sealLargeRolledBack()
 		require.NoError(t, f.GetDisk(disks[2]).FlipBits(f.GetPath(disks[2], id), 9000))
@@ -190,6 +198,7 @@ func TestIntactLateReplicaIsKeptAfterACorruptOneLengthenedTheExtent(t *testing.T
 }
 
 func TestIntactLateReplicaIsKeptAfterTheLengtheningReplicaWasLost(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.sealRolledBack(2, 8192)
 		f.advance(10 * time.Minute)
@@ -207,6 +216,7 @@ func TestIntactLateReplicaIsKeptAfterTheLengtheningReplicaWasLost(t *testing.T) 
 }
 
 func TestOneLostBlockDoesNotPreventCopiesOfTheRestOfALateReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		objects, id, disks, _ := f.sealLargeRolledBack()
 		f.failDisks(disks[3])
@@ -219,6 +229,7 @@ func TestOneLostBlockDoesNotPreventCopiesOfTheRestOfALateReplica(t *testing.T) {
 }
 
 func TestUnacknowledgedEndOnALateReplicaDoesNotNeedSpaceOnFullDisks(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, _ := f.sealRolledBack(3, 8192)
 		f.committedOffsets.Clear()
@@ -235,6 +246,7 @@ func TestUnacknowledgedEndOnALateReplicaDoesNotNeedSpaceOnFullDisks(t *testing.T
 
 // disks[2] has a corrupt block and the only copy of an unacknowledged batch. It lengthens the extent, and fails before a copy.
 func TestUnacknowledgedEndIsCutOffAfterALengtheningThatSkippedAUnit(t *testing.T) {
+	t.Parallel()
 	for _, isCorrupt := range []bool{false, true} {
 		t.Run(fmt.Sprint("isCorrupt=", isCorrupt), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {

@@ -24,6 +24,7 @@ func (f *fixture) recordMove(object *extenttest.Object, isLost bool) {
 }
 
 func TestTailBeyondTheReferenceEndLengthensTheExtentOnlyIfItsRelocationIsLost(t *testing.T) {
+	t.Parallel()
 	for _, isLost := range []bool{true, false} {
 		t.Run(fmt.Sprint("isLost=", isLost), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -44,6 +45,7 @@ func TestTailBeyondTheReferenceEndLengthensTheExtentOnlyIfItsRelocationIsLost(t 
 }
 
 func TestSealAfterAReferenceScanKeepsTheSourceOfALostRelocationBehindDamage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.recordMove(last, true)
@@ -64,6 +66,7 @@ func TestSealAfterAReferenceScanKeepsTheSourceOfALostRelocationBehindDamage(t *t
 
 // The keys in a row have no write IDs, so the cut does not see the relocation. It leaves the files, whose tails are checked.
 func TestCutOffSourceOfALostRelocationIsRestored(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		probe := f.writeClosed(1)
 		f.gateway.Write(5000)

@@ -13,6 +13,7 @@ import (
 // An unacknowledged batch reaches each proper subset of the write replicas. After the seal, with or without zone c,
 // zone b and a disk of zone c lose their replicas.
 func TestEveryPartlyWrittenLastBatchIsRepairedAfterTheLossOfAZoneAndADisk(t *testing.T) {
+	t.Parallel()
 	const acknowledgedLength = 8192
 	for holderMask := 1; holderMask < 0b1111; holderMask++ {
 		for _, isZoneDown := range []bool{false, true} {

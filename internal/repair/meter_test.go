@@ -8,6 +8,7 @@ import (
 )
 
 func TestRateOfAnEarlierRepairIsNotReportedForTheNext(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeClosed(5000))
 		f.failDisks(disks[0])
@@ -18,6 +19,7 @@ func TestRateOfAnEarlierRepairIsNotReportedForTheNext(t *testing.T) {
 }
 
 func TestRateIsReportedOnlyDuringSustainedProgress(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, _ *fixture) {
 		var meter rateMeter
 		meter.add(4096)

@@ -42,6 +42,7 @@ func (t *pagedTable) ListReferencedExtents(_ context.Context, startKey []byte) (
 }
 
 func TestMissingRowIsRestoredOnlyIfItsExtentIsStillReferenced(t *testing.T) {
+	t.Parallel()
 	const id = 77
 	for name, test := range map[string]struct {
 		pages         []extentPage
@@ -92,6 +93,7 @@ func (f *fixture) restoreRowWhileReplicasAreDown() (object *extenttest.Object, s
 }
 
 func TestRestoredRowIsUnrecoverableOnlyIfNoNodeIsExpectedToReturn(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, stopped := f.restoreRowWhileReplicasAreDown()
 		require.Zero(t, f.getSummary().UnrecoverableCount)
@@ -103,6 +105,7 @@ func TestRestoredRowIsUnrecoverableOnlyIfNoNodeIsExpectedToReturn(t *testing.T) 
 }
 
 func TestKnownIssueRestoredRowIsUnrecoverableUntilAReturnedNodeListsItsReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object, stopped := f.restoreRowWhileReplicasAreDown()
 		f.restart(stopped...)

@@ -16,6 +16,7 @@ func (f *fixture) isHealthy() bool {
 }
 
 func TestRolledBackReplicaOfAnOpenExtentIsRepairedBeforeTheClusterIsHealthy(t *testing.T) {
+	t.Parallel()
 	for _, index := range []int{0, 3} {
 		t.Run(fmt.Sprint("replica=", index), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -34,6 +35,7 @@ func TestRolledBackReplicaOfAnOpenExtentIsRepairedBeforeTheClusterIsHealthy(t *t
 }
 
 func TestRestartWithIntactReplicasLeavesAnOpenExtentOpen(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, _ := f.writeTwoBatches()
 		node := f.GetOwner(disks[0])
@@ -45,6 +47,7 @@ func TestRestartWithIntactReplicasLeavesAnOpenExtentOpen(t *testing.T) {
 }
 
 func TestExtentIsClosedAndRepairedAfterALongOutageOfTheTable(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.writeTwoBatches()
 		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
@@ -58,6 +61,7 @@ func TestExtentIsClosedAndRepairedAfterALongOutageOfTheTable(t *testing.T) {
 
 // Under load, some open extent always has a lagging replica.
 func TestExtentsOpenedAfterARestartDoNotKeepItsDisksUnchecked(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeClosed(5000))
 		row := f.GetRow(id)
@@ -81,6 +85,7 @@ func TestExtentsOpenedAfterARestartDoNotKeepItsDisksUnchecked(t *testing.T) {
 }
 
 func TestReplicaLostUnderARunningNodeIsRepairedOrReportedWhileItsExtentIsOpen(t *testing.T) {
+	t.Parallel()
 	for _, lostIndexes := range [][]int{{0}, {4}, {0, 1, 2, 3}, {0, 1, 2, 3, 4}} {
 		t.Run(fmt.Sprint(lostIndexes), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -100,6 +105,7 @@ func TestReplicaLostUnderARunningNodeIsRepairedOrReportedWhileItsExtentIsOpen(t 
 }
 
 func TestSlowReplicasOfAnOpenExtentAreNotReportedAsDamaged(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		for index, node := range f.Nodes {
 			for _, device := range node.Disks {
@@ -115,6 +121,7 @@ func TestSlowReplicasOfAnOpenExtentAreNotReportedAsDamaged(t *testing.T) {
 
 // The replicas agree, so only the records show that the extent was longer.
 func TestRollbackOfEveryReplicaOfASealedExtentIsReported(t *testing.T) {
+	t.Parallel()
 	for _, length := range []int64{0, 8192} {
 		for _, isRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("length=%d,restarted=%t", length, isRestarted), func(t *testing.T) {
@@ -145,6 +152,7 @@ func TestRollbackOfEveryReplicaOfASealedExtentIsReported(t *testing.T) {
 }
 
 func TestWriterConfirmsOnlyALengthThatCoversItsAcknowledgedBytes(t *testing.T) {
+	t.Parallel()
 	for _, isRolledBack := range []bool{false, true} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			last, id, disks, content := f.writeTwoBatches()
@@ -168,6 +176,7 @@ func TestWriterConfirmsOnlyALengthThatCoversItsAcknowledgedBytes(t *testing.T) {
 }
 
 func TestScrubWaitsForACrashedWriterThatIsNotYetDown(t *testing.T) {
+	t.Parallel()
 	for _, isLost := range []bool{false, true} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			last, id, disks, content := f.writeTwoBatches()

@@ -47,6 +47,7 @@ func (f *fixture) moveFilesToSiblingDisks(id extent.ID, disks []topology.DiskID)
 }
 
 func TestReferencedBytesSurviveALostOrRevertedRow(t *testing.T) {
+	t.Parallel()
 	reversions := map[string]func(*extent.Row) *extent.Row{
 		"missing":     func(*extent.Row) *extent.Row { return nil },
 		"older disks": func(row *extent.Row) *extent.Row { return row },
@@ -82,6 +83,7 @@ func TestReferencedBytesSurviveALostOrRevertedRow(t *testing.T) {
 }
 
 func TestOnlyCopyOfAnExtentWithoutARowIsReplicated(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		f.deleteRowAndFiles(id, disks[1:])
@@ -92,6 +94,7 @@ func TestOnlyCopyOfAnExtentWithoutARowIsReplicated(t *testing.T) {
 
 // Compaction has evacuated only the length of a reverted row.
 func TestDeletionKeepsReferencedBytesBeyondTheEvacuatedLength(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, _, content := f.describe(f.writeReferencedSecondBatch())
 		row := f.GetRow(id)
@@ -104,6 +107,7 @@ func TestDeletionKeepsReferencedBytesBeyondTheEvacuatedLength(t *testing.T) {
 }
 
 func TestDropKeepsTheFileUnlessTheOtherListedCopiesExist(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		f.stops[f.leader]()
@@ -117,6 +121,7 @@ func TestDropKeepsTheFileUnlessTheOtherListedCopiesExist(t *testing.T) {
 }
 
 func TestReplicaThatADeletionMissedIsFencedAndFreed(t *testing.T) {
+	t.Parallel()
 	damages := map[string]func(*fixture, topology.DiskID, extent.ID){
 		"intact":    func(*fixture, topology.DiskID, extent.ID) {},
 		"truncated": func(f *fixture, disk topology.DiskID, id extent.ID) { f.TruncateReplica(disk, id, 9000) },
@@ -146,6 +151,7 @@ func TestReplicaThatADeletionMissedIsFencedAndFreed(t *testing.T) {
 }
 
 func TestUnreferencedTailDoesNotKeepAnEvacuatedReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.gateway.Write(5000)
 		row := f.GetRow(f.writeClosed(5000).GetExtent())
@@ -160,6 +166,7 @@ func TestUnreferencedTailDoesNotKeepAnEvacuatedReplica(t *testing.T) {
 }
 
 func TestReferencedFrameWithoutAnIntactHeaderOrARowIsKept(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.writeReferencedSecondBatch()
 		id, disks, _ := f.describe(object)
@@ -174,6 +181,7 @@ func TestReferencedFrameWithoutAnIntactHeaderOrARowIsKept(t *testing.T) {
 }
 
 func TestRowOfAnExtentWithLargeFramesIsRestored(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		object := f.writeClosed(3 * extent.MaxSegmentSize)
 		last := object.Segments[len(object.Segments)-1]
@@ -188,6 +196,7 @@ func TestRowOfAnExtentWithLargeFramesIsRestored(t *testing.T) {
 }
 
 func TestReplicaThatIsListedDuringItsCheckIsNoFailure(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		f.stops[f.leader]()
@@ -203,6 +212,7 @@ func TestReplicaThatIsListedDuringItsCheckIsNoFailure(t *testing.T) {
 }
 
 func TestOrphanWhoseDeletionIsSuspendedDoesNotFailAScrub(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		orphanDisk := getSiblingDisk(disks[0])
@@ -217,6 +227,7 @@ func TestOrphanWhoseDeletionIsSuspendedDoesNotFailAScrub(t *testing.T) {
 }
 
 func TestFailedDeletionOfAnOrphanIsNotSkipped(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		row, orphanDisk := f.GetRow(id), getSiblingDisk(disks[0])

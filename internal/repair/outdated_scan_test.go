@@ -12,6 +12,7 @@ import (
 )
 
 func TestRebuildRestartsAReferenceScan(t *testing.T) {
+	t.Parallel()
 	for _, progress := range []string{"partial", "saved", "finished"} {
 		t.Run(progress, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -42,6 +43,7 @@ func TestRebuildRestartsAReferenceScan(t *testing.T) {
 }
 
 func TestRestoredReferenceIntoAnEmptyRowIsReported(t *testing.T) {
+	t.Parallel()
 	// A seal of protocol version 2 is followed by no scan.
 	for _, referenceEnd := range []*uint64{new(uint64), nil} {
 		runFixture(t, func(t *testing.T, f *fixture) {
@@ -63,6 +65,7 @@ func TestRestoredReferenceIntoAnEmptyRowIsReported(t *testing.T) {
 }
 
 func TestRowRestoredFromATruncatedReplicaIsComparedWithTheRecords(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
 		f.deleteRowAndFiles(id, disks[1:])
@@ -74,6 +77,7 @@ func TestRowRestoredFromATruncatedReplicaIsComparedWithTheRecords(t *testing.T) 
 }
 
 func TestRebuildRepeatsTheCheckOfAReplicaTail(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
 		f.stops[f.leader]()
@@ -92,6 +96,7 @@ func TestRebuildRepeatsTheCheckOfAReplicaTail(t *testing.T) {
 }
 
 func TestFailedDeletionBeforeARebuildProvesNoPrefixUnreferenced(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.gateway.Write(5000)
 		id, disks, _ := f.describe(f.writeClosed(5000))
@@ -106,6 +111,7 @@ func TestFailedDeletionBeforeARebuildProvesNoPrefixUnreferenced(t *testing.T) {
 }
 
 func TestOneScanRenewsAllResultsThatPrecedeARebuild(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		scanner, replicas := newReferenceScanner(f.services[f.leader].config), []extent.Replica{{Extent: 1}, {Extent: 2}}
 		for _, replica := range replicas {

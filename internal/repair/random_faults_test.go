@@ -21,6 +21,7 @@ var seedCount = flag.Uint64("seeds", 20, "number of random fault sequences")
 // One write replica is never damaged. The extent exceeds MaxBatchSize, and may end with an unacknowledged or
 // torn batch. Repair's new copies are damaged too, and the coordinator stops and restarts.
 func TestOneIntactReplicaOfALargeExtentSurvivesRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

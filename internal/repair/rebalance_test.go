@@ -213,6 +213,7 @@ func (f *fixture) listRowsWithDisk(disk topology.DiskID) []*extent.Row {
 }
 
 func TestReplicasMoveWithoutFallingBelowFiveCopies(t *testing.T) {
+	t.Parallel()
 	for name, interrupt := range map[string]func(f *fixture){
 		"no fault": func(*fixture) {},
 		"the leader restarts": func(f *fixture) {
@@ -253,6 +254,7 @@ func TestReplicasMoveWithoutFallingBelowFiveCopies(t *testing.T) {
 }
 
 func TestNoMoveStartsDuringARepair(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		objects, _ := f.startImbalance()
 		id, disks, _ := f.describe(objects[0])

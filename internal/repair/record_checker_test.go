@@ -38,6 +38,7 @@ func (f *fixture) reportsUncheckedRebuild(service *Service) bool {
 }
 
 func TestRebuildIsUncheckedUntilAWholePassHasFollowedIt(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		service := f.newIdleLeader(f.leader,
 			extentPage{resumeKey: "k"}, extentPage{resumeKey: "k"}, extentPage{startKey: "k", err: extent.ErrUnavailable}, extentPage{startKey: "k"})
@@ -53,6 +54,7 @@ func TestRebuildIsUncheckedUntilAWholePassHasFollowedIt(t *testing.T) {
 }
 
 func TestCheckedRebuildStaysCheckedUnderARestartedNewLeader(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.raiseGeneration(journal.RebuildGenerationStep)
 		f.advance(5 * time.Second)
@@ -65,6 +67,7 @@ func TestCheckedRebuildStaysCheckedUnderARestartedNewLeader(t *testing.T) {
 
 // The new services can read no page of records, so only another node can tell them that a restart is checked.
 func TestRestartIsUncheckedOnlyIfNoNodeHasKeptRunning(t *testing.T) {
+	t.Parallel()
 	for _, runningCount := range []int{0, 1} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			f.raiseGeneration(1)
@@ -83,6 +86,7 @@ func TestRestartIsUncheckedOnlyIfNoNodeHasKeptRunning(t *testing.T) {
 }
 
 func TestRestartIsUncheckedWhileTheMapHasAnOlderProtocolVersion(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.UpdateMap(func(snapshot *topology.Snapshot) {
 			for _, node := range snapshot.Nodes {
@@ -94,6 +98,7 @@ func TestRestartIsUncheckedWhileTheMapHasAnOlderProtocolVersion(t *testing.T) {
 }
 
 func TestOnlyAStorageNodeWithAnOlderProtocolVersionPreventsTheRecordCheck(t *testing.T) {
+	t.Parallel()
 	for _, isGateway := range []bool{true, false} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			service := f.newIdleLeader(f.leader, extentPage{})
@@ -113,6 +118,7 @@ func TestOnlyAStorageNodeWithAnOlderProtocolVersionPreventsTheRecordCheck(t *tes
 }
 
 func TestKnownIssueStoppedNodeOfTheLastReleasePreventsTheRecordCheck(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		stopped := f.Nodes[5]
 		f.kill(stopped)

@@ -13,6 +13,7 @@ import (
 
 // Neither the scrub period nor a zone's grace period has passed.
 func TestObjectWithUnnoticedDamageSurvivesTheLossOfAZoneAndADisk(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.writeClosed(500 << 10)
 		id, disks, content := f.describe(object)
@@ -25,6 +26,7 @@ func TestObjectWithUnnoticedDamageSurvivesTheLossOfAZoneAndADisk(t *testing.T) {
 }
 
 func TestKnownIssueZoneAndTwoDisksBeforeTheFifthCopyLoseAnObject(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.gateway.Write(5000))
 		f.kill(f.gateway)
@@ -42,6 +44,7 @@ func TestKnownIssueZoneAndTwoDisksBeforeTheFifthCopyLoseAnObject(t *testing.T) {
 }
 
 func TestScrubCountsDamageBehindAReadTimeout(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeClosed(5000))
 		require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 10))

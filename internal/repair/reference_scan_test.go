@@ -41,6 +41,7 @@ func (t *interruptedScanTable) FenceAndFindReferences(ctx context.Context, ids [
 }
 
 func TestReferenceScanFreesGarbageWithADamagedHeader(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeClosed(5000))
 		f.deleteRowAndFiles(id, disks[2:])
@@ -53,6 +54,7 @@ func TestReferenceScanFreesGarbageWithADamagedHeader(t *testing.T) {
 }
 
 func TestReferenceScanOfAScrubIsBatchedAndResumesAfterAFailure(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeClosed(5000))
 		for _, orphan := range []extent.ID{id + 1, id + 2} {
@@ -73,6 +75,7 @@ func TestReferenceScanOfAScrubIsBatchedAndResumesAfterAFailure(t *testing.T) {
 }
 
 func TestReferenceScanRestoresTheRowOfAReferencedFrame(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.writeReferencedSecondBatch()
 		id, disks, content := f.describe(object)
@@ -88,6 +91,7 @@ func TestReferenceScanRestoresTheRowOfAReferencedFrame(t *testing.T) {
 }
 
 func TestReferenceScanKeepsAReplicaWithATransientReadError(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		f.deleteRowAndFiles(id, disks[1:])
@@ -113,6 +117,7 @@ func (t slowScanTable) FenceAndFindReferences(ctx context.Context, ids []extent.
 }
 
 func TestReferenceScanResumesAfterARestart(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
 		config, replica := f.services[f.GetOwner(disks[0])].config, extent.Replica{Extent: id, Disk: disks[0]}
@@ -131,6 +136,7 @@ func TestReferenceScanResumesAfterARestart(t *testing.T) {
 }
 
 func TestUnreadableProgressFileOnlyRestartsTheScanAndIsReplacedByTheNextSave(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
 		config, replica := f.services[f.GetOwner(disks[0])].config, extent.Replica{Extent: id}

@@ -199,6 +199,7 @@ func (f *fixture) describe(object *extenttest.Object) (id extent.ID, disks []top
 }
 
 func TestFailedDisksAreReplacedAtOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.writeClosed(900 << 10)
 		id, disks, expected := f.describe(object)
@@ -212,6 +213,7 @@ func TestFailedDisksAreReplacedAtOnce(t *testing.T) {
 }
 
 func TestZoneOutageCausesNoRebuildAndTheZoneCatchesUp(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		oldID, oldDisks, oldContent := f.describe(f.writeClosed(5000))
 		f.kill(f.GetZone("b")...)
@@ -231,6 +233,7 @@ func TestZoneOutageCausesNoRebuildAndTheZoneCatchesUp(t *testing.T) {
 }
 
 func TestNodeIsReplacedAfterTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, expected := f.describe(f.writeClosed(5000))
 		lost := f.GetOwner(disks[0])
@@ -247,6 +250,7 @@ func TestNodeIsReplacedAfterTheGracePeriod(t *testing.T) {
 }
 
 func TestTwoReachableCopiesGetNoGracePeriod(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, expected := f.describe(f.writeClosed(5000))
 		away := append(slices.Clone(f.GetZone("b")), f.GetOwner(disks[2]))
@@ -261,6 +265,7 @@ func TestTwoReachableCopiesGetNoGracePeriod(t *testing.T) {
 }
 
 func TestDrainingNodeIsEmptied(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, expected := f.describe(f.writeClosed(5000))
 		// Compaction keeps this row for minutes, and it has nothing to move.
@@ -277,6 +282,7 @@ func TestDrainingNodeIsEmptied(t *testing.T) {
 
 // A creation that times out can take effect after the writer has tried to delete the row.
 func TestDrainingNodeIsEmptiedOfAnExtentThatItsLiveWriterHasAbandoned(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		row := f.GetRow(f.gateway.Write(5000).GetExtent())
 		row.Id = uint64(extent.NewID(1))
@@ -292,6 +298,7 @@ func TestDrainingNodeIsEmptiedOfAnExtentThatItsLiveWriterHasAbandoned(t *testing
 }
 
 func TestDamageIsRepairedWithoutARead(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, expected := f.describe(f.writeClosed(200 << 10))
 		require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 5, 100_000))
@@ -303,6 +310,7 @@ func TestDamageIsRepairedWithoutARead(t *testing.T) {
 }
 
 func TestReportedDamageIsRepairedAtOnce(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		// The extent is still open, so the writer must keep the report when it closes it.
 		id, disks, expected := f.describe(f.gateway.Write(5000))
@@ -314,6 +322,7 @@ func TestReportedDamageIsRepairedAtOnce(t *testing.T) {
 }
 
 func TestRequestedScrubCoversOpenExtentsAndOrphans(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, expected := f.describe(f.gateway.Write(5000))
 		device := f.GetDisk(disks[1])
@@ -327,6 +336,7 @@ func TestRequestedScrubCoversOpenExtentsAndOrphans(t *testing.T) {
 }
 
 func TestRolledBackDiskIsNoticedBeforeTheClusterReportsFullRedundancy(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.gateway.Write(5000))
 		oldDisk, node := f.GetDisk(disks[0]).Clone(), f.GetOwner(disks[0])
@@ -343,6 +353,7 @@ func TestRolledBackDiskIsNoticedBeforeTheClusterReportsFullRedundancy(t *testing
 }
 
 func TestBlockLostEverywhereIsReported(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeClosed(5000))
 		for _, disk := range disks {
@@ -354,6 +365,7 @@ func TestBlockLostEverywhereIsReported(t *testing.T) {
 }
 
 func TestRepairContinuesBeyondAUnitLostEverywhere(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]int64{"header": 8192 + 5, "block": 8192 + 1000} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -380,6 +392,7 @@ func TestRepairContinuesBeyondAUnitLostEverywhere(t *testing.T) {
 }
 
 func TestTwoLeadersConverge(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.stops[f.Nodes[1]]()
 		f.startService(f.Nodes[1], true)
@@ -398,6 +411,7 @@ func TestTwoLeadersConverge(t *testing.T) {
 }
 
 func TestScanQueuesFewestCopiesFirst(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.advance(time.Second) // The first scan checks the lengths, so the next does not look for these files.
 		f.stops[f.leader]()

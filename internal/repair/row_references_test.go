@@ -23,6 +23,7 @@ func (f *fixture) drainNodes(nodes ...*extenttest.Node) {
 }
 
 func TestDownNodeWithTheOnlyCopyOfReferencedBytesIsNotDrained(t *testing.T) {
+	t.Parallel()
 	for _, length := range []int64{0, 8192} {
 		for _, isDeleted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("length=%d,deleted=%t", length, isDeleted), func(t *testing.T) {
@@ -57,6 +58,7 @@ func TestDownNodeWithTheOnlyCopyOfReferencedBytesIsNotDrained(t *testing.T) {
 }
 
 func TestReferencedBytesThatOnlyFailedDisksHaveAreReported(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, _ := f.writeTwoBatches()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)
@@ -71,6 +73,7 @@ func TestReferencedBytesThatOnlyFailedDisksHaveAreReported(t *testing.T) {
 }
 
 func TestExtentIsSealedAfterThePermanentLossOfItsWriteReplicas(t *testing.T) {
+	t.Parallel()
 	for _, failedCount := range []int{1, 2} {
 		t.Run(fmt.Sprint("failed=", failedCount), func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -97,6 +100,7 @@ func TestExtentIsSealedAfterThePermanentLossOfItsWriteReplicas(t *testing.T) {
 }
 
 func TestSealKeepsDamagedBytesThatARecordReferences(t *testing.T) {
+	t.Parallel()
 	for unit, offset := range map[string]int64{"header": 8192 + 20, "block": 8192 + 1000, "key": 8192 + 5060} {
 		for _, damagedCount := range []int{4, 2, 1} {
 			t.Run(fmt.Sprintf("%s,copies=%d", unit, damagedCount), func(t *testing.T) {
@@ -124,6 +128,7 @@ func TestSealKeepsDamagedBytesThatARecordReferences(t *testing.T) {
 
 // A previous release has sealed the extent before the damaged header.
 func TestListedTailWithAnUnknownOwnerLengthensTheExtentOnlyIfItIsReferenced(t *testing.T) {
+	t.Parallel()
 	for _, isReferenced := range []bool{true, false} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			id, disks, content := f.describe(f.writeReferencedSecondBatch())
@@ -146,6 +151,7 @@ func TestListedTailWithAnUnknownOwnerLengthensTheExtentOnlyIfItIsReferenced(t *t
 }
 
 func TestDownNodeIsDrainedOfAnExtentThatItsLiveWriterHasAbandoned(t *testing.T) {
+	t.Parallel()
 	for _, downCount := range []int{1, 3} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			row := f.GetRow(f.writeClosed(5000).GetExtent())
@@ -162,6 +168,7 @@ func TestDownNodeIsDrainedOfAnExtentThatItsLiveWriterHasAbandoned(t *testing.T) 
 
 // A disk without a free inode cannot store a fence.
 func TestSealEndsWithoutAFenceOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)
@@ -180,6 +187,7 @@ func TestSealEndsWithoutAFenceOnAFullDisk(t *testing.T) {
 }
 
 func TestNodeIsDrainedWithoutAFenceOnAFullDisk(t *testing.T) {
+	t.Parallel()
 	for name, drainedIndex := range map[string]int{"full": 0, "other": 3} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -206,6 +214,7 @@ func TestNodeIsDrainedWithoutAFenceOnAFullDisk(t *testing.T) {
 
 // The unexamined replica may have the only intact copy of the block at which the restore failed.
 func TestFullDiskIsExaminedAfterAFailedRestore(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		row := f.GetRow(f.writeClosed(5000).GetExtent())
 		plan := newPlanner(f.leader.View.Snapshot(), func(topology.NodeID) time.Duration { return 0 }, time.Hour)
@@ -219,6 +228,7 @@ func TestFullDiskIsExaminedAfterAFailedRestore(t *testing.T) {
 }
 
 func TestUnverifiedReplicaOfADownNodeMayBeTheOnlyCopy(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
 		node := f.GetOwner(disks[3])
@@ -236,6 +246,7 @@ func TestUnverifiedReplicaOfADownNodeMayBeTheOnlyCopy(t *testing.T) {
 }
 
 func TestExtentOnFiveFailedDisksIsReportedUntilNoRecordReferencesIt(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.writeClosed(5000)
 		id, disks, _ := f.describe(object)

@@ -28,6 +28,7 @@ func (f *fixture) scrubCluster() (failureCount, orphanCount uint64) {
 }
 
 func TestEveryScrubFailsWhileDataIsLost(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"corruption", "deletion"} {
 		t.Run(fault, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -49,6 +50,7 @@ func TestEveryScrubFailsWhileDataIsLost(t *testing.T) {
 }
 
 func TestScrubWaitsForTheRepairOfAnExtentWithoutAnIntactReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.writeClosed(5 << 16)
 		id, disks, expected := f.describe(object)
@@ -64,6 +66,7 @@ func TestScrubWaitsForTheRepairOfAnExtentWithoutAnIntactReplica(t *testing.T) {
 }
 
 func TestScrubFailsWithoutALeaderOfTheExtentTable(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.gateway.View.SetLiveness(&topology.Liveness{})
 		failureCount, _ := f.scrubCluster()
@@ -72,6 +75,7 @@ func TestScrubFailsWithoutALeaderOfTheExtentTable(t *testing.T) {
 }
 
 func TestScrubFailsForADiskThatItCannotList(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.GetDisk(1).FS().RemoveAll(f.GetDisk(1).Join("extents")))
 		failureCount, _ := f.scrubCluster()
@@ -84,6 +88,7 @@ func TestScrubFailsForADiskThatItCannotList(t *testing.T) {
 }
 
 func TestScrubDoesNotCountAFenceAsAnOrphan(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, err := f.gateway.Client.Fence(t.Context(), 1, 77)
 		require.NoError(t, err)

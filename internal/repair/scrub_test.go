@@ -34,6 +34,7 @@ func (f *fixture) scrubWithReadTimeout(id extent.ID, disk topology.DiskID) (repo
 }
 
 func TestScrubDoesNotReportAReadTimeoutAsDamage(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeClosed(5000))
 		report, isIntact := f.scrubWithReadTimeout(id, disks[0])
@@ -43,6 +44,7 @@ func TestScrubDoesNotReportAReadTimeoutAsDamage(t *testing.T) {
 }
 
 func TestScrubThatCannotFinishReportsDamageOnlyIfItHasReadAny(t *testing.T) {
+	t.Parallel()
 	for _, isCorrupt := range []bool{false, true} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			id, disks, _ := f.describe(f.writeClosed(5000))
@@ -64,6 +66,7 @@ func TestScrubThatCannotFinishReportsDamageOnlyIfItHasReadAny(t *testing.T) {
 }
 
 func TestScrubReportsCorruptionWhileTheSourcesAreSlow(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"delay", "partition"} {
 		t.Run(fault, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
@@ -87,6 +90,7 @@ func TestScrubReportsCorruptionWhileTheSourcesAreSlow(t *testing.T) {
 }
 
 func TestCancelledScrubCountsTheReplicaThatItRepairs(t *testing.T) {
+	t.Parallel()
 	const diskDelay = 100 * time.Millisecond
 	for delayCount := range 12 {
 		runFixture(t, func(t *testing.T, f *fixture) {

@@ -20,6 +20,7 @@ func (f *fixture) writeTwoBatches() (last *extenttest.Object, id extent.ID, disk
 }
 
 func TestRestartedWritersExtentsAreSealedAtTheLongestReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object, id, disks, expected := f.writeTwoBatches()
 		f.TruncateReplica(disks[0], id, 8192)
@@ -37,6 +38,7 @@ func TestRestartedWritersExtentsAreSealedAtTheLongestReplica(t *testing.T) {
 }
 
 func TestTornWriteIsCutOff(t *testing.T) {
+	t.Parallel()
 	for _, tornCount := range []int{1, 4} {
 		runFixture(t, func(t *testing.T, f *fixture) {
 			_, id, disks, content := f.writeTwoBatches()
@@ -53,6 +55,7 @@ func TestTornWriteIsCutOff(t *testing.T) {
 }
 
 func TestOneFencedReplicaDoesNotMakeTheLengthFinal(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object, id, disks, expected := f.writeTwoBatches()
 		// The only reachable write replica has been rolled back, and cannot know it (I10).
@@ -73,6 +76,7 @@ func TestOneFencedReplicaDoesNotMakeTheLengthFinal(t *testing.T) {
 }
 
 func TestCorruptionOfTheReachableReplicasDoesNotShortenAnExtent(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, expected := f.writeTwoBatches()
 		for _, disk := range disks[2:4] {
@@ -93,6 +97,7 @@ func TestCorruptionOfTheReachableReplicasDoesNotShortenAnExtent(t *testing.T) {
 }
 
 func TestAcknowledgedBlockLostEverywhereIsNotTakenForATornWrite(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.WaitUntil(time.Second, func() bool { return f.countCopies(id, content) == 5 })
@@ -110,6 +115,7 @@ func TestAcknowledgedBlockLostEverywhereIsNotTakenForATornWrite(t *testing.T) {
 }
 
 func TestDamageWithoutAnAsyncReplicaIsCutOffOnlyIfNoRecordReferencesWhatFollows(t *testing.T) {
+	t.Parallel()
 	const headerOffset, blockOffset = 10, 1000
 	for _, damagedOffset := range []int64{headerOffset, blockOffset} {
 		for _, isCommitted := range []bool{true, false} {
@@ -132,6 +138,7 @@ func TestDamageWithoutAnAsyncReplicaIsCutOffOnlyIfNoRecordReferencesWhatFollows(
 }
 
 func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		first, id, _, expected := f.writeTwoBatches()
 		f.downSince[f.gateway] = time.Now()
@@ -151,6 +158,7 @@ func TestSilentWriterIsStoppedAndMovesOnWhenItReturns(t *testing.T) {
 }
 
 func TestExtentThatALiveWriterHasForgottenIsStoppedAfterItLosesACopy(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, _ := f.writeTwoBatches()
 		forgotten := f.GetRow(id).CloneVT()
@@ -166,6 +174,7 @@ func TestExtentThatALiveWriterHasForgottenIsStoppedAfterItLosesACopy(t *testing.
 }
 
 func TestUnacknowledgedEndThatOnlyOneZoneHasIsNotRecorded(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.writeTwoBatches()
 		for _, disk := range disks[2:4] {
@@ -185,6 +194,7 @@ func TestUnacknowledgedEndThatOnlyOneZoneHasIsNotRecorded(t *testing.T) {
 }
 
 func TestLostBlockDoesNotPreventASealThatMustExtendTheOtherZone(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.writeTwoBatches()
 		f.committedOffsets.Store(last.Segments[0].Offset, nil)
@@ -205,6 +215,7 @@ func TestLostBlockDoesNotPreventASealThatMustExtendTheOtherZone(t *testing.T) {
 
 // Three write replicas end with a torn batch, so only a pass that fences all four is final.
 func TestSealFinishesAfterWriteReplicasWereExaminedInSeparatePasses(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, _ := f.writeTwoBatches()
 		f.kill(f.GetOwner(disks[3]), f.gateway)
@@ -224,6 +235,7 @@ func TestSealFinishesAfterWriteReplicasWereExaminedInSeparatePasses(t *testing.T
 
 // The writer's standby extents, which have no replica file, are sealed too.
 func TestExtentsAreSealedWhileNoDiskHasAFreeInode(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.writeTwoBatches()
 		f.kill(f.gateway)

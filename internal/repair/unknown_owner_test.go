@@ -11,6 +11,7 @@ import (
 )
 
 func TestFrameWithAnUnknownOwnerIsKeptOnAnyNumberOfCopies(t *testing.T) {
+	t.Parallel()
 	for _, copyCount := range []int{1, 3, 5} {
 		for _, isPrefixEvacuated := range []bool{false, true} {
 			t.Run(fmt.Sprintf("copies=%d,evacuated=%t", copyCount, isPrefixEvacuated), func(t *testing.T) {
@@ -39,6 +40,7 @@ func TestFrameWithAnUnknownOwnerIsKeptOnAnyNumberOfCopies(t *testing.T) {
 }
 
 func TestUnlistedTailWithAnUnknownOwnerIsKept(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		row, unlisted := f.GetRow(id), getSiblingDisk(disks[0])

@@ -14,6 +14,7 @@ import (
 )
 
 func TestUnreadableSectorInEveryReplicaIsReadAroundAndRepaired(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.writeClosed(5 * extent.BlockSize)
 		id, disks, content := f.describe(object)
@@ -28,6 +29,7 @@ func TestUnreadableSectorInEveryReplicaIsReadAroundAndRepaired(t *testing.T) {
 }
 
 func TestUnreadableSectorWithoutAnotherCopyIsNeitherServedNorOverwritten(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object := f.gateway.Write(20_000)
 		last := f.writeClosed(5000)
@@ -48,6 +50,7 @@ func TestUnreadableSectorWithoutAnotherCopyIsNeitherServedNorOverwritten(t *test
 }
 
 func TestSectorThatStaysUnreadableAfterAWriteMovesTheReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, content := f.describe(f.writeClosed(5 * extent.BlockSize))
 		f.waitUntilRepaired(5*time.Second, id, content)
@@ -73,6 +76,7 @@ func (f *fixture) makePermanentlyUnreadable(id extent.ID, disks ...topology.Disk
 }
 
 func TestSectorThatStaysUnreadableDoesNotBlockASeal(t *testing.T) {
+	t.Parallel()
 	// Replica 0 is the longest, and replicas 2 and 3 are the write replicas of the other zone.
 	for name, indexRange := range map[string][2]int{"longest replica": {0, 1}, "other zone": {2, 4}} {
 		t.Run(name, func(t *testing.T) {
@@ -102,6 +106,7 @@ func TestSectorThatStaysUnreadableDoesNotBlockASeal(t *testing.T) {
 }
 
 func TestSectorThatStaysUnreadableDoesNotBlockTheExaminationOfALateReplica(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		last, id, disks, content := f.sealRolledBack(3, 8192)
 		f.restart(f.GetOwner(disks[3]), f.gateway)
@@ -114,6 +119,7 @@ func TestSectorThatStaysUnreadableDoesNotBlockTheExaminationOfALateReplica(t *te
 
 // The request is the one with which b42705b starts a seal. After STATUS_DISK_FAILED, it repeats that request.
 func TestKnownIssueSealOfTheLastReleaseWaitsOnASectorThatStaysUnreadable(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		_, id, disks, content := f.writeTwoBatches()
 		f.stops[f.leader]()

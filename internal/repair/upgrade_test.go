@@ -11,6 +11,7 @@ import (
 )
 
 func TestScanAfterAnOldRebuildWaitsUntilNoNodeHasProtocolVersion1(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, _, _ := f.describe(f.writeClosed(5000))
 		service := f.newIdleLeader(f.leader)
@@ -31,6 +32,7 @@ func TestScanAfterAnOldRebuildWaitsUntilNoNodeHasProtocolVersion1(t *testing.T) 
 }
 
 func TestScanForALostUnexaminedDiskIsNoProblemWhileANodeHasProtocolVersion1(t *testing.T) {
+	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		const removedDisk = 1000
 		id, _, _ := f.describe(f.writeClosed(5000))

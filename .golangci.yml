@@ -117,6 +117,17 @@ linters:
             - github.com/tyto-store/tyto/internal/metadata/client
             - github.com/tyto-store/tyto/internal/metadata/keys
             - github.com/tyto-store/tyto/internal/metadata/routing
+        journal-store:
+          list-mode: lax
+          files: ["**/internal/node/journalstore/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/disk
+            - github.com/tyto-store/tyto/internal/rpc
+            - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/journal
         s3:
           list-mode: lax
           files: ["**/internal/s3/**", "!$test", "!**/*test/**"]

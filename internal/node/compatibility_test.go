@@ -185,7 +185,7 @@ func checkFixtureContents(t *testing.T, cluster *testCluster) {
 	for name, running := range cluster.nodes {
 		key, _ := running.services.Load().view.Snapshot().FindAccessKey("FIXTURE")
 		require.Equal(t, "secret", key.GetSecret())
-		require.EqualValues(t, 1, running.storeDirectory.Load().sequence, "node %s has discarded its journal store", name)
+		require.EqualValues(t, 1, running.stores.GetDirectory().Sequence, "node %s has discarded its journal store", name)
 		require.Len(t, running.listWorkingDisks(), 3, name)
 	}
 }

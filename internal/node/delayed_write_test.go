@@ -20,7 +20,7 @@ import (
 
 func (c *testCluster) moveLeaderToC3(shard topology.ShardID, voters []string) {
 	getReplica := func(name string) *journal.Replica {
-		return c.nodes[name].services.Load().store.Load().Replica(shard)
+		return c.nodes[name].GetStore().Replica(shard)
 	}
 	c.waitUntil(func() error {
 		for _, name := range voters {

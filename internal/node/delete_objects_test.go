@@ -69,7 +69,7 @@ func (c *testCluster) findLeader(key string) (*journal.Replica, string) {
 	bucket, err := c.nodes["c3"].services.Load().metadataClient.GetBucket(c.t.Context(), "bucket")
 	require.NoError(c.t, err)
 	for _, name := range nineNodes {
-		for _, replica := range c.nodes[name].services.Load().store.Load().Replicas() {
+		for _, replica := range c.nodes[name].GetStore().Replicas() {
 			if replica.LeaderTerm() != 0 && replica.Shard().Contains(keys.EncodeObject(bucket.Id, key)) {
 				return replica, name
 			}

@@ -31,9 +31,7 @@ func (n *Node) buildRegistration() *control.Registration {
 	registration := &control.Registration{
 		ClusterId: n.identity.clusterID, Name: n.identity.name, Zone: n.config.Zone,
 		Address: n.transport.Address(), Incarnation: n.incarnation, ProtocolVersion: topology.ProtocolVersion,
-	}
-	if directory := n.storeDirectory.Load(); directory != nil && !n.isStoreDown.Load() {
-		registration.StoreNonce = directory.nonce
+		StoreNonce: n.stores.GetRegisteredNonce(),
 	}
 	for _, dataDisk := range n.dataDisks {
 		if dataDisk.label.Label == "" {

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 )
 
 const (
@@ -45,7 +46,7 @@ type nodeDisk struct {
 }
 
 func isDataDirectory(name string) bool {
-	return name == "extents" || strings.HasPrefix(name, storeDirectoryPrefix)
+	return name == "extents" || strings.HasPrefix(name, journalstore.DirectoryPrefix)
 }
 
 // readLabel leaves the label empty if the disk is new.
@@ -137,7 +138,7 @@ func (n *Node) checkLabel(checked *nodeDisk) error {
 		}
 	}
 	for _, other := range n.listWorkingDisks() {
-		if isInStoreDirectory(checked.Path(), other.Path()) {
+		if journalstore.IsInDirectory(checked.Path(), other.Path()) {
 			return fmt.Errorf("is in a journal store directory of disk %s, which the node may delete: move it elsewhere", other.Path())
 		}
 	}

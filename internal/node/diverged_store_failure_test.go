@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -27,7 +29,7 @@ func (c *testCluster) deleteUnlistedReplica() error {
 // checkDeletionIsRefused waits until b1 has no open journal store, and asks it to delete a replica that has no row.
 func (c *testCluster) checkDeletionIsRefused() error {
 	c.waitUntil(func() error {
-		if running := c.nodes["b1"].services.Load(); running == nil || running.store.Load() != nil {
+		if running := c.nodes["b1"]; running.services.Load() == nil || running.GetStore() != nil {
 			return fmt.Errorf("b1 has not joined, or its journal store is open")
 		}
 		return nil
@@ -81,13 +83,13 @@ func TestDivergedNodeThatStartsWithoutItsStoreDeletesNoReplica(t *testing.T) {
 func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.divergeZoneBByRebuild() // No shard lists the diverged store then.
-		diverged := cluster.nodes["b1"].storeDirectory.Load().nonce
+		diverged := cluster.nodes["b1"].stores.GetDirectory().Nonce
 		config := cluster.stopNode("b1")
 		journalDisk := config.JournalDisk
 		config.JournalDisk = disk.NewMemory() // An unmounted disk looks like this.
 		cluster.startNode(config)
 		require.NoError(t, cluster.checkNoDeletionFor(20*time.Second))
-		require.NotNil(t, cluster.nodes["b1"].services.Load().store.Load())
+		require.NotNil(t, cluster.nodes["b1"].GetStore())
 		cluster.requireB1IsReportedAsDiverged()
 
 		config = cluster.stopNode("b1")
@@ -101,13 +103,13 @@ func TestDivergedNodeWithANewStoreKeepsReplicasAndTheOldStoreUntilItIsSetAside(t
 			if slices.ContainsFunc(running.view.Snapshot().Shards, func(shard *topology.Shard) bool { return slices.Contains(shard.Voters, storeID) }) {
 				return fmt.Errorf("the cluster map lists store %d as a voter", storeID)
 			}
-			if remounted.storeDirectory.Load().nonce == diverged || !journal.SurveyCluster(t.Context(), remounted.transport, running.view).IsStoreReplaced(storeID) {
+			if remounted.stores.GetDirectory().Nonce == diverged || !journal.SurveyCluster(t.Context(), remounted.transport, running.view).IsStoreReplaced(storeID) {
 				return fmt.Errorf("store %d is open, or a shard has not replaced it", storeID)
 			}
 			return nil
 		})
-		require.NoError(t, cluster.checkNoDeletionFor(3*storeCheckInterval))
-		require.True(t, slices.ContainsFunc(remounted.listStoreDirectories(), func(directory *storeDirectory) bool { return directory.nonce == diverged }))
+		require.NoError(t, cluster.checkNoDeletionFor(3*time.Second))
+		require.True(t, slices.ContainsFunc(remounted.stores.ListDirectories(), func(directory *journalstore.Directory) bool { return directory.Nonce == diverged }))
 
 		cluster.startNodes(setJournalStoresAside(t, cluster.stopNodes(zoneB)))
 		time.Sleep(time.Second)
@@ -174,44 +176,48 @@ func TestNodeThatReturnsWithoutItsDivergedStoreDeletesNoReplica(t *testing.T) {
 
 func TestNodeThatReturnsWithoutAStoreOfTheServingHistoryDeletesReplicas(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		time.Sleep(3 * storeCheckInterval)
+		time.Sleep(3 * time.Second)
 		config := cluster.stopNode("b1")
 		config.JournalDisk = disk.NewMemory()
 		restarted := cluster.startNode(config)
 		cluster.waitUntilHealthy()
 		cluster.waitUntil(func() error {
-			if stores := restarted.services.Load().listUndecidedStores(); len(stores) > 0 {
-				return fmt.Errorf("stores %v are undecided", stores)
+			if restarted.stores.HasUndecidedStore() {
+				return errors.New("the missing store is undecided")
 			}
 			return cluster.deleteUnlistedReplica()
 		})
 	})
 }
 
-// stopB1AndLoadStores stops b1 after it has saved the entry of its only store, and reads that entry from its disks.
-func (c *testCluster) stopB1AndLoadStores() (*Node, map[uint64]divergedStore) {
-	time.Sleep(3 * storeCheckInterval)
-	stopped := c.nodes["b1"]
-	c.stopNode("b1")
-	stores := stopped.loadDivergedStores().getEntries()
-	require.Len(c.t, stores, 1)
-	return stopped, stores
+// stopB1AndEditLineages stops b1 after it has saved the lineages of its only store, and lets edit change those on its disks.
+func (c *testCluster) stopB1AndEditLineages(edit func(journal.Lineages)) Config {
+	time.Sleep(3 * time.Second)
+	config := c.stopNode("b1")
+	device := config.Disks[1]
+	content, err := device.ReadChecksummedFile(device.Join("store-lineages"))
+	require.NoError(c.t, err)
+	var lineagesByNonce map[uint64]journal.Lineages
+	require.NoError(c.t, json.Unmarshal(content, &lineagesByNonce))
+	require.Len(c.t, lineagesByNonce, 1)
+	for _, lineages := range lineagesByNonce {
+		require.Len(c.t, lineages, len(c.getView("c3").Snapshot().Shards))
+		edit(lineages)
+	}
+	content, err = json.Marshal(lineagesByNonce)
+	require.NoError(c.t, err)
+	require.NoError(c.t, device.WriteChecksummedFile(device.Join("store-lineages"), content))
+	return config
 }
 
 func TestSavedLineagesAloneShowTheDivergenceOfAMissingStore(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		stopped, stores := cluster.stopB1AndLoadStores()
-		for _, store := range stores {
-			require.Len(t, store.lineages, len(store.Positions))
+		config := cluster.stopB1AndEditLineages(func(lineages journal.Lineages) {
 			// Every entry of the serving history is in this gap.
-			root := store.lineages[topology.RootShardID]
+			root := lineages[topology.RootShardID]
 			root.TermGaps = append(root.TermGaps, &journal.TermGap{NextTerm: root.AppliedTerm + 5000})
 			root.AppliedTerm += 5000
-		}
-		disks := stopped.listWorkingDisks()
-		_, err := saveLineages(disks[len(disks)-1], stores, nil)
-		require.NoError(t, err)
-		config := cloneDisks(cluster.configs["b1"])
+		})
 		config.JournalDisk = disk.NewMemory()
 		cluster.startNode(config)
 		require.NoError(t, cluster.checkNoDeletionFor(6*time.Second))
@@ -222,25 +228,17 @@ func TestSavedLineagesAloneShowTheDivergenceOfAMissingStore(t *testing.T) {
 func TestOpenStoreReplacesTheLineagesOfADiscardedHistory(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		const discardedIndex = uint64(1_000_000)
-		stopped, stores := cluster.stopB1AndLoadStores()
-		for _, store := range stores {
-			// After a restore of the journal disk, the saved state is ahead of the store.
-			store.lineages[topology.RootShardID].AppliedIndex = discardedIndex
-		}
-		disks := stopped.listWorkingDisks()
-		_, err := saveLineages(disks[len(disks)-1], stores, nil)
-		require.NoError(t, err)
-		cluster.startNode(cloneDisks(cluster.configs["b1"]))
-		_, stores = cluster.stopB1AndLoadStores()
-		for _, store := range stores {
-			require.Less(t, store.lineages[topology.RootShardID].AppliedIndex, discardedIndex)
-		}
+		// After a restore of the journal disk, the saved state is ahead of the store.
+		cluster.startNode(cluster.stopB1AndEditLineages(func(lineages journal.Lineages) { lineages[topology.RootShardID].AppliedIndex = discardedIndex }))
+		cluster.stopB1AndEditLineages(func(lineages journal.Lineages) {
+			require.Less(t, lineages[topology.RootShardID].AppliedIndex, discardedIndex)
+		})
 	})
 }
 
 func removeDivergedStoresFiles(t *testing.T, config Config) {
 	for _, device := range append(slices.Clone(config.Disks), config.JournalDisk) {
-		require.NoError(t, device.FS().RemoveAll(device.Join(divergedStoresFileName)))
+		require.NoError(t, device.FS().RemoveAll(device.Join("diverged-stores")))
 	}
 }
 

@@ -86,11 +86,11 @@ func (c *testCluster) waitForDivergedNodes(adminNode string) (names []string) {
 func (c *testCluster) requireNoFormerLeader(shards []*topology.Shard) {
 	for name, running := range c.nodes {
 		services := running.services.Load()
-		if services == nil || services.store.Load() == nil {
+		if services == nil || running.GetStore() == nil {
 			continue
 		}
 		for _, shard := range shards {
-			if replica := services.store.Load().Replica(shard.Id); replica != nil && replica.Status().IsLeader {
+			if replica := running.GetStore().Replica(shard.Id); replica != nil && replica.Status().IsLeader {
 				require.True(c.t, journal.IsRebuiltSince(shard, replica.Shard()), "node %s leads the former shard %d", name, shard.Id)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/disk"
 )
 
 const (
@@ -90,7 +91,7 @@ func (n *Node) delayZoneLinks(delay time.Duration, peers []string) error {
 
 // corruptDirectories damages the extents and journal stores of a disk. It spares the label, without
 // which the disk would simply count as failed.
-func corruptDirectories(target *nodeDisk) error {
+func corruptDirectories(target *disk.Disk) error {
 	names, err := target.FS().List(target.Path())
 	for _, name := range names {
 		if isDataDirectory(name) && err == nil {
@@ -100,12 +101,12 @@ func corruptDirectories(target *nodeDisk) error {
 	return err
 }
 
-func (n *Node) findDisk(name string) (*nodeDisk, error) {
-	if directory := n.storeDirectory.Load(); name == admin.JournalDisk && directory != nil {
-		return directory.disk, nil
+func (n *Node) findDisk(name string) (*disk.Disk, error) {
+	if directory := n.stores.GetDirectory(); name == admin.JournalDisk && directory != nil {
+		return directory.Disk.Disk, nil
 	}
 	if index, err := strconv.Atoi(name); err == nil && index >= 0 && index < len(n.dataDisks) {
-		return n.dataDisks[index], nil
+		return n.dataDisks[index].Disk, nil
 	}
 	return nil, &control.RefusalError{Reason: fmt.Sprintf("disk %q: expected an index below %d or %q", name, len(n.dataDisks), admin.JournalDisk)}
 }

@@ -79,7 +79,7 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(metrics, knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
 	sendGauge(metrics, ledShardsMetric, float64(len(reports)))
 	sendGauge(metrics, liveVotersMetric, float64(liveVoters))
-	sendGauge(metrics, closedDivergedMetric, float64(len(c.listClosedDivergedShards())))
+	sendGauge(metrics, closedDivergedMetric, float64(len(c.node.stores.ListClosedDivergedShards())))
 }
 
 // costCollector exports the bytes that a node sends across zones and to its devices.

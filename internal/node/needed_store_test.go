@@ -102,14 +102,14 @@ func TestNodesWithOnlyFullDisksKeepTheirStoresAndLoseTheReplaceableVoters(t *tes
 func TestStoreOutlastsAShortageOfDescriptors(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		victim := cluster.nodes["b2"]
-		expected := victim.storeDirectory.Load()
-		expected.disk.SetDescriptorShortage(true)
+		expected := victim.stores.GetDirectory()
+		expected.Disk.SetDescriptorShortage(true)
 		require.Error(t, victim.services.Load().scrubJournal(t.Context()))
 		time.Sleep(3 * time.Minute)
 		require.Zero(t, cluster.getView("b2").Self().StoreId)
-		expected.disk.SetDescriptorShortage(false)
+		expected.Disk.SetDescriptorShortage(false)
 		cluster.waitUntilHealthy()
-		require.Same(t, expected, victim.storeDirectory.Load())
+		require.Same(t, expected, victim.stores.GetDirectory())
 	})
 }
 
@@ -146,10 +146,10 @@ func TestShardOutlivesOneCorruptFileInMostOfItsStores(t *testing.T) {
 		s.startNodes(s.stopNodes(s.victims)) // Flushes the databases, and starts new log segments.
 		s.waitUntilHealthy()
 		for _, name := range s.victims {
-			store := s.nodes[name].storeDirectory.Load()
-			segments, err := store.disk.FS().List(store.getPath() + "/log")
+			store := s.nodes[name].stores.GetDirectory()
+			segments, err := store.Disk.FS().List(store.GetPath() + "/log")
 			require.NoError(t, err)
-			require.NoError(t, store.disk.FS().Remove(store.getPath()+"/log/"+slices.Min(segments)))
+			require.NoError(t, store.Disk.FS().Remove(store.GetPath()+"/log/"+slices.Min(segments)))
 			require.ErrorIs(t, s.nodes[name].services.Load().scrubJournal(t.Context()), journal.ErrCorrupt)
 		}
 		s.waitUntilHealthy()
@@ -161,7 +161,7 @@ func TestNodesReturnToStoresThatAShardStillNeeds(t *testing.T) {
 		// Each node registers a new store, as it does if the shard loses its majority just after the survey.
 		for _, name := range s.victims {
 			victim := s.nodes[name]
-			victim.storeDirectory.Store(victim.createStoreDirectory(victim.disks[0]))
+			victim.stores.SelectNewStore()
 			require.NoError(t, victim.GetStore().Close())
 		}
 		time.Sleep(5 * time.Second)

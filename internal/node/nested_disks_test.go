@@ -8,11 +8,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 func TestDiskInAStoreDirectoryOfAnotherDiskIsRefused(t *testing.T) {
-	for _, name := range []string{obsoleteStoreName, incomingStoreName + "/disk", "journal-1-ab/disk"} {
+	for _, name := range []string{"obsolete-store", "incoming-store" + "/disk", "journal-1-ab/disk"} {
 		for outerIndex := range 2 {
 			outerPath, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 			cluster := &testCluster{t: t, network: rpc.NewMemoryNetwork()}
@@ -37,8 +38,8 @@ func TestDiskInAStoreDirectoryOfAnotherDiskIsRefused(t *testing.T) {
 
 func TestDiskMayBeNestedOutsideTheStoreDirectories(t *testing.T) {
 	outerPath := t.TempDir()
-	for _, name := range []string{"disk2", "journal", "journal-ssd", "disk2/" + obsoleteStoreName} {
+	for _, name := range []string{"disk2", "journal", "journal-ssd", "disk2/" + "obsolete-store"} {
 		require.NoError(t, os.MkdirAll(filepath.Join(outerPath, name), 0o700))
-		require.False(t, isInStoreDirectory(filepath.Join(outerPath, name), outerPath), name)
+		require.False(t, journalstore.IsInDirectory(filepath.Join(outerPath, name), outerPath), name)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -34,11 +35,7 @@ type Node struct {
 	disks     []*nodeDisk
 	dataDisks []*nodeDisk
 	transport *rpc.Transport
-	// storeDirectory is nil while the node has no journal store.
-	storeDirectory atomic.Pointer[storeDirectory]
-	// isStoreDown is true during a lasting failure of the store. The node then registers none, so that the
-	// shards that have a leader move its voters to other nodes.
-	isStoreDown atomic.Bool
+	stores    *journalstore.Manager
 	// hasCurrentFormat is true once a disk has a map whose format every older build refuses.
 	hasCurrentFormat atomic.Bool
 	// services is nil until the node has a map.
@@ -97,9 +94,7 @@ func (n *Node) start() (err error) {
 	n.identity.clusterID = cmp.Or(n.identity.clusterID, savedMap.GetClusterId())
 	n.updateTransportIdentity(savedMap)
 	n.writeLabels()
-	if len(n.disks) > 0 {
-		n.storeDirectory.Store(n.chooseStoreDirectory(savedMap.FindNodeByName(n.identity.name)))
-	}
+	n.stores = journalstore.NewManager(n.buildStoreManagerConfig(), savedMap.FindNodeByName(n.identity.name))
 	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.incarnation, n.config.Join)
 	n.transport.SetCallerCheck(func(ctx context.Context, id topology.NodeID, address string) error {
 		return joiner.CheckCaller(ctx, savedMap, id, address)
@@ -110,6 +105,16 @@ func (n *Node) start() (err error) {
 	n.transport.Start()
 	n.startTask(func(context.Context) error { return n.joinAndServe(joiner, savedMap) })
 	return nil
+}
+
+func (n *Node) buildStoreManagerConfig() journalstore.Config {
+	config := journalstore.Config{
+		JournalDisk: n.config.JournalDisk, MarkerDisk: n.config.MarkerDisk, Transport: n.transport, Clock: n.config.Clock, Logger: n.logger,
+	}
+	for _, labelled := range n.disks {
+		config.Disks = append(config.Disks, &journalstore.Disk{Disk: labelled.Disk, Label: labelled.label.Label})
+	}
+	return config
 }
 
 func (n *Node) startS3Server() {
@@ -257,12 +262,7 @@ func (n *Node) GetObjects() (*object.Service, error) {
 }
 
 // GetStore returns the node's journal store, or nil while none is open.
-func (n *Node) GetStore() *journal.Store {
-	if started := n.services.Load(); started != nil {
-		return started.store.Load()
-	}
-	return nil
-}
+func (n *Node) GetStore() *journal.Store { return n.stores.GetStore() }
 
 // GetControlClient implements admin.Backend.
 func (n *Node) GetControlClient() (*control.Client, error) {
@@ -283,7 +283,7 @@ func (n *Node) GetInspector() (admin.Inspector, error) {
 // GetRecoverer implements admin.Backend.
 func (n *Node) GetRecoverer() (admin.Recoverer, error) {
 	if started := n.services.Load(); started != nil {
-		return admin.Recoverer{Transport: n.transport, View: started.view, CheckDivergedStores: started.checkDivergedStores}, nil
+		return admin.Recoverer{Transport: n.transport, View: started.view, CheckDivergedStores: n.stores.CheckDivergedStores}, nil
 	}
 	return admin.Recoverer{}, errNotJoined
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 )
 
 func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
@@ -22,7 +23,7 @@ func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
 		failed := cluster.nodes["b2"]
 		require.NoError(t, failed.InjectFault(admin.Fault{Action: admin.FaultFailDisk, Disk: admin.JournalDisk}))
 		cluster.waitUntil(func() error {
-			if failed.storeDirectory.Load().disk != failed.dataDisks[0] {
+			if failed.stores.GetDirectory().Disk.Disk != failed.dataDisks[0].Disk {
 				return io.ErrNoProgress
 			}
 			return nil
@@ -30,12 +31,12 @@ func TestStoreMovesToDataDiskWhenJournalDiskFails(t *testing.T) {
 		cluster.waitUntilHealthy()
 
 		// The old store is readable again after a restart, but the node must stay with the new one.
-		expected := failed.storeDirectory.Load().nonce
+		expected := failed.stores.GetDirectory().Nonce
 		restarted := cluster.startNode(cluster.stopNode("b2"))
 		cluster.waitUntilHealthy()
-		require.Equal(t, expected, restarted.storeDirectory.Load().nonce)
-		require.Len(t, restarted.listStoreDirectories(), 1, "the replaced store is deleted")
-		require.Same(t, restarted.disks[0], restarted.storeDirectory.Load().disk, "the store returns to the journal disk")
+		require.Equal(t, expected, restarted.stores.GetDirectory().Nonce)
+		require.Len(t, restarted.stores.ListDirectories(), 1, "the replaced store is deleted")
+		require.Same(t, restarted.disks[0].Disk, restarted.stores.GetDirectory().Disk.Disk, "the store returns to the journal disk")
 	})
 }
 
@@ -60,7 +61,7 @@ func TestStoresOfAllNodesMoveToNewJournalDisksDespitePowerLoss(t *testing.T) {
 		for index, config := range configs {
 			config.JournalDisk = disk.NewMemory()
 			// Only the copy is slow: virtual time cannot advance while Pebble waits for a disk.
-			config.JournalDisk.SetWaitExemption(func(path string) bool { return !strings.Contains(path, incomingStoreName) })
+			config.JournalDisk.SetWaitExemption(func(path string) bool { return !strings.Contains(path, "incoming-store") })
 			config.JournalDisk.SetDelay(time.Millisecond)
 			cluster.startNode(config)
 			time.Sleep(time.Duration(index*index) * time.Millisecond)
@@ -78,15 +79,15 @@ func TestStoresOfAllNodesMoveToNewJournalDisksDespitePowerLoss(t *testing.T) {
 		_, actual := cluster.readObject("b1", "bucket", "key")
 		require.Equal(t, "content", string(actual))
 		for _, running := range cluster.nodes {
-			require.Equal(t, []*storeDirectory{running.storeDirectory.Load()}, running.listStoreDirectories())
-			require.Same(t, running.disks[0], running.storeDirectory.Load().disk)
+			require.Equal(t, []*journalstore.Directory{running.stores.GetDirectory()}, running.stores.ListDirectories())
+			require.Same(t, running.disks[0].Disk, running.stores.GetDirectory().Disk.Disk)
 		}
 	})
 }
 
 func TestStoreIsKeptWhileItsDiskIsBrieflyFull(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		expected := cluster.nodes["b2"].storeDirectory.Load()
+		expected := cluster.nodes["b2"].stores.GetDirectory()
 		cluster.configs["b2"].JournalDisk.SetFull(true)
 		objects, err := cluster.nodes["a1"].GetObjects()
 		require.NoError(t, err)
@@ -94,7 +95,7 @@ func TestStoreIsKeptWhileItsDiskIsBrieflyFull(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		cluster.configs["b2"].JournalDisk.ClearFaults()
 		cluster.waitUntilHealthy()
-		require.Same(t, expected, cluster.nodes["b2"].storeDirectory.Load())
+		require.Same(t, expected, cluster.nodes["b2"].stores.GetDirectory())
 	})
 }
 
@@ -215,18 +216,18 @@ func TestAddedDiskJoinsAtRestart(t *testing.T) {
 func TestDamagedStoreOfTheControllerIsReplaced(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		controller := cluster.nodes[cluster.waitUntilHealthy().Shards[0].Leader]
-		damaged := controller.storeDirectory.Load()
+		damaged := controller.stores.GetDirectory()
 		// A store without its log opens, like one whose disk was rolled back.
-		logDirectory := damaged.disk.Join(damaged.getName(), "log")
-		names, err := damaged.disk.FS().List(logDirectory)
+		logDirectory := damaged.Disk.Join(damaged.GetName(), "log")
+		names, err := damaged.Disk.FS().List(logDirectory)
 		require.NoError(t, err)
 		for _, name := range names {
 			if strings.HasSuffix(name, ".log") {
-				require.NoError(t, damaged.disk.FS().Remove(path.Join(logDirectory, name)))
+				require.NoError(t, damaged.Disk.FS().Remove(path.Join(logDirectory, name)))
 			}
 		}
 		require.ErrorIs(t, controller.services.Load().scrubJournal(t.Context()), journal.ErrCorrupt)
 		cluster.waitUntilHealthy()
-		require.NotEqual(t, damaged.nonce, controller.storeDirectory.Load().nonce)
+		require.NotEqual(t, damaged.Nonce, controller.stores.GetDirectory().Nonce)
 	})
 }

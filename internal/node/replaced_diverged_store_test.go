@@ -57,15 +57,15 @@ func TestRecoveryOfTheReturningHistoryIsRefusedUntilTheNewStoreIsSetAside(t *tes
 		config.Disks, config.JournalDisk = append(config.Disks, config.JournalDisk), journalDisk
 		remounted := cluster.startNode(config)
 		time.Sleep(2 * journal.LostShardDelay)
-		newStore := remounted.listStoreDirectories()[0] // It has moved to the journal disk.
+		newStore := remounted.stores.ListDirectories()[0] // It has moved to the journal disk.
 		for _, name := range zoneB {
 			response := cluster.requestRecovery(name)
 			require.NotEqual(t, http.StatusOK, response.Code, name)
-			require.Regexp(t, "node b1: .*"+newStore.getName(), response.Body.String(), name)
+			require.Regexp(t, "node b1: .*"+newStore.GetName(), response.Body.String(), name)
 		}
 
 		config = cluster.stopNode("b1")
-		require.NoError(t, config.JournalDisk.FS().Rename(newStore.getPath(), config.JournalDisk.Join("diverged-"+newStore.getName())))
+		require.NoError(t, config.JournalDisk.FS().Rename(newStore.GetPath(), config.JournalDisk.Join("diverged-"+newStore.GetName())))
 		cluster.startNode(config)
 		time.Sleep(2 * journal.LostShardDelay)
 		response := cluster.requestRecovery("b1")

@@ -28,7 +28,7 @@ func (c *testCluster) splitShard(splitKey []byte, newShardID topology.ShardID) {
 		}
 		err := fmt.Errorf("the map does not list shard %d", newShardID)
 		for _, running := range c.nodes {
-			for _, replica := range running.services.Load().store.Load().Replicas() {
+			for _, replica := range running.GetStore().Replicas() {
 				span := keys.Span{Start: replica.Shard().StartKey, End: replica.Shard().EndKey}
 				if replica.LeaderTerm() != 0 && replica.ShardID() != newShardID && span.Contains(splitKey) {
 					err = errors.Join(err, replica.Split(c.t.Context(), splitKey, newShardID))

@@ -17,6 +17,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -26,11 +27,6 @@ import (
 type services struct {
 	node *Node
 	view *topology.View
-	// store is nil while no journal store is open.
-	store atomic.Pointer[journal.Store]
-	// isStoreOnFullDataDisk is true if the store last failed for lack of space that a deletion of replicas can free.
-	isStoreOnFullDataDisk atomic.Bool
-	divergedStores        *divergedStores
 
 	metadataServer *metadataserver.Server
 	metadataClient *metadataclient.Client
@@ -49,13 +45,14 @@ type services struct {
 
 func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *services {
 	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock), cappedClock: &control.CappedClock{Clock: n.config.Clock}}
-	s.divergedStores = n.loadDivergedStores()
+	n.stores.SetMembership(journalstore.Membership{
+		View: view, BuildStoreConfig: s.buildStoreConfig, OnStoreChange: func(store *journal.Store) { s.metadataServer.SetStore(store) },
+	})
 	s.startCalleeVersionUpdates()
 	s.startStorage()
 	s.startGateway()
 	s.startControl(joiner)
 	s.startDiskTasks()
-	checkStoresMethod.Handle(n.transport, s.handleCheckStores)
 	n.startLoop(s.logDescriptorShortage)
 	return s
 }
@@ -81,7 +78,7 @@ func (s *services) startStorage() {
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
 		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk,
 		Logger:              logger, Registerer: registerer,
-		IsDeletionSuspended: s.isDeletionSuspended,
+		IsDeletionSuspended: n.stores.IsDeletionSuspended,
 	}))
 	s.extentWriter = writer.New(tune(n, writer.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
@@ -91,7 +88,7 @@ func (s *services) startStorage() {
 		Transport: n.transport, View: view, Clock: config.Clock, Table: s.metadataClient, Store: s.extentStore,
 		Incarnation: n.incarnation, RotateExtents: s.extentWriter.RotateExtents, ScrubJournal: s.scrubJournal,
 		GetAcknowledgedLengths: s.extentWriter.GetAcknowledgedLengths,
-		GetLedShards:           func() []*topology.Shard { return metadata.GetLedExtentShards(s.store.Load()) },
+		GetLedShards:           func() []*topology.Shard { return metadata.GetLedExtentShards(n.GetStore()) },
 		GracePeriod:            config.RepairGracePeriod, ScrubPeriod: config.ScrubPeriod, RebalanceMinAge: config.RebalanceMinAge,
 		Logger: logger, Registerer: registerer,
 	}))
@@ -105,7 +102,7 @@ func (s *services) startStorage() {
 	if len(n.disks) > 0 {
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
-			Throttle: throttle, GetStore: s.store.Load, Logger: logger, Registerer: registerer,
+			Throttle: throttle, GetStore: n.GetStore, Logger: logger, Registerer: registerer,
 			ReadCommittedMap: func(ctx context.Context) (*topology.Map, error) {
 				return control.ReadCommittedMap(ctx, s.metadataClient, view)
 			},
@@ -125,7 +122,7 @@ func (s *services) startControl(joiner *control.Joiner) {
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
 	controlConfig := control.Config{
 		Transport: n.transport, View: view, KeyLease: s.keyLease, Metadata: s.metadataClient, Clock: config.Clock, Logger: logger,
-		CappedClock: s.cappedClock, GetStore: s.store.Load, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
+		CappedClock: s.cappedClock, GetStore: n.GetStore, VoterGracePeriod: config.VoterGracePeriod, EpochInterval: config.EpochInterval,
 	}
 	s.controlClient = control.NewClient(n.transport, view, s.metadataClient)
 	s.agent = control.NewAgent(controlConfig, s.controlClient, s.describeNode)
@@ -139,8 +136,7 @@ func (s *services) startControl(joiner *control.Joiner) {
 	}
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)
-		n.startLoop(s.keepStoreOpen)
-		n.startLoop(s.compareClosedStores)
+		n.startLoop(n.stores.Run)
 		n.startLoop(func(ctx context.Context) { s.agent.RunResizer(ctx, tune(n, config.ShardResizing)) })
 	}
 }
@@ -150,20 +146,24 @@ func (s *services) startDiskTasks() {
 	for _, watched := range n.listWorkingDisks() {
 		n.startLoop(func(ctx context.Context) { n.keepMapSaved(ctx, s.view, watched) })
 		n.startLoop(func(ctx context.Context) { n.keepLabelIntact(ctx, watched) })
-		n.startLoop(func(ctx context.Context) { s.keepDivergedStoresSaved(ctx, watched) })
 	}
 	for _, dataDisk := range n.dataDisks {
 		n.startLoop(func(ctx context.Context) { s.attachDisk(ctx, dataDisk) })
 	}
 }
 
-func (s *services) setStore(store *journal.Store) {
-	s.store.Store(store)
-	s.metadataServer.SetStore(store)
+func (s *services) buildStoreConfig(id topology.StoreID, directory *journalstore.Directory) journal.Config {
+	config := s.node.config
+	return tune(s.node, journal.Config{
+		StoreID: id, Disk: directory.Disk.Disk, Directory: directory.GetName(), MarkerDisk: config.MarkerDisk,
+		Transport: s.node.transport, View: s.view, Clock: config.Clock, Application: s.metadataServer,
+		Timing: config.JournalTiming, RosterReadRate: config.RosterReadRate, CacheBytes: config.CacheBytes / journalCacheDivisor, MaxOpenFiles: config.Descriptors.JournalFiles,
+		Logger: s.node.logger, Registerer: config.Registerer,
+	})
 }
 
 func (s *services) scrubJournal(ctx context.Context) error {
-	if store := s.store.Load(); store != nil {
+	if store := s.node.GetStore(); store != nil {
 		return store.Scrub(ctx)
 	}
 	return errors.New("the journal store is not open")
@@ -171,7 +171,7 @@ func (s *services) scrubJournal(ctx context.Context) error {
 
 func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
-	request.DivergedShards = s.listClosedDivergedShards()
+	request.DivergedShards = s.node.stores.ListClosedDivergedShards()
 	request.FenceWatermark = s.metadataServer.GetFenceWatermark()
 	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
 	if device := s.node.config.JournalDisk; device != nil {

@@ -58,7 +58,7 @@ func TestFurtherRebuildKeepsTheAccessKeysOfTheWinningRebuild(t *testing.T) {
 // healDuringRootRebuild rebuilds the root shard on c3. A map behind the partition arrives after that rebuild, which it
 // would prevent, and before the controller's first change.
 func (c *testCluster) healDuringRootRebuild() {
-	store, earlierRoot := c.nodes["c3"].services.Load().store.Load(), c.getView("c3").Snapshot().Shards[0]
+	store, earlierRoot := c.nodes["c3"].GetStore(), c.getView("c3").Snapshot().Shards[0]
 	go func() {
 		for clock.Sleep(c.t.Context(), 10*time.Millisecond) {
 			if root := store.Replica(topology.RootShardID); root != nil && journal.IsRebuiltSince(earlierRoot, root.Shard()) {
@@ -152,7 +152,7 @@ func TestShardSplitFromTheWinningRebuildGetsVotersOnNodesThatHaveNotDiverged(t *
 		cluster.rebuildInPartition(secondGroup)
 		cluster.waitUntil(func() error {
 			for _, name := range secondGroup {
-				for _, replica := range cluster.nodes[name].services.Load().store.Load().Replicas() {
+				for _, replica := range cluster.nodes[name].GetStore().Replicas() {
 					if replica.LeaderTerm() != 0 && replica.Shard().Contains(splitKey) {
 						return replica.Split(t.Context(), splitKey, 1000)
 					}

@@ -11,24 +11,24 @@ import (
 
 func TestUnreadableLabelMapAndLogAreReplacedOnTheSameDisk(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		store := cluster.nodes["b2"].storeDirectory.Load()
+		store := cluster.nodes["b2"].stores.GetDirectory()
 		config := cluster.stopNode("b2")
 		device := config.JournalDisk
 		paths := []string{device.Join(labelFileNames[0]), device.Join(mapFileName)}
 		for _, path := range paths {
 			require.NoError(t, device.MakeUnreadable(path, 0))
 		}
-		segments, err := device.FS().List(device.Join(store.getName(), "log"))
+		segments, err := device.FS().List(device.Join(store.GetName(), "log"))
 		require.NoError(t, err)
-		require.NoError(t, device.MakeUnreadable(device.Join(store.getName(), "log", segments[0]), 0))
+		require.NoError(t, device.MakeUnreadable(device.Join(store.GetName(), "log", segments[0]), 0))
 		restarted := cluster.startNode(config)
 		cluster.waitUntilHealthy()
 		for _, path := range paths {
 			_, err := device.ReadChecksummedFile(path)
 			require.NoError(t, err)
 		}
-		require.NotEqual(t, store.nonce, restarted.storeDirectory.Load().nonce)
-		require.Same(t, device, restarted.storeDirectory.Load().disk.Disk)
+		require.NotEqual(t, store.Nonce, restarted.stores.GetDirectory().Nonce)
+		require.Same(t, device, restarted.stores.GetDirectory().Disk.Disk)
 	})
 }
 

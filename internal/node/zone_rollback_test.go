@@ -12,6 +12,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
 )
 
 // Only zone a loses data. Zone b runs, is reachable and has every entry throughout.
@@ -115,7 +116,7 @@ func setJournalStoresAside(t *testing.T, configs []Config) []Config {
 		names, err := device.FS().List(device.Path())
 		require.NoError(t, err)
 		for _, name := range names {
-			if strings.HasPrefix(name, storeDirectoryPrefix) {
+			if strings.HasPrefix(name, journalstore.DirectoryPrefix) {
 				require.NoError(t, device.FS().Rename(device.Join(name), device.Join("diverged-"+name)))
 			}
 		}

@@ -1,4 +1,4 @@
-package node
+package journalstore
 
 import (
 	"context"
@@ -14,33 +14,33 @@ import (
 const maxComparisonAge = 6 * time.Second
 
 // listUndecidedStores returns the stores that are closed, and neither known to have diverged nor replaced.
-func (s *services) listUndecidedStores() map[uint64]divergedStore {
-	open, stores := s.store.Load(), s.divergedStores.getEntries()
+func (m *Manager) listUndecidedStores() map[uint64]divergedStore {
+	open, stores := m.store.Load(), m.divergedStores.getEntries()
 	maps.DeleteFunc(stores, func(nonce uint64, store divergedStore) bool {
-		return len(store.Shards) > 0 || open != nil && open.ID() == topology.MakeStoreID(s.view.SelfID(), nonce)
+		return len(store.Shards) > 0 || open != nil && open.ID() == topology.MakeStoreID(m.view.SelfID(), nonce)
 	})
 	return stores
 }
 
 // compareClosedStores finds the divergence of a store that cannot report it, from its saved positions.
-func (s *services) compareClosedStores(ctx context.Context) {
+func (m *Manager) compareClosedStores(ctx context.Context) {
 	for clock.Sleep(ctx, storeCheckInterval) {
-		stores, start := s.listUndecidedStores(), s.node.config.Clock.Now()
+		stores, start := m.listUndecidedStores(), m.config.Clock.Now()
 		if len(stores) == 0 {
 			continue
 		}
-		survey := journal.SurveyCluster(ctx, s.node.transport, s.view)
+		survey := journal.SurveyCluster(ctx, m.config.Transport, m.view)
 		for nonce, store := range stores {
 			shards, isComplete := survey.ListDivergedShards(store.Positions, store.lineages)
 			if len(shards) > 0 {
-				s.node.logger.Error("a closed journal store has diverged", "store_nonce", nonce, "shards", shards)
+				m.config.Logger.Error("a closed journal store has diverged", "store_nonce", nonce, "shards", shards)
 			}
-			if len(shards) > 0 || survey.IsStoreReplaced(topology.MakeStoreID(s.view.SelfID(), nonce)) {
-				s.divergedStores.resolve(nonce, shards)
+			if len(shards) > 0 || survey.IsStoreReplaced(topology.MakeStoreID(m.view.SelfID(), nonce)) {
+				m.divergedStores.resolve(nonce, shards)
 			}
 			// A shard can lack a leader because of the space that only a deletion frees.
-			if isComplete || s.isStoreOnFullDataDisk.Load() {
-				s.divergedStores.setComparisonDeadline(nonce, start.Add(maxComparisonAge))
+			if isComplete || m.isStoreOnFullDataDisk.Load() {
+				m.divergedStores.setComparisonDeadline(nonce, start.Add(maxComparisonAge))
 			}
 		}
 	}

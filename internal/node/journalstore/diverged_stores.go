@@ -1,4 +1,4 @@
-package node
+package journalstore
 
 import (
 	"context"
@@ -70,28 +70,28 @@ func (d *divergedStores) getEntries() map[uint64]divergedStore {
 }
 
 // update records what store, which may have failed, knows of its history. An entry stays until that is confirmed.
-func (d *divergedStores) update(directory *storeDirectory, store *journal.Store, lineages journal.Lineages) {
+func (d *divergedStores) update(directory *Directory, store *journal.Store, lineages journal.Lineages) {
 	shards, isConfirmed := store.CheckHistory()
 	positions := store.GetAppliedPositions()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(shards) > 0 {
-		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Shards: shards}
-	} else if isConfirmed || len(d.byNonce[directory.nonce].Shards) == 0 {
-		d.byNonce[directory.nonce] = divergedStore{DiskLabel: directory.disk.label.Label, Positions: positions, lineages: lineages}
+		d.byNonce[directory.Nonce] = divergedStore{DiskLabel: directory.Disk.Label, Shards: shards}
+	} else if isConfirmed || len(d.byNonce[directory.Nonce].Shards) == 0 {
+		d.byNonce[directory.Nonce] = divergedStore{DiskLabel: directory.Disk.Label, Positions: positions, lineages: lineages}
 	}
 }
 
 // loadDivergedStores returns the entries of all disks, except those of the stores that the operator has set aside.
-func (n *Node) loadDivergedStores() *divergedStores {
+func (m *Manager) loadDivergedStores() *divergedStores {
 	stores := make(map[uint64]divergedStore)
-	for _, source := range n.listWorkingDisks() {
+	for _, source := range m.listWorkingDisks() {
 		content, err := source.ReadChecksummedFile(source.Join(divergedStoresFileName))
 		var saved map[uint64]divergedStore
 		if err == nil {
 			err = json.Unmarshal(content, &saved)
 		}
-		lineages := n.loadLineages(source)
+		lineages := m.loadLineages(source)
 		for nonce, store := range saved {
 			if len(stores[nonce].Shards) == 0 {
 				store.lineages = lineages[nonce]
@@ -99,29 +99,29 @@ func (n *Node) loadDivergedStores() *divergedStores {
 			}
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			n.logger.Warn("ignoring a damaged list of diverged journal stores", "disk", source.Path(), "error", err)
+			m.config.Logger.Warn("ignoring a damaged list of diverged journal stores", "disk", source.Path(), "error", err)
 		}
 	}
-	directories := n.listStoreDirectories()
+	directories := m.ListDirectories()
 	maps.DeleteFunc(stores, func(nonce uint64, store divergedStore) bool {
-		return !slices.ContainsFunc(directories, func(directory *storeDirectory) bool { return directory.nonce == nonce }) &&
-			slices.ContainsFunc(n.listWorkingDisks(), func(candidate *nodeDisk) bool { return candidate.label.Label == store.DiskLabel })
+		return !slices.ContainsFunc(directories, func(directory *Directory) bool { return directory.Nonce == nonce }) &&
+			slices.ContainsFunc(m.listWorkingDisks(), func(candidate *Disk) bool { return candidate.Label == store.DiskLabel })
 	})
 	return &divergedStores{byNonce: stores}
 }
 
 // keepDivergedStoresSaved runs for each disk, so that a stalled one delays no other.
-func (s *services) keepDivergedStoresSaved(ctx context.Context, target *nodeDisk) {
+func (m *Manager) keepDivergedStoresSaved(ctx context.Context, target *Disk) {
 	path := target.Join(divergedStoresFileName)
 	saved, err := target.ReadChecksummedFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		saved = []byte("{}")
 	}
-	savedLineages, hasWarned := s.node.loadLineages(target), false
+	savedLineages, hasWarned := m.loadLineages(target), false
 	for isRunning := true; isRunning && target.Err() == nil; isRunning = clock.Sleep(ctx, storeCheckInterval) {
-		stores := s.divergedStores.getAll()
-		if disks := s.node.listWorkingDisks(); slices.Index(disks, target) == len(disks)-1 {
-			stores = s.divergedStores.getEntries() // Positions change with every write, and a store prefers the first disk.
+		stores := m.divergedStores.getAll()
+		if disks := m.listWorkingDisks(); slices.Index(disks, target) == len(disks)-1 {
+			stores = m.divergedStores.getEntries() // Positions change with every write, and a store prefers the first disk.
 		}
 		var lineagesErr error
 		savedLineages, lineagesErr = saveLineages(target, stores, savedLineages)
@@ -133,37 +133,37 @@ func (s *services) keepDivergedStoresSaved(ctx context.Context, target *nodeDisk
 			saved = nil
 		}
 		if err = errors.Join(err, lineagesErr); err != nil && !hasWarned {
-			s.node.logger.Warn("cannot save the list of diverged journal stores", "disk", target.Path(), "error", err)
+			m.config.Logger.Warn("cannot save the list of diverged journal stores", "disk", target.Path(), "error", err)
 		}
 		hasWarned = err != nil
 	}
 }
 
-// listClosedDivergedShards returns the diverged shards of the stores that are not open.
-func (s *services) listClosedDivergedShards() (shards []topology.ShardID) {
-	open := s.store.Load()
-	for nonce, store := range s.divergedStores.getAll() {
-		if open == nil || open.ID() != topology.MakeStoreID(s.view.SelfID(), nonce) {
+// ListClosedDivergedShards returns the diverged shards of the stores that are not open.
+func (m *Manager) ListClosedDivergedShards() (shards []topology.ShardID) {
+	open := m.store.Load()
+	for nonce, store := range m.divergedStores.getAll() {
+		if open == nil || open.ID() != topology.MakeStoreID(m.view.SelfID(), nonce) {
 			shards = append(shards, store.Shards...)
 		}
 	}
 	return shards
 }
 
-// isDeletionSuspended reports whether a store of the node may hold records that the serving history lacks. A closed
+// IsDeletionSuspended reports whether a store of the node may hold records that the serving history lacks. A closed
 // store that is not known to have diverged counts only while the node expects to open it without freeing space.
-func (s *services) isDeletionSuspended() bool {
-	store := s.store.Load()
-	for _, closed := range s.listUndecidedStores() {
-		if s.node.config.Clock.Now() >= closed.comparisonDeadline {
+func (m *Manager) IsDeletionSuspended() bool {
+	store := m.store.Load()
+	for _, closed := range m.listUndecidedStores() {
+		if m.config.Clock.Now() >= closed.comparisonDeadline {
 			return true
 		}
 	}
-	if len(s.divergedStores.getAll()) > 0 {
+	if len(m.divergedStores.getAll()) > 0 {
 		return true
 	}
 	if store == nil {
-		return s.node.storeDirectory.Load() != nil && !s.node.isStoreDown.Load() && !s.isStoreOnFullDataDisk.Load()
+		return m.directory.Load() != nil && !m.isStoreDown.Load() && !m.isStoreOnFullDataDisk.Load()
 	}
 	_, isConfirmed := store.CheckHistory()
 	return !isConfirmed

@@ -1,4 +1,4 @@
-package node
+package journalstore
 
 import (
 	"context"
@@ -16,17 +16,17 @@ var checkStoresMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](0x0801, rpc.ClassCon
 
 // handleCheckStores returns an error if the node has a diverged store that is closed, or that selectNeededStore could
 // close. A shard that is rebuilt from a closed store does not supersede the serving history.
-func (s *services) handleCheckStores(context.Context, rpc.Peer, *rpc.Empty) (*rpc.Empty, error) {
-	diverged, directories := s.divergedStores.getAll(), s.node.listStoreDirectories()
-	if len(diverged) == 0 || len(directories) == 1 && len(s.listClosedDivergedShards()) == 0 {
+func (m *Manager) handleCheckStores(context.Context, rpc.Peer, *rpc.Empty) (*rpc.Empty, error) {
+	diverged, directories := m.divergedStores.getAll(), m.ListDirectories()
+	if len(diverged) == 0 || len(directories) == 1 && len(m.ListClosedDivergedShards()) == 0 {
 		return &rpc.Empty{}, nil
 	}
 	var divergedPaths, otherPaths []string
 	for _, directory := range directories {
-		if _, isDiverged := diverged[directory.nonce]; isDiverged {
-			divergedPaths = append(divergedPaths, directory.getPath())
+		if _, isDiverged := diverged[directory.Nonce]; isDiverged {
+			divergedPaths = append(divergedPaths, directory.GetPath())
 		} else {
-			otherPaths = append(otherPaths, directory.getPath())
+			otherPaths = append(otherPaths, directory.GetPath())
 		}
 	}
 	if len(diverged) > 1 {
@@ -38,20 +38,20 @@ func (s *services) handleCheckStores(context.Context, rpc.Peer, *rpc.Empty) (*rp
 		"stop the node, set aside its other stores %q, and start it with the disk of the diverged store", otherPaths)
 }
 
-// checkDivergedStores returns an error if this node has diverged, which means that a rebuild through it is to keep the
+// CheckDivergedStores returns an error if this node has diverged, which means that a rebuild through it is to keep the
 // returning history, and a reachable node fails handleCheckStores.
-func (s *services) checkDivergedStores(ctx context.Context) error {
-	if len(s.divergedStores.getAll()) == 0 {
+func (m *Manager) CheckDivergedStores(ctx context.Context) error {
+	if len(m.divergedStores.getAll()) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
 	defer cancel()
-	nodes := s.view.Snapshot().Nodes
+	nodes := m.view.Snapshot().Nodes
 	failures := make([]error, len(nodes))
 	var calls sync.WaitGroup
 	for index, peer := range nodes {
 		calls.Go(func() {
-			_, err := checkStoresMethod.CallNode(ctx, s.node.transport, peer.Id, s.view.GetAddress(peer.Id), &rpc.Empty{})
+			_, err := checkStoresMethod.CallNode(ctx, m.config.Transport, peer.Id, m.view.GetAddress(peer.Id), &rpc.Empty{})
 			if remote := (*rpc.RemoteError)(nil); errors.As(err, &remote) {
 				failures[index] = fmt.Errorf("node %s: %s", peer.Name, remote.Message)
 			}

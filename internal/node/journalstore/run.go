@@ -1,4 +1,4 @@
-package node
+package journalstore
 
 import (
 	"context"
@@ -30,41 +30,40 @@ const (
 
 // keepStoreOpen runs the node's journal store. A store that lacks space or descriptors is intact, and is never
 // replaced. A damaged one is replaced only while its shards can replace its voters.
-func (s *services) keepStoreOpen(ctx context.Context) {
-	n := s.node
-	n.removePartialStores()
-	n.moveStoreToJournalDisk(ctx)
+func (m *Manager) keepStoreOpen(ctx context.Context) {
+	m.removePartialStores()
+	m.moveStoreToJournalDisk(ctx)
 	var failures []time.Time
 	damagedNonces := make(map[uint64]bool)
 	for ctx.Err() == nil {
-		directory := n.storeDirectory.Load()
+		directory := m.directory.Load()
 		if directory == nil {
-			s.replaceStore(ctx, damagedNonces, nil)
+			m.replaceStore(ctx, damagedNonces, nil)
 			continue
 		}
-		err := s.runStore(ctx, directory)
+		err := m.runStore(ctx, directory)
 		if err == nil || ctx.Err() != nil {
 			continue
 		}
-		n.logger.Error("the journal store failed", "disk", directory.disk.Path(), "store", directory.getName(), "error", err)
-		s.isStoreOnFullDataDisk.Store(errors.Is(err, disk.ErrFull) && directory.disk.Disk != n.config.JournalDisk)
+		m.config.Logger.Error("the journal store failed", "disk", directory.Disk.Path(), "store", directory.GetName(), "error", err)
+		m.isStoreOnFullDataDisk.Store(errors.Is(err, disk.ErrFull) && directory.Disk.Disk != m.config.JournalDisk)
 		failures = slices.DeleteFunc(append(failures, time.Now()), func(failure time.Time) bool {
 			return time.Since(failure) > storeFailureWindow
 		})
 		isIntact := disk.IsShortage(err) && !failpoint.IsEnabled("abandon-needed-store")
 		switch isLasting := len(failures) > maxStoreReopenings; {
 		case errors.Is(err, journal.ErrCorrupt) && !isIntact:
-			s.replaceStore(ctx, damagedNonces, nil)
-		case directory.disk.Err() != nil || isLasting && !isIntact:
-			s.replaceStore(ctx, damagedNonces, directory.disk)
-		case isLasting && errors.Is(err, disk.ErrFull) && n.moveStore(ctx, n.listWorkingDisks()):
+			m.replaceStore(ctx, damagedNonces, nil)
+		case directory.Disk.Err() != nil || isLasting && !isIntact:
+			m.replaceStore(ctx, damagedNonces, directory.Disk)
+		case isLasting && errors.Is(err, disk.ErrFull) && m.moveStore(ctx, m.listWorkingDisks()):
 		default:
-			n.isStoreDown.CompareAndSwap(false, isLasting)
+			m.isStoreDown.CompareAndSwap(false, isLasting)
 			clock.Sleep(ctx, storeCheckInterval)
 		}
-		if n.storeDirectory.Load() != directory {
+		if m.directory.Load() != directory {
 			failures = nil
-			n.isStoreDown.Store(false)
+			m.isStoreDown.Store(false)
 		}
 	}
 }
@@ -72,32 +71,31 @@ func (s *services) keepStoreOpen(ctx context.Context) {
 // replaceStore selects a successor for a damaged or missing store. It changes nothing while a shard with a voter on
 // this node has no leader: what can still be read of the store is then the best that the node has, and a
 // new store would gain voters and compete with it.
-func (s *services) replaceStore(ctx context.Context, damagedNonces map[uint64]bool, avoidedDisk *nodeDisk) {
-	n := s.node
-	damaged := n.storeDirectory.Load()
+func (m *Manager) replaceStore(ctx context.Context, damagedNonces map[uint64]bool, avoidedDisk *Disk) {
+	damaged := m.directory.Load()
 	if damaged != nil {
-		damagedNonces[damaged.nonce] = true
+		damagedNonces[damaged.Nonce] = true
 	}
-	for _, directory := range n.listStoreDirectories() {
-		if !damagedNonces[directory.nonce] && (damaged == nil || directory.sequence > damaged.sequence) {
-			n.storeDirectory.Store(directory) // The node had returned from this store to the damaged one.
+	for _, directory := range m.ListDirectories() {
+		if !damagedNonces[directory.Nonce] && (damaged == nil || directory.Sequence > damaged.Sequence) {
+			m.directory.Store(directory) // The node had returned from this store to the damaged one.
 			return
 		}
 	}
-	var replacement *storeDirectory
-	if s.waitForShardLeaders(ctx) {
-		replacement = n.createStoreDirectory(avoidedDisk)
+	var replacement *Directory
+	if m.waitForShardLeaders(ctx) {
+		replacement = m.createDirectory(avoidedDisk)
 	}
-	if replacement != nil || damaged != nil && damaged.disk.Err() != nil {
-		n.storeDirectory.Store(replacement)
+	if replacement != nil || damaged != nil && damaged.Disk.Err() != nil {
+		m.directory.Store(replacement)
 	}
-	n.isStoreDown.Store(replacement == nil)
+	m.isStoreDown.Store(replacement == nil)
 }
 
 // waitForShardLeaders reports whether every shard with a voter on this node has a leader, or soon elects one.
-func (s *services) waitForShardLeaders(ctx context.Context) bool {
+func (m *Manager) waitForShardLeaders(ctx context.Context) bool {
 	for index := 0; index < leaderSurveyCount && clock.Sleep(ctx, storeCheckInterval<<index); index++ {
-		if journal.SurveyCluster(ctx, s.node.transport, s.view).CanReplaceVoters(s.view.SelfID()) || failpoint.IsEnabled("abandon-needed-store") {
+		if journal.SurveyCluster(ctx, m.config.Transport, m.view).CanReplaceVoters(m.view.SelfID()) || failpoint.IsEnabled("abandon-needed-store") {
 			return true
 		}
 	}
@@ -105,24 +103,18 @@ func (s *services) waitForShardLeaders(ctx context.Context) bool {
 }
 
 // runStore returns when the store fails, when ctx ends, or with nil when a shard needs another store of the node.
-func (s *services) runStore(ctx context.Context, directory *storeDirectory) error {
-	if err := directory.disk.Err(); err != nil {
+func (m *Manager) runStore(ctx context.Context, directory *Directory) error {
+	if err := directory.Disk.Err(); err != nil {
 		return err
 	}
-	s.node.removeMovedCopies(directory)
-	config := s.node.config
-	storeID := s.getStoreID(directory)
-	store, err := journal.Open(tune(s.node, journal.Config{
-		StoreID: storeID, Disk: directory.disk.Disk, Directory: directory.getName(), MarkerDisk: config.MarkerDisk,
-		Transport: s.node.transport, View: s.view, Clock: config.Clock, Application: s.metadataServer,
-		Timing: config.JournalTiming, RosterReadRate: config.RosterReadRate, CacheBytes: config.CacheBytes / journalCacheDivisor, MaxOpenFiles: config.Descriptors.JournalFiles,
-		Logger: s.node.logger, Registerer: config.Registerer,
-	}))
+	m.removeMovedCopies(directory)
+	storeID := m.getStoreID(directory)
+	store, err := journal.Open(m.membership.BuildStoreConfig(storeID, directory))
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	initialShards := slices.DeleteFunc(slices.Clone(s.view.Snapshot().InitialShards), func(shard *topology.Shard) bool {
+	initialShards := slices.DeleteFunc(slices.Clone(m.view.Snapshot().InitialShards), func(shard *topology.Shard) bool {
 		return !slices.Contains(shard.Voters, storeID)
 	})
 	if len(initialShards) > 0 {
@@ -130,13 +122,13 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 			return err
 		}
 	}
-	s.setStore(store)
-	defer s.setStore(nil)
+	m.setStore(store)
+	defer m.setStore(nil)
 	// lineages starts empty: after a restore of the store's disk, the saved states may belong to a discarded history.
 	var lineages journal.Lineages
 	recordHistory := func() {
 		lineages = store.GetLineages(lineages)
-		s.divergedStores.update(directory, store, lineages)
+		m.divergedStores.update(directory, store, lineages)
 	}
 	defer recordHistory()
 	// A random interval keeps nodes that each have two needed stores from alternating in step.
@@ -150,10 +142,10 @@ func (s *services) runStore(ctx context.Context, directory *storeDirectory) erro
 			return store.Err()
 		case <-time.After(storeCheckInterval):
 			recordHistory()
-			hasOldStores = hasOldStores && s.removeOldStores(ctx)
+			hasOldStores = hasOldStores && m.removeOldStores(ctx)
 		case <-reviews.C:
-			s.node.isStoreDown.Store(false)
-			if hasOldStores && s.selectNeededStore(ctx) {
+			m.isStoreDown.Store(false)
+			if hasOldStores && m.selectNeededStore(ctx) {
 				return nil
 			}
 		}

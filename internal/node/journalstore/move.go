@@ -1,4 +1,4 @@
-package node
+package journalstore
 
 import (
 	"context"
@@ -9,46 +9,46 @@ import (
 
 // moveStoreToJournalDisk moves a closed store from a data disk, where it is after the journal disk was full
 // or had failed, or from before the node had one. After an error it stays where it is, until the next start.
-func (n *Node) moveStoreToJournalDisk(ctx context.Context) {
-	if source := n.storeDirectory.Load(); n.config.JournalDisk != nil && source != nil && source.disk != n.disks[0] {
-		n.moveStore(ctx, n.disks[:1])
+func (m *Manager) moveStoreToJournalDisk(ctx context.Context) {
+	if source := m.directory.Load(); m.config.JournalDisk != nil && source != nil && source.Disk != m.config.Disks[0] {
+		m.moveStore(ctx, m.config.Disks[:1])
 	}
 }
 
 // moveStore copies the closed store to the first of targets that has room for it and a quarter more, and reports
 // whether it did. The store keeps its identity, so no shard loses a voter, even if all nodes move at once.
-func (n *Node) moveStore(ctx context.Context, targets []*nodeDisk) bool {
-	source := n.storeDirectory.Load()
-	storeBytes, err := sumFileBytes(source.disk.FS(), source.getPath())
+func (m *Manager) moveStore(ctx context.Context, targets []*Disk) bool {
+	source := m.directory.Load()
+	storeBytes, err := sumFileBytes(source.Disk.FS(), source.GetPath())
 	if err != nil {
-		n.logger.Warn("cannot measure the journal store", "path", source.getPath(), "error", err)
+		m.config.Logger.Warn("cannot measure the journal store", "path", source.GetPath(), "error", err)
 		return false
 	}
 	for _, target := range targets {
-		if usage, err := target.Usage(); target == source.disk || err != nil || usage.AvailableBytes <= storeBytes+storeBytes/4 {
+		if usage, err := target.Usage(); target == source.Disk || err != nil || usage.AvailableBytes <= storeBytes+storeBytes/4 {
 			continue
 		}
-		n.logger.Info("moving the journal store", "from", source.disk.Path(), "to", target.Path(), "bytes", storeBytes)
+		m.config.Logger.Info("moving the journal store", "from", source.Disk.Path(), "to", target.Path(), "bytes", storeBytes)
 		// The higher sequence makes the copy win if a crash leaves both.
-		destination := &storeDirectory{disk: target, sequence: source.sequence + 1, nonce: source.nonce}
-		if err := n.copyMarker(source, destination); err != nil {
-			n.logger.Warn("cannot copy the marker of the journal store", "error", err)
+		destination := &Directory{Disk: target, Sequence: source.Sequence + 1, Nonce: source.Nonce}
+		if err := m.copyMarker(source, destination); err != nil {
+			m.config.Logger.Warn("cannot copy the marker of the journal store", "error", err)
 		}
 		if err := copyStore(ctx, source, destination); err != nil {
-			n.logger.Warn("cannot move the journal store", "to", target.Path(), "error", err)
+			m.config.Logger.Warn("cannot move the journal store", "to", target.Path(), "error", err)
 			continue
 		}
-		n.storeDirectory.Store(destination)
+		m.directory.Store(destination)
 		return true
 	}
 	return false
 }
 
-func copyStore(ctx context.Context, source, destination *storeDirectory) error {
-	target, incomingPath := destination.disk, destination.disk.Join(incomingStoreName)
+func copyStore(ctx context.Context, source, destination *Directory) error {
+	target, incomingPath := destination.Disk, destination.Disk.Join(incomingStoreName)
 	err := target.FS().RemoveAll(incomingPath)
 	if err == nil {
-		_, err = vfs.Clone(source.disk.FS(), target.FS(), source.getPath(), incomingPath, vfs.CloneSync, vfs.CloneSkip(func(string) bool { return ctx.Err() != nil }))
+		_, err = vfs.Clone(source.Disk.FS(), target.FS(), source.GetPath(), incomingPath, vfs.CloneSync, vfs.CloneSkip(func(string) bool { return ctx.Err() != nil }))
 	}
 	// The descriptor is obtained before the rename, after which there is no way back.
 	var parent vfs.File
@@ -57,7 +57,7 @@ func copyStore(ctx context.Context, source, destination *storeDirectory) error {
 	}
 	if err == nil {
 		defer parent.Close()
-		err = target.FS().Rename(incomingPath, destination.getPath())
+		err = target.FS().Rename(incomingPath, destination.GetPath())
 	}
 	if err != nil {
 		return errors.Join(err, target.FS().RemoveAll(incomingPath))
@@ -71,10 +71,10 @@ func copyStore(ctx context.Context, source, destination *storeDirectory) error {
 
 // removeMovedCopies deletes the sources of the moves of current. It precedes any change of current, after
 // which a start without current's disk would open a rolled-back store.
-func (n *Node) removeMovedCopies(current *storeDirectory) {
-	for _, directory := range n.listStoreDirectories() {
-		if directory.nonce == current.nonce && directory.sequence < current.sequence && current.disk.SyncDirectory(current.disk.Path()) == nil {
-			n.logger.Info("deleting the source of a moved journal store", "path", directory.getPath(), "error", errors.Join(n.removeMarker(directory), directory.remove()))
+func (m *Manager) removeMovedCopies(current *Directory) {
+	for _, directory := range m.ListDirectories() {
+		if directory.Nonce == current.Nonce && directory.Sequence < current.Sequence && current.Disk.SyncDirectory(current.Disk.Path()) == nil {
+			m.config.Logger.Info("deleting the source of a moved journal store", "path", directory.GetPath(), "error", errors.Join(m.removeMarker(directory), directory.remove()))
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package journalstore
 
 import (
 	"encoding/json"
@@ -16,20 +16,20 @@ const lineagesFileName = "store-lineages"
 type lineagesByNonce map[uint64]journal.Lineages
 
 // loadLineages returns nil if the file is absent or damaged.
-func (n *Node) loadLineages(source *nodeDisk) (lineages lineagesByNonce) {
+func (m *Manager) loadLineages(source *Disk) (lineages lineagesByNonce) {
 	content, err := source.ReadChecksummedFile(source.Join(lineagesFileName))
 	if err == nil {
 		err = json.Unmarshal(content, &lineages)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.logger.Warn("ignoring the damaged lineages of journal stores", "disk", source.Path(), "error", err)
+		m.config.Logger.Warn("ignoring the damaged lineages of journal stores", "disk", source.Path(), "error", err)
 		return nil
 	}
 	return lineages
 }
 
 // saveLineages writes the lineages of stores unless they are those in saved, and returns what target then holds.
-func saveLineages(target *nodeDisk, stores map[uint64]divergedStore, saved lineagesByNonce) (lineagesByNonce, error) {
+func saveLineages(target *Disk, stores map[uint64]divergedStore, saved lineagesByNonce) (lineagesByNonce, error) {
 	lineages := make(lineagesByNonce)
 	for nonce, store := range stores {
 		if len(store.lineages) > 0 {

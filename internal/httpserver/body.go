@@ -40,7 +40,7 @@ func (e *Exchange) sendContinue() error {
 func (e *Exchange) endBody() {
 	e.bodyErr = io.EOF
 	e.connection.releaseInput()
-	e.recordTLSInput()
+	e.peer.observeEndOfBody()
 }
 
 // Read reads the request body. It returns io.ErrUnexpectedEOF if the client closes the connection

@@ -33,8 +33,10 @@ type connection struct {
 	server *Server
 	// transport is the accepted connection, beneath TLS.
 	transport net.Conn
-	slot      *descriptors.Slot
-	socket    socket
+	// raw is nil if transport is not a socket.
+	raw    syscall.RawConn
+	slot   *descriptors.Slot
+	socket socket
 	// isIdle is set while no request is in progress. Whoever clears it owns the connection's next step:
 	// the goroutine of the connection serves a request, or Shutdown closes the connection.
 	isIdle atomic.Bool
@@ -51,6 +53,10 @@ type connection struct {
 
 func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *connection {
 	c := &connection{server: server, transport: transport, slot: slot}
+	if socket, isSocket := transport.(syscall.Conn); isSocket {
+		// It fails only for a connection that was never opened.
+		c.raw, _ = socket.SyscallConn()
+	}
 	progress := progressConn{transport, server.config.ProgressTimeout}
 	c.socket = socket{conn: transport, config: &server.config, writer: progress}
 	if server.config.TLS != nil {
@@ -71,11 +77,7 @@ func (c *connection) serve() {
 			return
 		}
 	case *net.TCPConn:
-		raw, err := conn.SyscallConn()
-		if err != nil {
-			return
-		}
-		waitForRequest = func() bool { return c.serveBufferedRequests(raw) }
+		waitForRequest = c.serveBufferedRequests
 	}
 	// A request needs a stack of 8 KiB, and the collector halves a stack of which under a quarter is in use.
 	// Without the padding, each collection copies every idle connection's stack twice (journal/decisions/hot-key.md).
@@ -103,15 +105,15 @@ func (c *connection) waitForFirstByte() bool {
 // Conn.Read would first make a system call that fails with EAGAIN. A half-close that arrives together
 // with a request has no notification of its own, so a wait after a response ends at recheckDelay, and
 // is followed by a new RawConn.Read.
-func (c *connection) serveBufferedRequests(raw syscall.RawConn) (hasRequest bool) {
+func (c *connection) serveBufferedRequests() (hasRequest bool) {
 	for needsRecheck := true; needsRecheck && c.enterIdle(time.Now(), c.server.config.IdleTimeout); {
-		hasRequest, needsRecheck = c.serveUntilDeadline(raw)
+		hasRequest, needsRecheck = c.serveUntilDeadline()
 	}
 	return hasRequest
 }
 
-func (c *connection) serveUntilDeadline(raw syscall.RawConn) (hasRequest, needsRecheck bool) {
-	err := raw.Read(func(descriptor uintptr) (isDone bool) {
+func (c *connection) serveUntilDeadline() (hasRequest, needsRecheck bool) {
+	err := c.raw.Read(func(descriptor uintptr) (isDone bool) {
 		c.socket.descriptor, c.socket.hasDescriptor = descriptor, true
 		defer func() { c.socket.hasDescriptor = false }()
 		c.acquireInput()

@@ -37,12 +37,14 @@ type Exchange struct {
 	chunks       io.Reader
 	// bodyErr is the permanent result of Read. It is io.EOF once the whole body has been read.
 	bodyErr error
-	// tlsInput is set by GetPeer on a TLS connection.
-	tlsInput *tlsInput
+	// peer is set by GetPeer.
+	peer *Peer
 
 	// head holds the response headers, after statusLineCapacity bytes of room for the status line.
 	head         []byte
 	hasResponded bool
+	// sentPrefixSize counts the bytes of statusLinePrefix that probes have sent.
+	sentPrefixSize int
 	// hasOpenChunks is set from RespondChunked until FinishChunks.
 	hasOpenChunks bool
 	stream        streamWriter
@@ -67,6 +69,7 @@ func (e *Exchange) SetCloseHook(hook func()) { e.connection.closeHook = hook }
 func (e *Exchange) HasCloseHook() bool { return e.connection.closeHook != nil }
 
 func (e *Exchange) release() {
+	e.peer.detach()
 	clear(e.Headers)
 	*e = Exchange{Headers: e.Headers[:0], head: e.head[:statusLineCapacity]}
 	exchangePool.Put(e)

@@ -3,80 +3,182 @@ package httpserver
 import (
 	"errors"
 	"io"
-	"net"
+	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
-// maxAlertSize exceeds the size of an encrypted TLS alert, and is less than that of a signed request.
-const maxAlertSize = 128
+// journal/decisions/abandoned-writes.md has the reasons for these values.
+const (
+	// A probe sends probeSize bytes, one in each probeInterval. A TCP proxy acknowledges the first whether or not its
+	// client has closed, learns of the reset before or with the second, and passes it on before the third.
+	probeSize     = 3
+	probeInterval = 250 * time.Millisecond
+	// acknowledgmentTimeout bounds the wait for the acknowledgment of a probe's last byte.
+	acknowledgmentTimeout = time.Second
+	// probeValidity lets the commits of one request share a probe.
+	probeValidity = 100 * time.Millisecond
+)
 
-// Peer is the client's end of a connection. It is safe for concurrent use, also after its Exchange has ended.
+// Peer tells whether the sender of a request still waits for its response. It is safe for concurrent use.
+//
+// TCP does not distinguish a close from a half-close, so after a FIN the Peer sends the first bytes of the response:
+// a closed socket answers with a reset, and a half-closed one with an acknowledgment. The end of a TLS stream always
+// counts as a close, because a client that waits for the answer to its close_notify acknowledges and discards data.
 type Peer struct {
-	transport net.Conn
-	// tlsInput is nil without TLS.
-	tlsInput *tlsInput
-}
+	// raw is nil if the connection is not a socket.
+	raw syscall.RawConn
+	// hasClosed is final.
+	hasClosed atomic.Bool
+	// mayReadAhead is set on a TLS connection once the body has been read, until the read-ahead buffer is full.
+	mayReadAhead atomic.Bool
 
-// tlsInput is what follows a request on a TLS connection. A client can send close_notify and delay its FIN until
-// the server has answered that, as Python's asyncio does for up to 30 s.
-type tlsInput struct {
-	// isBodyRead is set once the socket has no more bytes of the request.
-	isBodyRead atomic.Bool
-	// hasEnded is set if close_notify was received together with the request.
-	hasEnded atomic.Bool
+	// mutex guards the fields below, and serializes the probes with the chunks of the response.
+	mutex sync.Mutex
+	// exchange is nil after its end.
+	exchange *Exchange
+	// probedAt is the end of the last successful probe.
+	probedAt time.Time
 }
 
 // GetPeer returns the sender of the request.
-func (e *Exchange) GetPeer() Peer {
-	if e.tlsInput == nil && e.connection.server.config.TLS != nil {
-		if e.tlsInput = new(tlsInput); errors.Is(e.bodyErr, io.EOF) {
-			e.recordTLSInput()
+func (e *Exchange) GetPeer() *Peer {
+	if e.peer == nil {
+		if e.peer = (&Peer{raw: e.connection.raw, exchange: e}); errors.Is(e.bodyErr, io.EOF) {
+			e.peer.observeEndOfBody()
 		}
 	}
-	return Peer{e.connection.transport, e.tlsInput}
+	return e.peer
 }
 
-// recordTLSInput must follow the end of the body. It does nothing before GetPeer.
-func (e *Exchange) recordTLSInput() {
-	if e.tlsInput != nil {
-		e.tlsInput.hasEnded.Store(e.connection.socket.hasBufferedEOF())
-		e.tlsInput.isBodyRead.Store(true)
+// observeEndOfBody decrypts the records that TLS has already taken from the socket, which no poll would show.
+func (p *Peer) observeEndOfBody() {
+	if p != nil && p.exchange.connection.server.config.TLS != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.readAheadLocked(time.Unix(1, 0))
 	}
 }
 
-// HasClosed reports whether the connection is closed, reset or half-closed by the client, even behind unread input.
-// A TLS record of at most maxAlertSize after the request counts as close_notify, because only the handler's goroutine may decrypt it.
-func (p Peer) HasClosed() (hasClosed bool) {
-	if p.tlsInput != nil && p.tlsInput.hasEnded.Load() {
-		return true
+func (p *Peer) readAheadLocked(deadline time.Time) {
+	isFull, err := p.exchange.connection.socket.fillReadAhead(deadline)
+	p.hasClosed.Store(p.hasClosed.Load() || err != nil)
+	p.mayReadAhead.Store(!isFull)
+}
+
+// lock and unlock do nothing before GetPeer.
+func (p *Peer) lock() {
+	if p != nil {
+		p.mutex.Lock()
 	}
-	socket, isSocket := p.transport.(syscall.Conn)
-	if !isSocket {
+}
+
+func (p *Peer) unlock() {
+	if p != nil {
+		p.mutex.Unlock()
+	}
+}
+
+func (p *Peer) detach() {
+	if p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.exchange = nil
+	}
+}
+
+// IsOpen makes one system call and never blocks. It returns false if the client has closed the connection, even
+// behind unread input, or if only VerifyOpen can tell. It may be called after the Exchange has ended.
+func (p *Peer) IsOpen() bool { return !p.hasClosed.Load() && p.pollEvents() == 0 }
+
+// VerifyOpen reports whether the client still waits. It blocks only where IsOpen returns false. It must not be called
+// during a response, other than one of RespondChunked.
+func (p *Peer) VerifyOpen() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for p.exchange != nil && !p.hasClosed.Load() {
+		switch events := p.pollEvents(); {
+		case events == 0:
+			return true
+		case events == unix.POLLIN:
+			p.readAheadLocked(time.Now().Add(time.Millisecond))
+		case events&failureEvents != 0 || p.exchange.connection.server.config.TLS != nil:
+			p.hasClosed.Store(true)
+		case time.Since(p.probedAt) < probeValidity || failpoint.IsEnabled("trust-half-close") || p.probeLocked():
+			return true
+		default:
+			p.hasClosed.Store(true)
+		}
+	}
+	return false
+}
+
+const failureEvents = unix.POLLERR | unix.POLLHUP | unix.POLLNVAL
+
+func (p *Peer) pollEvents() int16 {
+	if p.raw == nil {
+		return 0
+	}
+	request := [1]unix.PollFd{{Events: hangupEvent}}
+	if p.mayReadAhead.Load() {
+		request[0].Events |= unix.POLLIN
+	}
+	var pollErr error = unix.EINTR
+	err := p.raw.Control(func(descriptor uintptr) {
+		for request[0].Fd = int32(descriptor); errors.Is(pollErr, unix.EINTR); {
+			_, pollErr = unix.Poll(request[:], 0)
+		}
+	})
+	if err != nil || pollErr != nil {
+		return unix.POLLERR
+	}
+	return request[0].Revents
+}
+
+// probeLocked reports whether the client, which has sent a FIN, accepts data.
+func (p *Peer) probeLocked() bool {
+	for index := range probeSize {
+		if index > 0 && !p.waitWithoutFailure(probeInterval, func() bool { return false }) || !p.exchange.sendProbeByte() {
+			return false
+		}
+	}
+	isAcknowledged := false
+	hasNoFailure := p.waitWithoutFailure(acknowledgmentTimeout, func() bool {
+		err := p.raw.Control(func(descriptor uintptr) { isAcknowledged = isOutputAcknowledged(descriptor) })
+		return err != nil || isAcknowledged
+	})
+	p.probedAt = time.Now()
+	return hasNoFailure && isAcknowledged
+}
+
+// waitWithoutFailure waits until isDone or the timeout, and returns false as soon as the connection is reset.
+func (p *Peer) waitWithoutFailure(timeout time.Duration, isDone func() bool) bool {
+	deadline := time.Now().Add(timeout)
+	for delay := time.Millisecond; ; delay = min(2*delay, probeValidity/4) {
+		hasEnded := isDone() || !time.Now().Before(deadline)
+		if hasFailed := p.pollEvents()&failureEvents != 0; hasFailed || hasEnded {
+			return !hasFailed
+		}
+		time.Sleep(delay)
+	}
+}
+
+// sendProbeByte sends a byte that every continuation of the response can start with: the next one of the protocol
+// version, or a leading zero of a chunk's size. It returns false if there is none.
+func (e *Exchange) sendProbeByte() bool {
+	switch {
+	case e.hasOpenChunks:
+		return e.send([]byte("0"), nil) == nil
+	case e.hasResponded || e.sentPrefixSize == len(statusLinePrefix):
 		return false
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return true
-	}
-	err = raw.Control(func(descriptor uintptr) {
-		hasClosed = hasHangup(descriptor) || p.tlsInput != nil && p.tlsInput.isBodyRead.Load() && hasPendingAlert(descriptor)
-	})
-	return hasClosed || err != nil
-}
-
-func hasHangup(descriptor uintptr) bool {
-	for {
-		if count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: hangupEvent}}, 0); !errors.Is(err, unix.EINTR) {
-			return count > 0
-		}
-	}
-}
-
-func hasPendingAlert(descriptor uintptr) bool {
-	var buffer [maxAlertSize + 1]byte
-	count, _, err := unix.Recvfrom(int(descriptor), buffer[:], unix.MSG_PEEK|unix.MSG_DONTWAIT)
-	return err == nil && count <= maxAlertSize
+	// A client that has sent its FIN does not wait for 100 Continue.
+	e.owesContinue = false
+	e.sentPrefixSize++
+	return e.send([]byte{statusLinePrefix[e.sentPrefixSize-1]}, nil) == nil
 }

@@ -9,8 +9,11 @@ import (
 	"time"
 )
 
-// statusLineCapacity exceeds the length of every status line.
-const statusLineCapacity = 64
+const (
+	statusLinePrefix = "HTTP/1.1 "
+	// statusLineCapacity exceeds the length of every status line.
+	statusLineCapacity = 64
+)
 
 // ErrStreamFailed is wrapped by the error of RespondStream if the fault is the body's, not the client's.
 var ErrStreamFailed = errors.New("the response body failed")
@@ -56,7 +59,7 @@ func (e *Exchange) finishHead(status int, length int64) []byte {
 	}
 	e.head = append(head, headEnd...)
 
-	line := strconv.AppendInt(append(make([]byte, 0, statusLineCapacity), "HTTP/1.1 "...), int64(status), 10)
+	line := strconv.AppendInt(append(make([]byte, 0, statusLineCapacity), statusLinePrefix[e.sentPrefixSize:]...), int64(status), 10)
 	line = append(append(append(line, ' '), http.StatusText(status)...), lineEnd...)
 	head = e.head[statusLineCapacity-len(line):]
 	copy(head, line)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 )
@@ -34,8 +35,9 @@ type socket struct {
 	descriptor    uintptr
 	hasDescriptor bool
 
-	firstByte    [1]byte
-	hasFirstByte bool
+	// readAhead is input that Read has not returned yet. One byte of it needs no allocation, and lies in firstByte.
+	readAhead []byte
+	firstByte [1]byte
 
 	// recentTime is the time of the last response's start, or of a later read or write that could block.
 	recentTime time.Time
@@ -74,17 +76,31 @@ func (s *socket) setIdleDeadline(now time.Time, timeout time.Duration) error {
 }
 
 func (s *socket) prefetchByte() (err error) {
-	if !s.hasFirstByte {
-		_, err = io.ReadFull(s.conn, s.firstByte[:])
-		s.hasFirstByte = err == nil
+	if len(s.readAhead) == 0 {
+		var count int
+		count, err = io.ReadFull(s.conn, s.firstByte[:])
+		s.readAhead = s.firstByte[:count]
 	}
 	return err
 }
 
-// hasBufferedEOF reports whether the records that TLS has read ahead end the input. It does not block.
-func (s *socket) hasBufferedEOF() bool {
+// fillReadAhead reads until the deadline, or until readAhead has inputBufferSize bytes. With a deadline in the past
+// it makes no system call. It returns an error if the input has ended.
+func (s *socket) fillReadAhead(deadline time.Time) (isFull bool, err error) {
 	s.idleDeadline = time.Time{}
-	return s.conn.SetReadDeadline(time.Unix(1, 0)) == nil && errors.Is(s.prefetchByte(), io.EOF)
+	if err = s.conn.SetReadDeadline(deadline); err == nil {
+		err = s.prefetchByte()
+	}
+	for err == nil && len(s.readAhead) < inputBufferSize {
+		buffer := slices.Grow(s.readAhead, progressSize)
+		var count int
+		count, err = s.conn.Read(buffer[len(buffer):cap(buffer)])
+		s.readAhead = buffer[:len(buffer)+count]
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // Read counts only the time that it waits for the client, not the time between its calls.
@@ -92,9 +108,12 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.hasDescriptor {
 		return readNonblocking(s.descriptor, buffer)
 	}
-	if s.hasFirstByte {
-		s.hasFirstByte = false
-		return copy(buffer, s.firstByte[:]), nil
+	if len(s.readAhead) > 0 {
+		count := copy(buffer, s.readAhead)
+		if s.readAhead = s.readAhead[count:]; len(s.readAhead) == 0 {
+			s.readAhead = nil
+		}
+		return count, nil
 	}
 	s.recentTime, s.idleDeadline = time.Now(), time.Time{}
 	if err := s.conn.SetReadDeadline(s.recentTime.Add(s.config.ProgressTimeout - s.waited)); err != nil {

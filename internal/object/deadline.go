@@ -54,9 +54,12 @@ func (d *deadlines) limit(parent context.Context) (context.Context, context.Canc
 	return next.ctx, next.cancel
 }
 
-// WithCancellationPoll makes an operation call poll, which may cancel ctx, before each attempt to commit.
-func WithCancellationPoll(ctx context.Context, poll func()) context.Context {
-	return metadataclient.WithCancellationPoll(ctx, poll)
+// Caller is the client of a write.
+type Caller = metadataclient.Caller
+
+// WithCaller makes an operation send no commit after caller has disconnected.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	return metadataclient.WithCaller(ctx, caller)
 }
 
 // getRemainingTime expects a context from deadlines.limit.

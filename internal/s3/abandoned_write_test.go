@@ -1,74 +1,50 @@
 package s3
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/clock"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
-type fixedWallClock struct {
-	clock.System
-	wall time.Time
-}
-
-func (c fixedWallClock) Wall() time.Time { return c.wall }
-
-// retryingStore polls for a cancellation for retryDuration, as a commit does while its shard has no leader.
-type retryingStore struct {
+// delayedStore checks for a cancellation, as a commit does, once the caller's FIN has had time to arrive.
+type delayedStore struct {
 	recordingStore
-	retryDuration time.Duration
+	results chan error
 }
 
-func (s *retryingStore) DeleteObject(ctx context.Context, _ string, _ object.Deletion) (err error) {
-	for deadline := time.Now().Add(s.retryDuration); err == nil && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		err = metadataclient.CheckCancellation(ctx)
-	}
-	return cmp.Or(err, s.record(err))
+func (s *delayedStore) DeleteObject(ctx context.Context, _ string, _ object.Deletion) error {
+	time.Sleep(200 * time.Millisecond)
+	err := metadataclient.CheckCancellation(ctx)
+	s.results <- err
+	return err
 }
 
-func TestWriteIsCanceledOnlyWithAClosedConnectionAndAnOldSignature(t *testing.T) {
-	for _, test := range []struct {
-		age, retryDuration time.Duration
-		isHalfClosed       bool
-		expectedCode       string
-	}{
-		{time.Minute, 200 * time.Millisecond, false, ""},
-		{maxHalfClosedAge - time.Millisecond, 200 * time.Millisecond, true, ""},
-		{maxHalfClosedAge, testTimeout, true, "ServiceUnavailable"},
-		{-maxHalfClosedAge, testTimeout, true, "ServiceUnavailable"},
-	} {
-		signedAt := time.Now().Truncate(time.Second)
-		server := startServer(t, Config{Objects: &retryingStore{retryDuration: test.retryDuration}},
-			func(server *Server) { server.config.Clock = fixedWallClock{wall: signedAt.Add(test.age)} })
-		conn := server.start(testRequest{line: "DELETE /lake/key", signedAt: signedAt})
-		if test.isHalfClosed {
-			require.NoError(t, conn.CloseWrite())
+func TestWriteIsCanceledOnlyByAClosedConnection(t *testing.T) {
+	for _, age := range []time.Duration{0, time.Minute} {
+		for _, action := range []string{"wait", "half-close", "close"} {
+			t.Run(action+","+age.String(), func(t *testing.T) {
+				t.Parallel()
+				store := &delayedStore{results: make(chan error, 1)}
+				server := startServer(t, Config{Objects: store})
+				conn := server.start(testRequest{line: "DELETE /lake/key", signedAt: time.Now().Add(-age)})
+				switch action {
+				case "close":
+					require.NoError(t, conn.Close())
+					require.ErrorIs(t, <-store.results, context.Canceled)
+					return
+				case "half-close":
+					require.NoError(t, conn.CloseWrite())
+				}
+				require.Empty(t, server.receive(conn, "DELETE").code)
+			})
 		}
-		require.Equal(t, test.expectedCode, server.receive(conn, "DELETE").code, "%+v", test)
 	}
-}
-
-func TestKnownIssueWriteThatIsAbandonedWithinTwoSecondsCommits(t *testing.T) {
-	signedAt, store := time.Now().Truncate(time.Second), &retryingStore{retryDuration: 200 * time.Millisecond}
-	server := startServer(t, Config{Objects: store}, func(server *Server) { server.config.Clock = fixedWallClock{wall: signedAt.Add(time.Second)} })
-	require.NoError(t, server.start(testRequest{line: "DELETE /lake/key", signedAt: signedAt}).Close())
-	var calls [][]any
-	require.Eventually(t, func() bool { calls = store.takeCalls(); return len(calls) > 0 }, testTimeout, time.Millisecond)
-	var violation error
-	if cancellation := calls[0][0]; cancellation == nil {
-		violation = errors.New("the write was committed after its client had disconnected")
-	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestWriteWithAnUnusedBodyWaitsForItsEnd(t *testing.T) {

@@ -55,9 +55,6 @@ type Authorization struct {
 	key *signingKey
 }
 
-// GetSigningTime returns the time that the client signed, in whole seconds.
-func (a *Authorization) GetSigningTime() time.Time { return a.signedAt }
-
 // IsSignatureParameter reports whether a query parameter is part of a presigned URL's signature.
 func IsSignatureParameter(name string) bool {
 	switch name {

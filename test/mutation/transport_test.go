@@ -7,5 +7,6 @@ import "testing"
 func TestTransportRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "request-proves-liveness", directory: "internal/rpc", run: "TestOneWayPartitionIsDetected"},
+		{failpoint: "trust-half-close", directory: "internal/httpserver", run: "TestProbeDistinguishesACloseFromAHalfClose"},
 	})
 }

@@ -2,18 +2,33 @@ package client
 
 import "context"
 
-type cancellationPollKey struct{}
-
-// WithCancellationPoll makes the client call poll before each attempt to commit, possibly concurrently. If poll
-// cancels ctx, the attempt is not sent. A goroutine that canceled ctx would race with the commit after a pause of the process.
-func WithCancellationPoll(ctx context.Context, poll func()) context.Context {
-	return context.WithValue(ctx, cancellationPollKey{}, poll)
+// Caller is the external client on whose behalf a context commits. The Client consults it immediately before each
+// attempt to commit, possibly concurrently. A goroutine that canceled the context would race with the commit after a
+// pause of the process.
+type Caller interface {
+	// IsConnected never blocks. It returns false if the caller has disconnected, or if only VerifyConnection can tell.
+	IsConnected() bool
+	// VerifyConnection can block. It cancels the context unless the caller still waits for the result.
+	VerifyConnection()
 }
 
-// CheckCancellation calls the function of WithCancellationPoll, if any, and returns the error of ctx.
+type callerKey struct{}
+
+// WithCaller returns a context that sends no commit after caller has disconnected.
+func WithCaller(ctx context.Context, caller Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// CheckCancellation verifies the connection of the Caller of ctx, if any, and returns the error of ctx.
 func CheckCancellation(ctx context.Context) error {
-	if poll, hasPoll := ctx.Value(cancellationPollKey{}).(func()); hasPoll {
-		poll()
+	if caller, hasCaller := ctx.Value(callerKey{}).(Caller); hasCaller {
+		caller.VerifyConnection()
 	}
 	return ctx.Err()
+}
+
+// mayCommitFromQueue is CheckCancellation for a commitQueue, which must not block because all callers share it.
+func mayCommitFromQueue(ctx context.Context) bool {
+	caller, hasCaller := ctx.Value(callerKey{}).(Caller)
+	return ctx.Err() == nil && (!hasCaller || caller.IsConnected())
 }

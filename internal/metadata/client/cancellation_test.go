@@ -16,6 +16,40 @@ import (
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
+// testCaller can be verified only by blocking if isHalfClosed is set.
+type testCaller struct {
+	isAbandoned  *atomic.Bool
+	isHalfClosed bool
+	cancel       context.CancelFunc
+}
+
+func (c testCaller) IsConnected() bool { return !c.isHalfClosed && !c.isAbandoned.Load() }
+
+func (c testCaller) VerifyConnection() {
+	if c.isHalfClosed {
+		time.Sleep(time.Second)
+	}
+	if c.isAbandoned.Load() {
+		c.cancel()
+	}
+}
+
+func TestVerificationOfACallerDelaysOnlyItsOwnCommit(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		f.putObject("first", makeObject("value"))
+		started, result := time.Now(), make(chan error)
+		go func() {
+			ctx := metadataclient.WithCaller(f.ctx, testCaller{isAbandoned: new(atomic.Bool), isHalfClosed: true})
+			result <- f.client.PutObject(ctx, f.bucket, "half-closed", makeObject("value"), nil)
+		}()
+		synctest.Wait()
+		f.putObject("other", makeObject("value"))
+		require.Less(f.t, time.Since(started), time.Second)
+		require.NoError(f.t, <-result)
+		require.GreaterOrEqual(f.t, time.Since(started), time.Second)
+	})
+}
+
 func TestQueuedCommandIsPolledBeforeItIsSent(t *testing.T) {
 	runInCluster(t, nil, func(f *fixture) {
 		f.putObject("first", makeObject("value"))
@@ -28,11 +62,8 @@ func TestQueuedCommandIsPolledBeforeItIsSent(t *testing.T) {
 			writers.Go(func() {
 				ctx, cancel := context.WithCancel(f.ctx)
 				defer cancel()
-				_ = f.client.PutObject(metadataclient.WithCancellationPoll(ctx, func() {
-					if isAbandoned.Load() {
-						cancel()
-					}
-				}), f.bucket, fmt.Sprint("key", index), makeObject("value"), nil)
+				ctx = metadataclient.WithCaller(ctx, testCaller{isAbandoned: &isAbandoned, cancel: cancel})
+				_ = f.client.PutObject(ctx, f.bucket, fmt.Sprint("key", index), makeObject("value"), nil)
 			})
 		}
 		synctest.Wait()

@@ -85,7 +85,7 @@ func (c *Client) commit(ctx context.Context, command *metadata.Command) error {
 // commitVersion is commit that also returns the time of the version that command stored, or 0 if the
 // leader did not report one. bucket is as in write.
 func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
-	if err := CheckCancellation(ctx); err != nil {
+	if err := ctx.Err(); err != nil {
 		return 0, fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
 	}
 	leader := c.router.Find(command.Key)

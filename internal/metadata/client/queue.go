@@ -102,17 +102,7 @@ func (q *commitQueue) withdraw(command *queuedCommand) metadata.Status {
 
 // takeBatchLocked returns nothing if no command waits or too many batches are in flight.
 func (q *commitQueue) takeBatchLocked() []*queuedCommand {
-	if q.inFlightCount >= maxBatchesInFlight {
-		return nil
-	}
-	q.waiting = slices.DeleteFunc(q.waiting, func(command *queuedCommand) bool {
-		isCanceled := CheckCancellation(command.ctx) != nil
-		if isCanceled {
-			command.status <- metadata.Status_STATUS_NOT_LEADER
-		}
-		return isCanceled
-	})
-	if len(q.waiting) == 0 {
+	if q.inFlightCount >= maxBatchesInFlight || len(q.waiting) == 0 {
 		return nil
 	}
 	count, size := 0, 0
@@ -127,10 +117,32 @@ func (q *commitQueue) takeBatchLocked() []*queuedCommand {
 	return commands
 }
 
+// finishBatch returns the next batch, if any.
+func (q *commitQueue) finishBatch() []*queuedCommand {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.inFlightCount--
+	return q.takeBatchLocked()
+}
+
+// send returns to its caller each command whose context may have been abandoned, and sends the others.
 func (q *commitQueue) send(commands []*queuedCommand) {
-	if len(commands) == 0 {
-		return
+	for ; len(commands) > 0; commands = q.finishBatch() {
+		commands = slices.DeleteFunc(commands, func(command *queuedCommand) bool {
+			isReturned := !mayCommitFromQueue(command.ctx)
+			if isReturned {
+				command.status <- metadata.Status_STATUS_NOT_LEADER
+			}
+			return isReturned
+		})
+		if len(commands) > 0 {
+			q.sendBatch(commands)
+			return
+		}
 	}
+}
+
+func (q *commitQueue) sendBatch(commands []*queuedCommand) {
 	size := 0
 	for _, command := range commands {
 		size += len(command.encoded)
@@ -144,10 +156,6 @@ func (q *commitQueue) send(commands []*queuedCommand) {
 			commands[index].storedTime.Store(getStoredTime(response, index))
 			commands[index].status <- status
 		}
-		q.mutex.Lock()
-		q.inFlightCount--
-		next := q.takeBatchLocked()
-		q.mutex.Unlock()
-		q.send(next)
+		q.send(q.finishBatch())
 	})
 }

@@ -8,7 +8,7 @@ import (
 
 // journal/decisions/overload.md has the measurements behind these values.
 const (
-	// maxActiveRequests bounds the requests of one gate in any state, and with them their memory.
+	// maxActiveRequests bounds the requests of one controller in any state, and with them their memory.
 	maxActiveRequests = 16384
 	// slotsPerThread is several times the concurrency at which a scheduler thread is saturated.
 	slotsPerThread = 128
@@ -24,8 +24,8 @@ const (
 	maxFairWait = 10 * time.Millisecond
 )
 
-// gate admits requests. Unless overload is sustained, that costs one atomic addition each way.
-type gate struct {
+// admissionController admits requests. Unless overload is sustained, that costs one atomic addition each way.
+type admissionController struct {
 	slotCount  int
 	slotPeriod time.Duration
 	// demand counts the requests that are admitted, or wait for a slot or for their refusal.
@@ -52,115 +52,115 @@ type waiter struct {
 
 // permit is an admission. The zero value is none.
 type permit struct {
-	gate   *gate
-	demand allocation
+	controller *admissionController
+	demand     allocation
 	// period is that of the slot, or 0 if the request needed none.
 	period      int64
 	reserveSlot allocation
 }
 
-// newGates returns two gates with slotCount slots each, which share one overloadDetector.
-func newGates(slotCount int) (readGate, writeGate *gate) {
+// newAdmissionControllers returns two controllers with slotCount slots each, which share one overloadDetector.
+func newAdmissionControllers(slotCount int) (readAdmission, writeAdmission *admissionController) {
 	overload := &overloadDetector{origin: time.Now(), maxDemand: int64(slotCount)}
-	readGate = &gate{slotCount: slotCount, slotPeriod: readSlotPeriod, overload: overload}
-	writeGate = &gate{slotCount: slotCount, slotPeriod: writeSlotPeriod, overload: overload}
-	overload.demands = [2]*limit{&readGate.demand, &writeGate.demand}
-	for _, g := range []*gate{readGate, writeGate} {
-		g.reserveSlots.used.Store(int64(slotCount - slotCount/reserveDivisor))
+	readAdmission = &admissionController{slotCount: slotCount, slotPeriod: readSlotPeriod, overload: overload}
+	writeAdmission = &admissionController{slotCount: slotCount, slotPeriod: writeSlotPeriod, overload: overload}
+	overload.demands = [2]*limit{&readAdmission.demand, &writeAdmission.demand}
+	for _, a := range []*admissionController{readAdmission, writeAdmission} {
+		a.reserveSlots.used.Store(int64(slotCount - slotCount/reserveDivisor))
 	}
-	return readGate, writeGate
+	return readAdmission, writeAdmission
 }
 
 // acquirePermit admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.
-func (g *gate) acquirePermit(accessKeyID string, now time.Time) (_ permit, isAdmitted bool) {
-	demand, isAdmitted := g.demand.tryAcquire(accessKeyID, 1, maxActiveRequests)
+func (a *admissionController) acquirePermit(accessKeyID string, now time.Time) (_ permit, isAdmitted bool) {
+	demand, isAdmitted := a.demand.tryAcquire(accessKeyID, 1, maxActiveRequests)
 	if !isAdmitted {
 		return permit{}, false
 	}
-	if !g.overload.checkOverload(now) {
-		return permit{gate: g, demand: demand}, true
+	if !a.overload.checkOverload(now) {
+		return permit{controller: a, demand: demand}, true
 	}
-	if slot, isAcquired := g.reserveSlots.tryAcquire(accessKeyID, 1, int64(g.slotCount)); isAcquired {
-		g.overload.countAdmission()
-		return permit{gate: g, demand: demand, reserveSlot: slot}, true
+	if slot, isAcquired := a.reserveSlots.tryAcquire(accessKeyID, 1, int64(a.slotCount)); isAcquired {
+		a.overload.countAdmission()
+		return permit{controller: a, demand: demand, reserveSlot: slot}, true
 	}
-	if period := g.waitForSlot(now); period != 0 {
-		g.overload.countAdmission()
-		return permit{gate: g, demand: demand, period: period}, true
+	if period := a.waitForSlot(now); period != 0 {
+		a.overload.countAdmission()
+		return permit{controller: a, demand: demand, period: period}, true
 	}
-	time.Sleep(time.Until(now.Add(g.overload.getRefusalDelay())))
+	time.Sleep(time.Until(now.Add(a.overload.getRefusalDelay())))
 	demand.release()
 	return permit{}, false
 }
 
 // waitForSlot returns the period of the slot, or 0 after queueTimeout.
-func (g *gate) waitForSlot(now time.Time) (period int64) {
-	g.mutex.Lock()
-	if g.grantSlotsLocked(); g.current+g.previous < g.slotCount {
-		defer g.mutex.Unlock()
-		g.current++
-		return g.period
+func (a *admissionController) waitForSlot(now time.Time) (period int64) {
+	a.mutex.Lock()
+	if a.grantSlotsLocked(); a.current+a.previous < a.slotCount {
+		defer a.mutex.Unlock()
+		a.current++
+		return a.period
 	}
 	self := &waiter{arrival: now, granted: make(chan int64, 1)}
-	element := g.waiters.PushBack(self)
-	g.mutex.Unlock()
+	element := a.waiters.PushBack(self)
+	a.mutex.Unlock()
 	select {
 	case period = <-self.granted:
 		return period
 	case <-time.After(queueTimeout):
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.grantSlotsLocked()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.grantSlotsLocked()
 	if len(self.granted) > 0 {
 		return <-self.granted
 	}
-	g.waiters.Remove(element)
+	a.waiters.Remove(element)
 	return 0
 }
 
-func (g *gate) grantSlotsLocked() {
+func (a *admissionController) grantSlotsLocked() {
 	now := time.Now()
-	period := int64(now.Sub(g.overload.origin)/g.slotPeriod) + 1
-	for range min(period-g.period, 2) {
-		g.current, g.previous = 0, g.current
+	period := int64(now.Sub(a.overload.origin)/a.slotPeriod) + 1
+	for range min(period-a.period, 2) {
+		a.current, a.previous = 0, a.current
 	}
-	g.period = period
-	for g.waiters.Len() > 0 && g.current+g.previous < g.slotCount {
-		next := g.waiters.Front()
+	a.period = period
+	for a.waiters.Len() > 0 && a.current+a.previous < a.slotCount {
+		next := a.waiters.Front()
 		if now.Sub(next.Value.(*waiter).arrival) > maxFairWait {
-			next = g.waiters.Back()
+			next = a.waiters.Back()
 		}
-		g.current++
-		g.waiters.Remove(next).(*waiter).granted <- period
+		a.current++
+		a.waiters.Remove(next).(*waiter).granted <- period
 	}
 }
 
 // release ends the admission. It may be called again.
 func (t *permit) release() {
-	if t.gate != nil {
+	if t.controller != nil {
 		t.releaseSlot()
 		t.demand.release()
-		t.gate = nil
+		t.controller = nil
 	}
 }
 
 // releaseSlot is for a request that becomes a long transfer, which the storage layer's memory budgets pace.
 func (t *permit) releaseSlot() {
 	t.reserveSlot.release()
-	g, period := t.gate, t.period
+	a, period := t.controller, t.period
 	if t.period = 0; period == 0 {
 		return
 	}
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	switch period {
-	case g.period:
-		g.current--
-	case g.period - 1:
-		g.previous--
+	case a.period:
+		a.current--
+	case a.period - 1:
+		a.previous--
 	}
-	g.grantSlotsLocked()
+	a.grantSlotsLocked()
 }
 
 // admit queues reads and writes apart, so that saturated disks do not stop reads.
@@ -168,9 +168,9 @@ func (c *call) admit() error {
 	if !c.admitConnection() {
 		return errSlowDown
 	}
-	selected := c.server.readGate
+	selected := c.server.readAdmission
 	if c.operation.isWrite() {
-		selected = c.server.writeGate
+		selected = c.server.writeAdmission
 	}
 	var isAdmitted bool
 	if c.permit, isAdmitted = selected.acquirePermit(c.accessKey.Id, c.started); !isAdmitted {

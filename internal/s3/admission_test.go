@@ -25,13 +25,13 @@ type gateResults struct {
 // offerLoad sends one request each interval for duration, and records those of the last second. The
 // load continues for queueTimeout, so that no recorded request sees it end.
 func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index int)) *gateResults {
-	g, _ := newGates(testSlotCount)
+	a, _ := newAdmissionControllers(testSlotCount)
 	results, end := &gateResults{}, time.Now().Add(duration)
 	var requests sync.WaitGroup
 	for index := 0; time.Now().Before(end.Add(queueTimeout)); index++ {
 		requests.Go(func() {
 			start := time.Now()
-			admission, isAdmitted := g.acquirePermit("key", start)
+			admission, isAdmitted := a.acquirePermit("key", start)
 			outcomes := &results.refused
 			if isAdmitted {
 				serve(index)
@@ -47,8 +47,8 @@ func offerLoad(t *testing.T, interval, duration time.Duration, serve func(index 
 		time.Sleep(interval)
 	}
 	requests.Wait()
-	require.Zero(t, g.demand.used.Load())
-	require.Zero(t, g.waiters.Len())
+	require.Zero(t, a.demand.used.Load())
+	require.Zero(t, a.waiters.Len())
 	slices.Sort(results.served)
 	return results
 }
@@ -76,14 +76,14 @@ func TestGateShedsSustainedOverload(t *testing.T) {
 
 func TestClientsWithoutBackoffGetFewRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, _ := newGates(testSlotCount)
+		a, _ := newAdmissionControllers(testSlotCount)
 		serve, start := startBackend(), time.Now()
 		var servedCount, refusedCount atomic.Int64
 		var clients sync.WaitGroup
 		for range 300 {
 			clients.Go(func() {
 				for time.Since(start) < 20*time.Second {
-					admission, isAdmitted := g.acquirePermit("key", time.Now())
+					admission, isAdmitted := a.acquirePermit("key", time.Now())
 					counter := &refusedCount
 					if isAdmitted {
 						serve(0)
@@ -104,14 +104,14 @@ func TestClientsWithoutBackoffGetFewRefusals(t *testing.T) {
 }
 
 func TestOverloadOutlastsDipsInDemandAndThenEnds(t *testing.T) {
-	readGate, writeGate := newGates(testSlotCount)
-	now := readGate.overload.origin
+	readAdmission, writeAdmission := newAdmissionControllers(testSlotCount)
+	now := readAdmission.overload.origin
 	sampleDemand := func(demand int64, duration time.Duration) (isOverloaded bool) {
-		readGate.demand.used.Store(demand / 2)
-		writeGate.demand.used.Store(demand / 2)
+		readAdmission.demand.used.Store(demand / 2)
+		writeAdmission.demand.used.Store(demand / 2)
 		for end := now.Add(duration); now.Before(end); {
 			now = now.Add(sampleInterval)
-			isOverloaded = readGate.overload.checkOverload(now)
+			isOverloaded = readAdmission.overload.checkOverload(now)
 		}
 		return isOverloaded
 	}
@@ -148,28 +148,28 @@ func TestStalledRequestsDoNotKeepOthersOut(t *testing.T) {
 
 func TestOneAccessKeyCannotHoldEverySlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, g := newGates(testSlotCount)
+		_, a := newAdmissionControllers(testSlotCount)
 		var requests sync.WaitGroup
 		defer requests.Wait()
 		for index := range 1000 {
 			requests.Go(func() {
-				admission, _ := g.acquirePermit("stalled", time.Now())
+				admission, _ := a.acquirePermit("stalled", time.Now())
 				time.Sleep(time.Minute)
 				admission.release()
 			})
 			time.Sleep(10 * time.Millisecond)
-			admission, isAdmitted := g.acquirePermit("other", time.Now())
+			admission, isAdmitted := a.acquirePermit("other", time.Now())
 			require.True(t, isAdmitted, "request %d", index)
 			admission.release()
 		}
-		require.True(t, g.overload.checkOverload(time.Now()))
+		require.True(t, a.overload.checkOverload(time.Now()))
 	})
 }
 
 func TestFullGateAnswersSlowDown(t *testing.T) {
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
-	for _, exhausted := range []*limit{&server.writeGate.demand, &server.documentBytes} {
+	for _, exhausted := range []*limit{&server.writeAdmission.demand, &server.documentBytes} {
 		exhausted.used.Add(maxBufferedBytes)
 		actual := server.send(testRequest{line: "POST /lake?delete", body: strings.Repeat(" ", maxUncountedSize+1)})
 		require.Equal(t, http.StatusServiceUnavailable, actual.status)

@@ -28,7 +28,7 @@ func (s *testServer) startStalledRequests(line string, declaredSize, requestCoun
 func TestStalledBodiesDoNotBlockOtherRequests(t *testing.T) {
 	store := &recordingStore{}
 	// With the default slots, the node would shed these requests if it took overloadDelay to start them.
-	server := startServer(t, Config{Objects: store}, func(s *Server) { s.readGate, s.writeGate = newGates(maxActiveRequests) })
+	server := startServer(t, Config{Objects: store}, func(s *Server) { s.readAdmission, s.writeAdmission = newAdmissionControllers(maxActiveRequests) })
 	server.startStalledRequests("POST /lake?delete", maxLargeDocumentSize, maxBufferedBytes/maxLargeDocumentSize)
 	server.startStalledRequests("PUT /lake/key", maxBufferedPayloadSize, maxBufferedBytes/maxBufferedPayloadSize)
 

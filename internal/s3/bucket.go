@@ -12,6 +12,18 @@ import (
 
 const maxBucketPageSize = 10000
 
+func init() {
+	registerFeature(feature{
+		operations: []*operation{
+			{name: "CreateBucket", resource: resourceBucket, method: "PUT", handle: (*call).createBucket},
+			{name: "DeleteBucket", resource: resourceBucket, method: "DELETE", handle: (*call).deleteBucket},
+			{name: "HeadBucket", resource: resourceBucket, method: "HEAD", scope: scopeAnyPrefix, handle: (*call).headBucket},
+			{name: "GetBucketLocation", resource: resourceBucket, method: "GET", selector: "location", scope: scopeAnyPrefix, handle: (*call).getBucketLocation},
+			{name: "ListBuckets", resource: resourceService, method: "GET", scope: scopeFiltered, parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, handle: (*call).listBuckets},
+		},
+	})
+}
+
 func (c *call) createBucket() error {
 	if err := c.checkBucketConfiguration(); err != nil {
 		return err

@@ -73,7 +73,7 @@ func (c *call) dispatch() (err error) {
 		return newError("InvalidURI", "The query string is not valid: %v.", err)
 	}
 	if c.request.Method == http.MethodOptions {
-		return newError("BadRequest", "CORS is not enabled.")
+		return c.servePreflight()
 	}
 	if err := c.parseTarget(); err != nil {
 		return err

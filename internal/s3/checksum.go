@@ -20,6 +20,15 @@ var checksumHeaders, checksumElements = func() (headers, elements [object.Checks
 
 var errMultipleChecksums = newError("InvalidRequest", "Expected a single x-amz-checksum-* header or trailer.")
 
+func init() {
+	registerFeature(feature{
+		headers: []headerRule{
+			{names: []string{"x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm", "x-amz-checksum-type", "x-amz-checksum-mode"}},
+			{names: checksumHeaders[object.ChecksumCRC32:], isAllowed: func(o *operation) bool { return !o.isCopy }},
+		},
+	})
+}
+
 func findChecksumAlgorithm(header string) (object.ChecksumAlgorithm, bool) {
 	index := slices.Index(checksumHeaders[:], header)
 	return object.ChecksumAlgorithm(max(index, 0)), index > 0

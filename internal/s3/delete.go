@@ -7,6 +7,15 @@ import (
 	"github.com/tyto-store/tyto/internal/object"
 )
 
+func init() {
+	registerFeature(feature{
+		operations: []*operation{
+			{name: "DeleteObject", resource: resourceObject, method: "DELETE", parameters: versionParameter, handle: (*call).deleteObject},
+			{name: "DeleteObjects", resource: resourceBucket, method: "POST", selector: "delete", scope: scopeAnyPrefix, handle: (*call).deleteObjects},
+		},
+	})
+}
+
 func (c *call) deleteObject() error {
 	if err := c.objects.DeleteObject(c.ctx, c.bucket, object.Deletion{Key: c.key, IfMatch: c.joinHeader("if-match")}); err != nil {
 		return err

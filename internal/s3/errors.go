@@ -15,7 +15,7 @@ var (
 	errSlowDown     = newError("SlowDown", "The node is overloaded; reduce the request rate.")
 )
 
-// statusByCode lists every error code whose status is not 400.
+// statusByCode lists every error code whose status is not 400. registerFeature adds to it.
 var statusByCode = map[string]int{
 	"AccessDenied":               http.StatusForbidden,
 	"InvalidAccessKeyId":         http.StatusForbidden,
@@ -36,17 +36,6 @@ var statusByCode = map[string]int{
 	"ServiceUnavailable":         http.StatusServiceUnavailable,
 	"SlowDown":                   http.StatusServiceUnavailable,
 	"InsufficientStorage":        http.StatusInsufficientStorage,
-
-	"NoSuchBucketPolicy":                             http.StatusNotFound,
-	"NoSuchCORSConfiguration":                        http.StatusNotFound,
-	"NoSuchConfiguration":                            http.StatusNotFound,
-	"NoSuchLifecycleConfiguration":                   http.StatusNotFound,
-	"NoSuchPublicAccessBlockConfiguration":           http.StatusNotFound,
-	"NoSuchTagSet":                                   http.StatusNotFound,
-	"NoSuchWebsiteConfiguration":                     http.StatusNotFound,
-	"ObjectLockConfigurationNotFoundError":           http.StatusNotFound,
-	"ReplicationConfigurationNotFoundError":          http.StatusNotFound,
-	"ServerSideEncryptionConfigurationNotFoundError": http.StatusNotFound,
 }
 
 var codeByProtocolError = map[error]string{

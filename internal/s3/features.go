@@ -1,10 +1,9 @@
 package s3
 
 import (
+	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/tyto-store/tyto/internal/object"
 )
 
 const (
@@ -12,91 +11,99 @@ const (
 	metadataPrefix = "x-amz-meta-"
 )
 
-// acceptedValues lists the headers of features that are not built, with the values that ask for what
-// the store does anyway. All buckets and objects have one owner, so the listed ACLs are all private.
-var acceptedValues = map[string][]string{
-	"x-amz-acl":                        {"private", "bucket-owner-read", "bucket-owner-full-control"},
-	"x-amz-storage-class":              {storageClass},
-	"x-amz-object-ownership":           {"BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"},
-	"x-amz-bucket-object-lock-enabled": {"false", "False"},
+// feature is a part of the S3 API. The file that implements it passes it to registerFeature from an init function.
+type feature struct {
+	operations []*operation
+	headers    []headerRule
+	// parameterChecks validates the value of a query parameter, by name, in each operation that lists the parameter.
+	parameterChecks map[string]parameterCheck
+	// statusByCode has the feature's error codes whose status is not 400.
+	statusByCode map[string]int
 }
 
-// checkHeaders refuses each header that asks for a feature that is not built, and each malformed condition.
+type parameterCheck func(selected *operation, value string) error
+
+// headerRule says which requests may have a header. An x-amz-* header without a rule is refused, and any other is ignored.
+type headerRule struct {
+	names []string
+	// isAllowed is nil if every operation accepts the header.
+	isAllowed func(*operation) bool
+	// values, unless nil, lists the only values that are accepted.
+	values []string
+	// check, unless nil, validates the value. It is the only part of the rule that applies to an empty one.
+	check func(selected *operation, name, value string) error
+}
+
+type namedHeaderRule struct {
+	name string
+	*headerRule
+}
+
+// The registries are constant after the package's initialization.
+var (
+	// headerRulesByLength is indexed by the length of the name, which is cheaper than its hash.
+	headerRulesByLength [64][]namedHeaderRule
+	parameterChecks     = map[string]parameterCheck{}
+)
+
+// registerFeature panics if another feature has the same route, header or parameter check.
+func registerFeature(added feature) {
+	for _, operation := range added.operations {
+		registerOperation(operation)
+	}
+	for _, rule := range added.headers {
+		for _, name := range rule.names {
+			if findHeaderRule(name) != nil {
+				panic(fmt.Sprintf("the header %s has two rules", name))
+			}
+			headerRulesByLength[len(name)] = append(headerRulesByLength[len(name)], namedHeaderRule{name, &rule})
+		}
+	}
+	for name, check := range added.parameterChecks {
+		if parameterChecks[name] != nil {
+			panic(fmt.Sprintf("the query parameter %s has two checks", name))
+		}
+		parameterChecks[name] = check
+	}
+	for code, status := range added.statusByCode {
+		statusByCode[code] = status
+	}
+}
+
+func findHeaderRule(name string) *headerRule {
+	if len(name) < len(headerRulesByLength) {
+		for _, candidate := range headerRulesByLength[len(name)] {
+			if candidate.name == name {
+				return candidate.headerRule
+			}
+		}
+	}
+	return nil
+}
+
+// allowOperations returns a headerRule.isAllowed for the operations with these names.
+func allowOperations(names ...string) func(*operation) bool {
+	return func(candidate *operation) bool { return slices.Contains(names, candidate.name) }
+}
+
+// checkHeaders refuses each header that asks for a feature that is not built, and each malformed value.
 func (c *call) checkHeaders() error {
 	for _, header := range c.request.Headers {
-		if err := c.checkCondition(header.Name, header.Value); err != nil {
-			return err
-		}
-		if header.Value != "" && !c.isHeaderSupported(header.Name, header.Value) {
-			// The value can be an encryption key, so only listed headers show it.
-			if _, isListed := acceptedValues[header.Name]; isListed {
-				return newNotImplementedError("The value %q of the header %s", header.Value, header.Name).WithField("Header", header.Name)
+		rule := findHeaderRule(header.Name)
+		if rule != nil && rule.check != nil {
+			if err := rule.check(c.operation, header.Name, header.Value); err != nil {
+				return err
 			}
+		}
+		switch {
+		case header.Value == "":
+		case rule == nil && strings.HasPrefix(header.Name, amazonPrefix) && !strings.HasPrefix(header.Name, metadataPrefix),
+			rule != nil && rule.isAllowed != nil && !rule.isAllowed(c.operation):
 			return newNotImplementedError("The header %s in %s", header.Name, c.operation.name).WithField("Header", header.Name)
+		case rule != nil && rule.values != nil && !slices.Contains(rule.values, header.Value):
+			// A value can be an encryption key, so only headers with listed values show it.
+			return newNotImplementedError("The value %q of the header %s", header.Value, header.Name).WithField("Header", header.Name)
 		}
 	}
 	return nil
-}
-
-// checkCondition refuses a value that would make the request unconditional. A read follows RFC 9110 instead:
-// an empty If-None-Match or If-Range matches nothing, and an invalid date is no condition.
-func (c *call) checkCondition(name, value string) error {
-	switch name {
-	case sourceConditionHeaders.ifModifiedSince, sourceConditionHeaders.ifUnmodifiedSince:
-		if parseDate(value).IsZero() {
-			return object.NewArgumentError(name, value, "%s is %q; expected an HTTP date.", name, value)
-		}
-	case "if-match", "if-none-match", "if-modified-since", "if-unmodified-since", sourceConditionHeaders.ifMatch, sourceConditionHeaders.ifNoneMatch,
-		"x-amz-if-match-size", "x-amz-if-match-last-modified-time", "x-amz-if-match-initiated-time":
-		if value == "" && (c.operation.isWrite() || name == "if-match") {
-			return newEmptyConditionError(name)
-		}
-	}
-	return nil
-}
-
-func newEmptyConditionError(name string) error {
-	return object.NewArgumentError(name, "", "The condition %s is empty; give it a value or omit it.", name)
-}
-
-func (c *call) isHeaderSupported(name, value string) bool {
-	switch name {
-	case "x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer",
-		"x-amz-sdk-checksum-algorithm", "x-amz-checksum-algorithm", "x-amz-checksum-type", "x-amz-checksum-mode",
-		"x-amz-tagging", "x-amz-tagging-directive", "x-amz-metadata-directive",
-		"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker", expectedOwnerHeader:
-		return true
-	case "x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-cf-id", "x-amz-request-payer",
-		"x-amz-optional-object-attributes", "x-amz-bypass-governance-retention":
-		// These describe the client, or permit something; they require nothing of the server.
-		return true
-	case copySourceHeader, "x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
-		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since", expectedSourceOwnerHeader:
-		return c.operation.isCopy
-	case "x-amz-copy-source-range":
-		return c.operation.name == "UploadPartCopy"
-	case "x-amz-mp-object-size":
-		return c.operation.name == "CompleteMultipartUpload"
-	case "if-match":
-		return c.operation.readsObject() || c.operation.name == "DeleteObject" || c.operation.createsObject()
-	case "if-none-match":
-		return !c.operation.isWrite() || c.operation.createsObject()
-	case "if-unmodified-since":
-		return c.operation.readsObject()
-	case "if-modified-since", "content-range":
-		return !c.operation.isWrite()
-	}
-	if !strings.HasPrefix(name, amazonPrefix) || strings.HasPrefix(name, metadataPrefix) {
-		return true
-	}
-	_, isChecksum := findChecksumAlgorithm(name)
-	return isChecksum && !c.operation.isCopy || slices.Contains(acceptedValues[name], value)
-}
-
-func (o *operation) createsObject() bool {
-	return o.name == "PutObject" || o.name == "CopyObject" || o.name == "CompleteMultipartUpload"
-}
-
-func (o *operation) readsObject() bool {
-	return o.name == "GetObject" || o.name == "HeadObject" || o.name == "GetObjectAttributes"
 }

@@ -11,6 +11,24 @@ import (
 	"github.com/tyto-store/tyto/internal/object"
 )
 
+var readParameters = []string{
+	"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
+	"response-content-language", "response-content-type", "response-expires",
+}
+
+func init() {
+	registerFeature(feature{
+		operations: []*operation{
+			{name: "GetObject", resource: resourceObject, method: "GET", parameters: readParameters, handle: (*call).getObject},
+			{name: "HeadObject", resource: resourceObject, method: "HEAD", parameters: readParameters, handle: (*call).getObject},
+			{name: "GetObjectAttributes", resource: resourceObject, method: "GET", selector: "attributes", parameters: versionParameter, handle: (*call).getObjectAttributes},
+		},
+		headers: []headerRule{
+			{names: []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"}},
+		},
+	})
+}
+
 // getObject serves GetObject and HeadObject.
 func (c *call) getObject() error {
 	input := object.GetInput{

@@ -1,9 +1,6 @@
 package s3
 
 import (
-	"net/http"
-	"net/mail"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +28,17 @@ var contentHeaders = map[string]string{
 	"content-language":    "Content-Language",
 	"content-type":        "Content-Type",
 	"expires":             "Expires",
+}
+
+func init() {
+	registerFeature(feature{
+		headers: []headerRule{
+			// Package sigv4 and the decoder of the body read these.
+			{names: []string{"x-amz-date", "x-amz-content-sha256", "x-amz-decoded-content-length", "x-amz-trailer"}},
+			// These describe the client, or permit something; they require nothing of the server.
+			{names: []string{"x-amz-user-agent", "x-amz-api-version", "x-amz-te", "x-amz-cf-id", "x-amz-request-payer"}},
+		},
+	})
 }
 
 // parseStoredHeaders returns the content headers and the user metadata of a request.
@@ -98,46 +106,6 @@ func (c *call) addStoredHeaders(stored object.Pairs) {
 	if !hasContentType {
 		c.exchange.AddHeader("Content-Type", defaultContentType)
 	}
-}
-
-// conditionHeaders names the four headers of one set of preconditions.
-type conditionHeaders struct{ ifMatch, ifNoneMatch, ifModifiedSince, ifUnmodifiedSince string }
-
-var (
-	targetConditionHeaders = conditionHeaders{"if-match", "if-none-match", "if-modified-since", "if-unmodified-since"}
-	sourceConditionHeaders = conditionHeaders{
-		"x-amz-copy-source-if-match", "x-amz-copy-source-if-none-match",
-		"x-amz-copy-source-if-modified-since", "x-amz-copy-source-if-unmodified-since",
-	}
-)
-
-func (c *call) parseConditions(names *conditionHeaders) object.Conditions {
-	return object.Conditions{
-		IfMatch:           c.joinHeader(names.ifMatch),
-		IfNoneMatch:       c.joinHeader(names.ifNoneMatch),
-		IfModifiedSince:   parseDate(c.getHeader(names.ifModifiedSince)),
-		IfUnmodifiedSince: parseDate(c.getHeader(names.ifUnmodifiedSince)),
-	}
-}
-
-// dateEndPattern matches UTC, a numeric offset, or the year of the asctime format. Package time would read any other
-// zone name as UTC, unless it is the node's own.
-var dateEndPattern = regexp.MustCompile(`:\d\d (GMT|UTC|[+-]?\d{4})$`)
-
-// parseDate returns the zero time, which is no condition, only for an invalid date. Like the recipients that
-// RFC 9110 recommends, it also accepts the dates of RFC 5322, such as one with a one-digit day.
-func parseDate(text string) time.Time {
-	if text == "" || !dateEndPattern.MatchString(text) {
-		return time.Time{}
-	}
-	date, err := http.ParseTime(text)
-	if err != nil {
-		date, err = mail.ParseDate(text)
-	}
-	if err == nil && date.IsZero() {
-		return date.Add(time.Nanosecond)
-	}
-	return date
 }
 
 func (c *call) addOptionalHeader(name, value string) {

@@ -24,7 +24,7 @@ func TestOneAccessKeyCannotExhaustRequestsOrDocumentBytes(t *testing.T) {
 	server := startServer(t, Config{Objects: &recordingStore{}})
 	server.keys.Store(otherKey.Id, otherKey)
 	document := "<Delete>" + strings.Repeat("<Object><Key>key</Key></Object>", object.MaxPageSize) + "</Delete>"
-	for exhausted, capacity := range map[*limit]int64{&server.writeGate.demand: maxActiveRequests, &server.documentBytes: maxBufferedBytes} {
+	for exhausted, capacity := range map[*limit]int64{&server.writeAdmission.demand: maxActiveRequests, &server.documentBytes: maxBufferedBytes} {
 		var held []allocation
 		for isAcquired := true; isAcquired; {
 			var next allocation

@@ -13,6 +13,24 @@ import (
 // continuationTokenVersion starts every token. The rest is the last listed name in base64.
 const continuationTokenVersion = "1"
 
+func init() {
+	registerFeature(feature{
+		operations: []*operation{
+			{name: "ListObjects", resource: resourceBucket, method: "GET", scope: scopePrefix, parameters: listParameters("max-keys", "marker"), handle: (*call).listObjectsV1},
+			{name: "ListObjectsV2", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner"), handle: (*call).listObjectsV2},
+			{name: "ListMultipartUploads", resource: resourceBucket, method: "GET", selector: "uploads", scope: scopePrefix, parameters: listParameters("max-uploads", "key-marker", "upload-id-marker"), handle: (*call).listUploads},
+		},
+		headers: []headerRule{
+			// This permits the server to list further attributes, and requires none.
+			{names: []string{"x-amz-optional-object-attributes"}},
+		},
+	})
+}
+
+func listParameters(names ...string) []string {
+	return append(names, "prefix", "delimiter", "encoding-type")
+}
+
 func encodeContinuationToken(startAfter string) string {
 	return continuationTokenVersion + base64.RawURLEncoding.EncodeToString([]byte(startAfter))
 }
@@ -162,26 +180,6 @@ func (c *call) listObjectsV1() error {
 // needsURLEncoding reports whether URL decoding gives character a meaning, or XML 1.0 forbids it.
 func needsURLEncoding(character rune) bool {
 	return character == '%' || character == '+' || object.IsForbiddenControl(character)
-}
-
-// listObjectVersions lists each object as its own, only version.
-func (c *call) listObjectVersions() error {
-	marker, versionMarker := c.getParameter("key-marker"), c.getParameter("version-id-marker")
-	if err := checkVersionID(versionMarker); err != nil {
-		return err
-	}
-	l, page, err := c.listPage(marker)
-	if err != nil {
-		return err
-	}
-	const root = "ListVersionsResult"
-	result := l.appendKey(l.appendSummary(c.startResult(root), "Name", "MaxKeys", page.IsTruncated), "Prefix", l.prefix)
-	result = l.appendKey(result, "KeyMarker", marker).text("VersionIdMarker", versionMarker)
-	if page.IsTruncated {
-		result = l.appendKey(result, "NextKeyMarker", page.NextStartAfter).text("NextVersionIdMarker", nullVersionID)
-	}
-	const end = "<VersionId>" + nullVersionID + "</VersionId><IsLatest>true</IsLatest>" + ownerElement + "</Version>"
-	return c.respondResult(root, l.appendPage(result, &page, "<Version>", end))
 }
 
 func (c *call) listUploads() error {

@@ -19,7 +19,7 @@ const (
 	rateWindow = 500 * time.Millisecond
 )
 
-// overloadDetector decides when a server's gates enforce their slots. Arriving requests take its samples,
+// overloadDetector decides when a server's admission controllers enforce their slots. Arriving requests take its samples,
 // one at a time, so it has no goroutine. It is safe for concurrent use.
 type overloadDetector struct {
 	origin    time.Time

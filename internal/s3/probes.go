@@ -17,57 +17,41 @@ type probe struct {
 	isList bool
 }
 
-const (
-	ownerACL = ownerElement + `<AccessControlList><Grant><Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">` +
-		ownerFields + "</Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList>"
-	emptyList = "<IsTruncated>false</IsTruncated>"
-)
-
-var (
-	errNoBucketPolicy = newAbsenceError("NoSuchBucketPolicy", "policy")
-	errNoObjectLock   = newAbsenceError("InvalidRequest", "object lock configuration")
-)
+const emptyList = "<IsTruncated>false</IsTruncated>"
 
 func newAbsenceError(code, setting string) *object.Error {
 	return newError(code, "The bucket has no %s.", setting)
 }
 
-var objectProbes = []probe{
-	{name: "GetObjectAcl", selector: "acl", root: "AccessControlPolicy", content: ownerACL},
-	{name: "GetObjectLegalHold", selector: "legal-hold", absenceErr: errNoObjectLock},
-	{name: "GetObjectRetention", selector: "retention", absenceErr: errNoObjectLock},
+// The settings that have no file of their own.
+func init() {
+	registerFeature(feature{
+		operations: listProbeOperations(resourceBucket,
+			probe{name: "GetBucketAbac", selector: "abac", root: "AbacStatus", content: "<Status>Disabled</Status>"},
+			probe{name: "GetBucketAccelerateConfiguration", selector: "accelerate", root: "AccelerateConfiguration"},
+			probe{name: "GetBucketLogging", selector: "logging", root: "BucketLoggingStatus"},
+			probe{name: "GetBucketNotificationConfiguration", selector: "notification", root: "NotificationConfiguration"},
+			probe{name: "GetBucketRequestPayment", selector: "requestPayment", root: "RequestPaymentConfiguration", content: "<Payer>BucketOwner</Payer>"},
+			probe{name: "GetBucketReplication", selector: "replication", absenceErr: newAbsenceError("ReplicationConfigurationNotFoundError", "replication configuration")},
+			probe{name: "GetBucketTagging", selector: "tagging", absenceErr: newAbsenceError("NoSuchTagSet", "tags")},
+			probe{name: "GetBucketWebsite", selector: "website", absenceErr: newAbsenceError("NoSuchWebsiteConfiguration", "website configuration")},
+			probe{name: "ListBucketAnalyticsConfigurations", selector: "analytics", root: "ListBucketAnalyticsConfigurationResult", content: emptyList, isList: true},
+			probe{name: "ListBucketIntelligentTieringConfigurations", selector: "intelligent-tiering", root: "ListBucketIntelligentTieringConfigurationsOutput", content: emptyList, isList: true},
+			probe{name: "ListBucketInventoryConfigurations", selector: "inventory", root: "ListInventoryConfigurationsResult", content: emptyList, isList: true},
+			probe{name: "ListBucketMetricsConfigurations", selector: "metrics", root: "ListMetricsConfigurationsResult", content: emptyList, isList: true},
+		),
+		statusByCode: map[string]int{
+			"NoSuchConfiguration":                   http.StatusNotFound,
+			"NoSuchTagSet":                          http.StatusNotFound,
+			"NoSuchWebsiteConfiguration":            http.StatusNotFound,
+			"ReplicationConfigurationNotFoundError": http.StatusNotFound,
+		},
+	})
 }
 
-var bucketProbes = []probe{
-	{name: "GetBucketAbac", selector: "abac", root: "AbacStatus", content: "<Status>Disabled</Status>"},
-	{name: "GetBucketAccelerateConfiguration", selector: "accelerate", root: "AccelerateConfiguration"},
-	{name: "GetBucketAcl", selector: "acl", root: "AccessControlPolicy", content: ownerACL},
-	{name: "GetBucketLogging", selector: "logging", root: "BucketLoggingStatus"},
-	{name: "GetBucketNotificationConfiguration", selector: "notification", root: "NotificationConfiguration"},
-	{name: "GetBucketOwnershipControls", selector: "ownershipControls", root: "OwnershipControls", content: "<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>"},
-	{name: "GetBucketRequestPayment", selector: "requestPayment", root: "RequestPaymentConfiguration", content: "<Payer>BucketOwner</Payer>"},
-	{name: "GetBucketVersioning", selector: "versioning", root: "VersioningConfiguration"},
-
-	{name: "GetBucketCors", selector: "cors", absenceErr: newAbsenceError("NoSuchCORSConfiguration", "CORS configuration")},
-	{name: "GetBucketEncryption", selector: "encryption", absenceErr: newAbsenceError("ServerSideEncryptionConfigurationNotFoundError", "encryption configuration")},
-	{name: "GetBucketLifecycleConfiguration", selector: "lifecycle", absenceErr: newAbsenceError("NoSuchLifecycleConfiguration", "lifecycle configuration")},
-	{name: "GetBucketPolicy", selector: "policy", absenceErr: errNoBucketPolicy},
-	{name: "GetBucketPolicyStatus", selector: "policyStatus", absenceErr: errNoBucketPolicy},
-	{name: "GetBucketReplication", selector: "replication", absenceErr: newAbsenceError("ReplicationConfigurationNotFoundError", "replication configuration")},
-	{name: "GetBucketTagging", selector: "tagging", absenceErr: newAbsenceError("NoSuchTagSet", "tags")},
-	{name: "GetBucketWebsite", selector: "website", absenceErr: newAbsenceError("NoSuchWebsiteConfiguration", "website configuration")},
-	{name: "GetObjectLockConfiguration", selector: "object-lock", absenceErr: newAbsenceError("ObjectLockConfigurationNotFoundError", "object lock configuration")},
-	{name: "GetPublicAccessBlock", selector: "publicAccessBlock", absenceErr: newAbsenceError("NoSuchPublicAccessBlockConfiguration", "public access block")},
-
-	{name: "ListBucketAnalyticsConfigurations", selector: "analytics", root: "ListBucketAnalyticsConfigurationResult", content: emptyList, isList: true},
-	{name: "ListBucketIntelligentTieringConfigurations", selector: "intelligent-tiering", root: "ListBucketIntelligentTieringConfigurationsOutput", content: emptyList, isList: true},
-	{name: "ListBucketInventoryConfigurations", selector: "inventory", root: "ListInventoryConfigurationsResult", content: emptyList, isList: true},
-	{name: "ListBucketMetricsConfigurations", selector: "metrics", root: "ListMetricsConfigurationsResult", content: emptyList, isList: true},
-}
-
-func listProbeOperations(target resource, probes []probe) (list []*operation) {
+func listProbeOperations(target resource, probes ...probe) (list []*operation) {
 	for _, probe := range probes {
-		added := &operation{name: probe.name, resource: target, method: http.MethodGet, selector: probe.selector, scope: scopeAnyPrefix, handle: probe.serveCall}
+		added := &operation{name: probe.name, resource: target, method: http.MethodGet, selector: probe.selector, scope: scopeAnyPrefix, handle: probe.serveCall, isProbe: true}
 		if target == resourceObject {
 			added.scope, added.parameters = scopeKey, versionParameter
 		} else if probe.isList {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ const (
 	resourceService resource = iota
 	resourceBucket
 	resourceObject
+	resourceCount
 )
 
 // operation describes one S3 operation.
@@ -34,78 +36,53 @@ type operation struct {
 	parameters []string
 	scope      scope
 	handle     func(*call) error
+	// isProbe is set if the response is constant; see probe.
+	isProbe bool
 	// index is the position in operations.
 	index int
 }
 
 // isWrite reports whether the operation can change anything.
-func (o *operation) isWrite() bool { return o.method != http.MethodGet && o.method != http.MethodHead }
+func (o *operation) isWrite() bool { return !o.isRead() }
+
+func (o *operation) isRead() bool { return o.method == http.MethodGet || o.method == http.MethodHead }
 
 // ignoresBody reports whether the operation is a write without a request body.
 func (o *operation) ignoresBody() bool {
 	return o.method == http.MethodDelete || o.isCopy || o.method == http.MethodPost && o.selector == "uploads"
 }
 
-var (
-	readParameters = []string{
-		"versionId", "partNumber", "response-cache-control", "response-content-disposition", "response-content-encoding",
-		"response-content-language", "response-content-type", "response-expires",
-	}
-	versionParameter = []string{"versionId"}
-	partParameter    = []string{"partNumber"}
-)
-
-func listParameters(names ...string) []string {
-	return append(names, "prefix", "delimiter", "encoding-type")
-}
-
 // unknownOperation labels the requests that fail before they are routed.
 var unknownOperation = &operation{name: "Unknown"}
 
-// operations is searched in order, so each default follows the other operations of its method.
-var operations = indexOperations(slices.Concat(
-	[]*operation{unknownOperation},
-	listProbeOperations(resourceObject, objectProbes), objectOperations,
-	listProbeOperations(resourceBucket, bucketProbes), bucketOperations,
-))
+// The registries are constant after the package's initialization.
+var (
+	operations = []*operation{unknownOperation}
+	// routes is indexed by resource and by the position of the method in methods. Each list is searched in order.
+	routes [resourceCount][len(methods)][]*operation
+)
 
-var objectOperations = []*operation{
-	{name: "GetObjectTagging", resource: resourceObject, method: "GET", selector: "tagging", parameters: versionParameter, handle: (*call).getObjectTagging},
-	{name: "GetObjectAttributes", resource: resourceObject, method: "GET", selector: "attributes", parameters: versionParameter, handle: (*call).getObjectAttributes},
-	{name: "ListParts", resource: resourceObject, method: "GET", selector: "uploadId", parameters: []string{"max-parts", "part-number-marker"}, handle: (*call).listParts},
-	{name: "GetObject", resource: resourceObject, method: "GET", parameters: readParameters, handle: (*call).getObject},
-	{name: "HeadObject", resource: resourceObject, method: "HEAD", parameters: readParameters, handle: (*call).getObject},
-	{name: "PutObjectTagging", resource: resourceObject, method: "PUT", selector: "tagging", parameters: versionParameter, handle: (*call).putObjectTagging},
-	{name: "UploadPartCopy", resource: resourceObject, method: "PUT", selector: "uploadId", isCopy: true, parameters: partParameter, handle: (*call).uploadPartCopy},
-	{name: "UploadPart", resource: resourceObject, method: "PUT", selector: "uploadId", parameters: partParameter, handle: (*call).uploadPart},
-	{name: "CopyObject", resource: resourceObject, method: "PUT", isCopy: true, handle: (*call).copyObject},
-	{name: "PutObject", resource: resourceObject, method: "PUT", handle: (*call).putObject},
-	{name: "CreateMultipartUpload", resource: resourceObject, method: "POST", selector: "uploads", handle: (*call).createUpload},
-	{name: "CompleteMultipartUpload", resource: resourceObject, method: "POST", selector: "uploadId", handle: (*call).completeUpload},
-	{name: "DeleteObjectTagging", resource: resourceObject, method: "DELETE", selector: "tagging", parameters: versionParameter, handle: (*call).deleteObjectTagging},
-	{name: "AbortMultipartUpload", resource: resourceObject, method: "DELETE", selector: "uploadId", handle: (*call).abortUpload},
-	{name: "DeleteObject", resource: resourceObject, method: "DELETE", parameters: versionParameter, handle: (*call).deleteObject},
-}
+var methods = [...]string{http.MethodGet, http.MethodHead, http.MethodPut, http.MethodPost, http.MethodDelete}
 
-var bucketOperations = []*operation{
-	{name: "ListObjectsV2", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner"), handle: (*call).listObjectsV2},
-	{name: "ListObjectVersions", resource: resourceBucket, method: "GET", selector: "versions", scope: scopePrefix, parameters: listParameters("max-keys", "key-marker", "version-id-marker"), handle: (*call).listObjectVersions},
-	{name: "ListMultipartUploads", resource: resourceBucket, method: "GET", selector: "uploads", scope: scopePrefix, parameters: listParameters("max-uploads", "key-marker", "upload-id-marker"), handle: (*call).listUploads},
-	{name: "GetBucketLocation", resource: resourceBucket, method: "GET", selector: "location", scope: scopeAnyPrefix, handle: (*call).getBucketLocation},
-	{name: "ListObjects", resource: resourceBucket, method: "GET", scope: scopePrefix, parameters: listParameters("max-keys", "marker"), handle: (*call).listObjectsV1},
-	{name: "HeadBucket", resource: resourceBucket, method: "HEAD", scope: scopeAnyPrefix, handle: (*call).headBucket},
-	{name: "CreateBucket", resource: resourceBucket, method: "PUT", handle: (*call).createBucket},
-	{name: "DeleteObjects", resource: resourceBucket, method: "POST", selector: "delete", scope: scopeAnyPrefix, handle: (*call).deleteObjects},
-	{name: "DeleteBucket", resource: resourceBucket, method: "DELETE", handle: (*call).deleteBucket},
-
-	{name: "ListBuckets", resource: resourceService, method: "GET", scope: scopeFiltered, parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, handle: (*call).listBuckets},
-}
-
-func indexOperations(list []*operation) []*operation {
-	for index, operation := range list {
-		operation.index = index
+func registerOperation(added *operation) {
+	candidates := &routes[added.resource][slices.Index(methods[:], added.method)]
+	position, isTaken := slices.BinarySearchFunc(*candidates, added, compareRoutes)
+	if isTaken {
+		panic(fmt.Sprintf("the operations %s and %s have the same route", (*candidates)[position].name, added.name))
 	}
-	return list
+	*candidates = slices.Insert(*candidates, position, added)
+	added.index, operations = len(operations), append(operations, added)
+}
+
+// compareRoutes puts the default, whose selector is empty, last, and a copy before the operation with the same selector.
+func compareRoutes(a, b *operation) int {
+	switch {
+	case a.selector != b.selector || a.isCopy == b.isCopy:
+		return strings.Compare(b.selector, a.selector)
+	case a.isCopy:
+		return -1
+	}
+	return 1
 }
 
 // route selects the operation, and refuses whatever the request asks for beyond it.
@@ -117,8 +94,12 @@ func (c *call) route() error {
 	}
 	target := c.getResource()
 	_, isCopy := c.findHeader(copySourceHeader)
-	for _, candidate := range operations[1:] {
-		if candidate.resource != target || candidate.method != c.request.Method || (candidate.isCopy && !isCopy) {
+	var candidates []*operation
+	if index := slices.Index(methods[:], c.request.Method); index >= 0 {
+		candidates = routes[target][index]
+	}
+	for _, candidate := range candidates {
+		if candidate.isCopy && !isCopy {
 			continue
 		}
 		if _, isSelected := c.findParameter(candidate.selector); isSelected || candidate.selector == "" {
@@ -149,13 +130,13 @@ func (c *call) getResource() resource {
 	return resourceObject
 }
 
-func listMethods(target resource) (methods []string) {
-	for _, candidate := range operations[1:] {
-		if candidate.resource == target && !slices.Contains(methods, candidate.method) {
-			methods = append(methods, candidate.method)
+func listMethods(target resource) (allowed []string) {
+	for index, candidates := range routes[target] {
+		if len(candidates) > 0 {
+			allowed = append(allowed, methods[index])
 		}
 	}
-	return methods
+	return allowed
 }
 
 func (c *call) checkParameters(selected *operation) error {
@@ -168,11 +149,8 @@ func (c *call) checkParameters(selected *operation) error {
 			if index > 0 && c.request.Query[index-1].Name == name {
 				return object.NewArgumentError(name, parameter.Value, "The query parameter %s is repeated.", name)
 			}
-			if name == "versionId" {
-				if parameter.Value == "" && selected.isWrite() {
-					return object.NewArgumentError(name, "", "versionId is empty; expected %s.", nullVersionID)
-				}
-				if err := checkVersionID(parameter.Value); err != nil {
+			if check := parameterChecks[name]; check != nil {
+				if err := check(selected, parameter.Value); err != nil {
 					return err
 				}
 			}
@@ -182,16 +160,6 @@ func (c *call) checkParameters(selected *operation) error {
 		default:
 			return newNotImplementedError("The query parameter %q in a %s request for this resource", name, selected.method)
 		}
-	}
-	return nil
-}
-
-// nullVersionID is the version of every object, as in an S3 bucket that never had versioning.
-const nullVersionID = "null"
-
-func checkVersionID(versionID string) error {
-	if versionID != "" && versionID != nullVersionID {
-		return newNotImplementedError("Versioning (version ID %q)", versionID)
 	}
 	return nil
 }

@@ -19,7 +19,9 @@ func TestEveryOperationIsRouted(t *testing.T) {
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
 	// TestProbesAnswerAsS3Does covers the probes, of which only GetBucketVersioning is in validRequests.
-	require.Len(t, validRequests, len(objectOperations)+len(bucketOperations)+1)
+	for _, operation := range operations[1:] {
+		require.True(t, operation.isProbe || validRequests[operation.name].line != "", operation.name)
+	}
 	for name, request := range validRequests {
 		for index, isPresigned := range []bool{false, true} {
 			request.isPresigned = isPresigned
@@ -162,4 +164,14 @@ func TestMethodNotAllowedListsTheMethods(t *testing.T) {
 	server := startServer(t, Config{Objects: &recordingStore{}})
 	require.Equal(t, "GET", server.send(testRequest{line: "POST /"}).header.Get("Allow"))
 	require.Equal(t, "GET, HEAD, PUT, POST, DELETE", server.send(testRequest{line: "PATCH /lake/key"}).header.Get("Allow"))
+}
+
+func TestFeaturesCannotRegisterTheSameRouteOrHeader(t *testing.T) {
+	for _, duplicate := range []feature{
+		{operations: []*operation{{resource: resourceBucket, method: "GET", selector: "lifecycle"}}},
+		{headers: []headerRule{{names: []string{"x-amz-acl"}}}},
+		{parameterChecks: map[string]parameterCheck{"versionId": checkVersionParameter}},
+	} {
+		require.Panics(t, func() { registerFeature(duplicate) })
+	}
 }

@@ -1,9 +1,9 @@
 // Package s3 is the S3 protocol: routing, authentication, authorization, payload decoding and XML. It
 // holds no storage logic; package object decides every outcome.
 //
-// A request for a feature that is not built gets NotImplemented. Each operation lists its query
-// parameters, and the package lists the x-amz-* headers that it knows, so an unknown one is never
-// ignored and never selects another operation.
+// Each feature has a file that registers its operations, their query parameters, and its headers; see
+// registerFeature. A request for anything else gets NotImplemented, so an unknown parameter or x-amz-*
+// header is never ignored and never selects another operation.
 package s3
 
 import (
@@ -56,12 +56,12 @@ type Config struct {
 
 // Server serves the S3 API. It is safe for concurrent use.
 type Server struct {
-	config              Config
-	http                *httpserver.Server
-	verifier            sigv4.Verifier
-	readGate, writeGate *gate
-	payloadBytes        limit
-	documentBytes       limit
+	config                        Config
+	http                          *httpserver.Server
+	verifier                      sigv4.Verifier
+	readAdmission, writeAdmission *admissionController
+	payloadBytes                  limit
+	documentBytes                 limit
 	// connections counts those that are marked as authenticated.
 	connections limit
 	metrics     *metrics
@@ -85,7 +85,7 @@ func NewServer(config Config) *Server {
 	}
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
-	s.readGate, s.writeGate = newGates(slotsPerThread * runtime.GOMAXPROCS(0))
+	s.readAdmission, s.writeAdmission = newAdmissionControllers(slotsPerThread * runtime.GOMAXPROCS(0))
 	s.calls.New = func() any { return new(call) }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{

@@ -8,6 +8,19 @@ import (
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
 
+func init() {
+	registerFeature(feature{
+		operations: []*operation{
+			{name: "GetObjectTagging", resource: resourceObject, method: "GET", selector: "tagging", parameters: versionParameter, handle: (*call).getObjectTagging},
+			{name: "PutObjectTagging", resource: resourceObject, method: "PUT", selector: "tagging", parameters: versionParameter, handle: (*call).putObjectTagging},
+			{name: "DeleteObjectTagging", resource: resourceObject, method: "DELETE", selector: "tagging", parameters: versionParameter, handle: (*call).deleteObjectTagging},
+		},
+		headers: []headerRule{
+			{names: []string{"x-amz-tagging"}},
+		},
+	})
+}
+
 // parseTaggingHeader parses x-amz-tagging, which has the syntax of a query string.
 func parseTaggingHeader(text string) (tags object.Pairs, err error) {
 	fields, err := sigv4.AppendQuery(nil, text)

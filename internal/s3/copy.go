@@ -1,0 +1,80 @@
+package s3
+
+import (
+	"context"
+	"net/url"
+	"strings"
+
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+const copySourceHeader = "x-amz-copy-source"
+
+func init() {
+	registerFeature(feature{
+		operations: []*operation{
+			{name: "CopyObject", resource: resourceObject, method: "PUT", isCopy: true, handle: (*call).copyObject},
+		},
+		headers: []headerRule{
+			{names: []string{copySourceHeader}, isAllowed: hasCopySource},
+			{names: []string{"x-amz-metadata-directive", "x-amz-tagging-directive"}},
+		},
+	})
+}
+
+func hasCopySource(o *operation) bool { return o.isCopy }
+
+func (c *call) copyObject() (err error) {
+	input := object.CopyInput{Bucket: c.bucket, Key: c.key, Conditions: c.parseConditions(&targetConditionHeaders)}
+	if input.Source, err = c.parseCopySource(); err != nil {
+		return err
+	}
+	if input.ReplaceHeaders, err = c.parseDirective("x-amz-metadata-directive"); err != nil {
+		return err
+	}
+	if input.ReplaceTags, err = c.parseDirective("x-amz-tagging-directive"); err != nil {
+		return err
+	}
+	if input.Headers, input.Tags, err = c.parseObjectMetadata(); err != nil {
+		return err
+	}
+	if input.ChecksumAlgorithm, err = c.parseAlgorithmHeader("x-amz-checksum-algorithm"); err != nil {
+		return err
+	}
+	output, err := c.runCopy(&input.Source, func(ctx context.Context) (object.WriteOutput, error) {
+		return c.objects.CopyObject(ctx, input)
+	})
+	if err != nil {
+		return err
+	}
+	const root = "CopyObjectResult"
+	result := c.startResult(root)
+	if !output.ModificationTime.IsZero() {
+		result = result.timestamp("LastModified", output.ModificationTime)
+	}
+	return c.respondResult(root, result.etag(output.ETag).checksumWithType(output.Checksum))
+}
+
+func (c *call) parseDirective(header string) (isReplace bool, err error) {
+	value := c.getHeader(header)
+	if value != "" && value != "COPY" && value != "REPLACE" {
+		return false, object.NewArgumentError(header, value, "%s is %q; expected COPY or REPLACE.", header, value)
+	}
+	return value == "REPLACE", nil
+}
+
+// parseCopySource returns the source of a copy, if the access key may read it.
+func (c *call) parseCopySource() (source object.CopySource, err error) {
+	// The version is split off before decoding, since an encoded key can contain "?versionId=".
+	encoded, versionID, _ := strings.Cut(c.joinHeader(copySourceHeader), "?versionId=")
+	path, err := url.QueryUnescape(encoded)
+	source.Bucket, source.Key, _ = strings.Cut(strings.TrimPrefix(path, "/"), "/")
+	if err != nil || source.Bucket == "" || source.Key == "" {
+		return source, object.NewArgumentError(copySourceHeader, encoded, "%s is %q; expected BUCKET/KEY, percent-encoded.", copySourceHeader, encoded)
+	}
+	if !c.accessKey.AllowsKey(source.Bucket, source.Key, false) {
+		return source, errAccessDenied
+	}
+	source.Conditions = c.parseConditions(&sourceConditionHeaders)
+	return source, checkVersionID(versionID)
+}

@@ -1,0 +1,17 @@
+package s3
+
+import "net/http"
+
+func init() {
+	registerFeature(feature{
+		operations: listProbeOperations(resourceBucket,
+			probe{name: "GetBucketCors", selector: "cors", absenceErr: newAbsenceError("NoSuchCORSConfiguration", "CORS configuration")},
+		),
+		statusByCode: map[string]int{
+			"NoSuchCORSConfiguration": http.StatusNotFound,
+		},
+	})
+}
+
+// servePreflight answers an OPTIONS request, which has no signature.
+func (c *call) servePreflight() error { return newError("BadRequest", "CORS is not enabled.") }

@@ -1,0 +1,14 @@
+package s3
+
+import "net/http"
+
+func init() {
+	registerFeature(feature{
+		operations: listProbeOperations(resourceBucket,
+			probe{name: "GetBucketEncryption", selector: "encryption", absenceErr: newAbsenceError("ServerSideEncryptionConfigurationNotFoundError", "encryption configuration")},
+		),
+		statusByCode: map[string]int{
+			"ServerSideEncryptionConfigurationNotFoundError": http.StatusNotFound,
+		},
+	})
+}

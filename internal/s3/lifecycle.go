@@ -1,0 +1,14 @@
+package s3
+
+import "net/http"
+
+func init() {
+	registerFeature(feature{
+		operations: listProbeOperations(resourceBucket,
+			probe{name: "GetBucketLifecycleConfiguration", selector: "lifecycle", absenceErr: newAbsenceError("NoSuchLifecycleConfiguration", "lifecycle configuration")},
+		),
+		statusByCode: map[string]int{
+			"NoSuchLifecycleConfiguration": http.StatusNotFound,
+		},
+	})
+}

@@ -1,0 +1,25 @@
+package s3
+
+import "net/http"
+
+var errNoObjectLock = newAbsenceError("InvalidRequest", "object lock configuration")
+
+func init() {
+	registerFeature(feature{
+		operations: append(
+			listProbeOperations(resourceObject,
+				probe{name: "GetObjectLegalHold", selector: "legal-hold", absenceErr: errNoObjectLock},
+				probe{name: "GetObjectRetention", selector: "retention", absenceErr: errNoObjectLock},
+			),
+			listProbeOperations(resourceBucket,
+				probe{name: "GetObjectLockConfiguration", selector: "object-lock", absenceErr: newAbsenceError("ObjectLockConfigurationNotFoundError", "object lock configuration")},
+			)...),
+		headers: []headerRule{
+			{names: []string{"x-amz-bucket-object-lock-enabled"}, values: []string{"false", "False"}},
+			{names: []string{"x-amz-bypass-governance-retention"}},
+		},
+		statusByCode: map[string]int{
+			"ObjectLockConfigurationNotFoundError": http.StatusNotFound,
+		},
+	})
+}

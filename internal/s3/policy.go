@@ -1,0 +1,19 @@
+package s3
+
+import "net/http"
+
+var errNoBucketPolicy = newAbsenceError("NoSuchBucketPolicy", "policy")
+
+func init() {
+	registerFeature(feature{
+		operations: listProbeOperations(resourceBucket,
+			probe{name: "GetBucketPolicy", selector: "policy", absenceErr: errNoBucketPolicy},
+			probe{name: "GetBucketPolicyStatus", selector: "policyStatus", absenceErr: errNoBucketPolicy},
+			probe{name: "GetPublicAccessBlock", selector: "publicAccessBlock", absenceErr: newAbsenceError("NoSuchPublicAccessBlockConfiguration", "public access block")},
+		),
+		statusByCode: map[string]int{
+			"NoSuchBucketPolicy":                   http.StatusNotFound,
+			"NoSuchPublicAccessBlockConfiguration": http.StatusNotFound,
+		},
+	})
+}

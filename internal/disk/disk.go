@@ -51,6 +51,8 @@ type Disk struct {
 	directory atomic.Pointer[fs.FileInfo]
 
 	readErrorCount atomic.Uint64
+	// injectedSectorSize is 0 unless SetSectorSize was called.
+	injectedSectorSize atomic.Int64
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -203,10 +205,11 @@ func runWithResult[T any](d *Disk, kind operationKind, operation func() (T, erro
 	return result, err
 }
 
-// harmlessErrors are caused by the caller, the operator or the process's limits, not by the disk.
+// harmlessErrors are caused by the caller, the operator or the process's limits, not by the disk. EINVAL is not among
+// them: it means that the device or its file system lacks an operation that Tyto needs.
 var harmlessErrors = []error{
 	ErrUnmounted, io.EOF, fs.ErrNotExist, fs.ErrExist, fs.ErrClosed, fs.ErrInvalid, errors.ErrUnsupported,
-	syscall.EAGAIN, syscall.EBADF, syscall.EINTR, syscall.EINVAL, syscall.EISDIR, syscall.EMFILE,
+	syscall.EAGAIN, syscall.EBADF, syscall.EINTR, syscall.EISDIR, syscall.EMFILE,
 	syscall.EMLINK, syscall.ENAMETOOLONG, syscall.ENFILE, syscall.ENOMEM, syscall.ENOTDIR, syscall.EXDEV,
 }
 

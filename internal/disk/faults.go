@@ -30,6 +30,9 @@ func (d *Disk) SetFull(isFull bool) {
 	d.isFull = isFull
 }
 
+// SetSectorSize makes direct I/O that is not aligned to size fail with EINVAL, as on a device with such sectors.
+func (d *Disk) SetSectorSize(size int64) { d.injectedSectorSize.Store(size) }
+
 // Stall blocks every new operation until Resume or Fail.
 func (d *Disk) Stall() {
 	d.mutex.Lock()

@@ -95,7 +95,10 @@ func (f *file) transfer(kind operationKind, buffer []byte, offset int64, operati
 		return 0, errMisaligned
 	}
 	if offset < 0 {
-		return 0, syscall.EINVAL
+		return 0, fs.ErrInvalid
+	}
+	if f.isDirect {
+		return runWithResult(f.disk, kind|f.exemption, func() (int, error) { return f.transferDirect(kind, len(buffer), offset, operation) })
 	}
 	return runWithResult(f.disk, kind|f.exemption, operation)
 }

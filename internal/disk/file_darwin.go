@@ -10,6 +10,9 @@ func enableDirectIO(descriptor uintptr) {
 	_, _ = unix.FcntlInt(descriptor, unix.F_NOCACHE, 1)
 }
 
+// getDirectAlignment returns 0, because F_NOCACHE requires no alignment.
+func getDirectAlignment(uintptr) int64 { return 0 }
+
 func openRealFile(path string, isWritable bool) (vfs.File, error) {
 	if isWritable {
 		return vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)

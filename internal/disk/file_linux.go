@@ -14,6 +14,13 @@ func enableDirectIO(descriptor uintptr) {
 	_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
 }
 
+// getDirectAlignment returns 0 if the kernel does not report STATX_DIOALIGN.
+func getDirectAlignment(descriptor uintptr) int64 {
+	var status unix.Statx_t
+	_ = unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	return int64(max(status.Dio_offset_align, status.Dio_mem_align))
+}
+
 func dropCache(descriptor uintptr, offset, length int64) {
 	_ = unix.Fadvise(int(descriptor), offset, length, unix.FADV_DONTNEED)
 }

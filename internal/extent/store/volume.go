@@ -78,6 +78,9 @@ func (q *diskQueue) run(ctx context.Context, operation func() error) error {
 
 // openVolume scales the queues down to maxOpenFiles, unless that is 0. A running operation has one file open.
 func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
+	if err := device.CheckAlignment(); err != nil {
+		return nil, err
+	}
 	writeCount, readCount, backgroundCount := 32, 16, 4
 	if total := writeCount + readCount + backgroundCount; maxOpenFiles != 0 && maxOpenFiles < total {
 		readCount, backgroundCount = max(1, readCount*maxOpenFiles/total), max(1, backgroundCount*maxOpenFiles/total)

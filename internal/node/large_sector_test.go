@@ -1,0 +1,35 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/disk"
+)
+
+func TestDisksWithLargeSectorsAreReportedAsFailed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		config := cluster.newConfig("b4")
+		refused := []*disk.Disk{config.Disks[0], config.JournalDisk}
+		for _, target := range refused {
+			target.SetSectorSize(16384)
+		}
+		cluster.startNode(config)
+		cluster.waitForActiveDiskCount("b4", 1)
+		var status *admin.Status
+		cluster.waitUntil(func() (err error) {
+			if status, err = admin.GetStatus(t.Context(), cluster.nodes["c3"]); err == nil && status.Nodes[9].FailedJournalDisk == "" {
+				err = errors.New("the journal disk is not reported as failed")
+			}
+			return err
+		})
+		require.Equal(t, "failed", status.Nodes[9].Disks[0].State)
+		for _, target := range refused {
+			require.ErrorContains(t, target.Err(), "needs an alignment of 16384 bytes")
+		}
+		cluster.createOneObject()
+	})
+}

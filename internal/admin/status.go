@@ -16,8 +16,10 @@ import (
 type Status struct {
 	ClusterID string `json:"cluster_id"`
 	// Healthy is true if Problems is empty: every shard has nine live voters and every extent its copies.
-	Healthy              bool          `json:"healthy"`
-	Problems             []string      `json:"problems"`
+	Healthy  bool     `json:"healthy"`
+	Problems []string `json:"problems"`
+	// Warnings describe a configuration that tolerates fewer failures than its numbers of nodes and disks suggest.
+	Warnings             []string      `json:"warnings,omitempty"`
 	UnderReplicatedBytes uint64        `json:"under_replicated_bytes"`
 	Redundancy           Redundancy    `json:"redundancy"`
 	MapVersion           uint64        `json:"map_version"`
@@ -49,6 +51,8 @@ type DiskStatus struct {
 	State          string          `json:"state"`
 	TotalBytes     uint64          `json:"total_bytes"`
 	AvailableBytes uint64          `json:"available_bytes"`
+	// DeviceIDs name the devices that store the disk. A node of release 0.3 reports none.
+	DeviceIDs []string `json:"device_ids,omitempty"`
 }
 
 // ShardStatus is one shard of a Status. Nodes are given by name; Leader is empty if there is none.
@@ -81,6 +85,7 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	}
 	status.addShardProblems()
 	status.addUnreachableNodes(reports)
+	status.addSharedDevices()
 	if !coversAllKeys(snapshot.Shards) {
 		status.addProblem("some keys belong to a new shard that has not had a leader yet")
 	}
@@ -205,7 +210,7 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 	}
 	for _, disk := range node.Disks {
 		diskStatus := DiskStatus{
-			ID: disk.Id, Path: disk.Path, State: strings.ToLower(strings.TrimPrefix(disk.State.String(), "DISK_STATE_")),
+			ID: disk.Id, Path: disk.Path, DeviceIDs: disk.DeviceIds, State: strings.ToLower(strings.TrimPrefix(disk.State.String(), "DISK_STATE_")),
 		}
 		isReplaced := false
 		for _, report := range heartbeat.GetRegistration().GetDisks() {

@@ -50,6 +50,9 @@ func printStatus(output io.Writer, status *admin.Status) error {
 	} else {
 		fmt.Fprintf(table, "Cluster %s is degraded:\n  %s\n", status.ClusterID, strings.Join(status.Problems, "\n  "))
 	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(table, "Warning: %s.\n", warning)
+	}
 
 	printRedundancy(table, status.Redundancy)
 

@@ -150,6 +150,7 @@ type DiskReport struct {
 	State          topology.DiskState     `protobuf:"varint,3,opt,name=state,proto3,enum=tyto.topology.DiskState" json:"state,omitempty"`
 	TotalBytes     uint64                 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	AvailableBytes uint64                 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	DeviceIds      []string               `protobuf:"bytes,6,rep,name=device_ids,json=deviceIds,proto3" json:"device_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -217,6 +218,13 @@ func (x *DiskReport) GetAvailableBytes() uint64 {
 		return x.AvailableBytes
 	}
 	return 0
+}
+
+func (x *DiskReport) GetDeviceIds() []string {
+	if x != nil {
+		return x.DeviceIds
+	}
+	return nil
 }
 
 // ShardReport is sent by the shard's leader.
@@ -1888,7 +1896,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x05disks\x18\a \x03(\v2\x18.tyto.control.DiskReportR\x05disks\x12\x17\n" +
 	"\anode_id\x18\b \x01(\rR\x06nodeId\x12)\n" +
 	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
-	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xb0\x01\n" +
+	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xcf\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
@@ -1896,7 +1904,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x18.tyto.topology.DiskStateR\x05state\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\"\xde\x01\n" +
+	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\x12\x1d\n" +
+	"\n" +
+	"device_ids\x18\x06 \x03(\tR\tdeviceIds\"\xde\x01\n" +
 	"\vShardReport\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +

@@ -57,7 +57,8 @@ func isRegistered(node *topology.Node, registration *Registration) bool {
 		}
 	}
 	return !slices.ContainsFunc(registration.Disks, func(report *DiskReport) bool {
-		return findDiskByLabel(node, report.Label) == nil
+		disk := findDiskByLabel(node, report.Label)
+		return disk == nil || !slices.Equal(disk.DeviceIds, report.DeviceIds)
 	})
 }
 
@@ -125,6 +126,7 @@ func applyRegistration(clusterMap *topology.Map, registration *Registration) {
 			node.Disks = append(node.Disks, disk)
 		}
 		disk.Path, disk.TotalBytes, disk.AvailableBytes = report.Path, report.TotalBytes, report.getMappedAvailableBytes()
+		disk.DeviceIds = report.DeviceIds
 	}
 	// A failed disk that returns keeps its ID, so a transient fault of many disks loses nothing.
 	for _, disk := range node.Disks {

@@ -23,9 +23,11 @@ func (d *Disk) CheckAlignment() error {
 		if err != nil {
 			return err
 		}
-		_, err = probe.WriteAt(NewAlignedBuffer(Alignment), Alignment)
-		// The removal bypasses the gate, which refuses it if the write has failed the disk.
-		return errors.Join(err, probe.Close(), d.backend.Remove(d.Join(alignmentProbeName)))
+		// The name goes first, because a failed disk refuses the removal.
+		if err = d.FS().Remove(d.Join(alignmentProbeName)); err == nil {
+			_, err = probe.WriteAt(NewAlignedBuffer(Alignment), Alignment)
+		}
+		return errors.Join(err, probe.Close())
 	})
 	return d.Err()
 }

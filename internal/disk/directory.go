@@ -13,6 +13,12 @@ import (
 // Unlike fs.ErrNotExist, it says nothing about the disk's files.
 var ErrUnmounted = errors.New("the path no longer leads to the disk")
 
+// preparedDirectory is what Prepare found at the disk's path.
+type preparedDirectory struct {
+	info      fs.FileInfo
+	deviceIDs []string
+}
+
 // Prepare creates the disk's directory if it is missing. From then on, an operation that takes a path
 // returns ErrUnmounted unless the disk's path leads to that directory.
 func (d *Disk) Prepare() error {
@@ -23,7 +29,7 @@ func (d *Disk) Prepare() error {
 		return d.run(lookup, func() error {
 			info, err := os.Stat(d.path)
 			if err == nil {
-				d.directory.CompareAndSwap(nil, &info)
+				d.directory.CompareAndSwap(nil, &preparedDirectory{info, findDeviceIDs(d.path, info)})
 			}
 			return err
 		})
@@ -33,7 +39,16 @@ func (d *Disk) Prepare() error {
 // HasSameDirectory reports whether Prepare has found one directory at the paths of both disks.
 func (d *Disk) HasSameDirectory(other *Disk) bool {
 	own, others := d.directory.Load(), other.directory.Load()
-	return own != nil && others != nil && os.SameFile(*own, *others)
+	return own != nil && others != nil && os.SameFile(own.info, others.info)
+}
+
+// GetDeviceIDs returns the sorted IDs of the devices that store the disk, which must not be modified. An ID is the kernel's name
+// of a device, "@" and an ID of the running kernel. The result is empty before Prepare, and for a memory disk.
+func (d *Disk) GetDeviceIDs() []string {
+	if prepared := d.directory.Load(); prepared != nil {
+		return prepared.deviceIDs
+	}
+	return nil
 }
 
 func (d *Disk) checkDirectory() error {
@@ -42,7 +57,7 @@ func (d *Disk) checkDirectory() error {
 		return nil
 	}
 	actual, err := os.Stat(d.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(*expected, actual) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !os.SameFile(expected.info, actual) {
 		return fmt.Errorf("%s: %w", d.path, ErrUnmounted)
 	}
 	return err

@@ -48,7 +48,7 @@ type Disk struct {
 	isExempt atomic.Pointer[func(path string) bool]
 
 	// directory is nil until Prepare, and on a memory disk.
-	directory atomic.Pointer[fs.FileInfo]
+	directory atomic.Pointer[preparedDirectory]
 
 	readErrorCount atomic.Uint64
 	// injectedSectorSize is 0 unless SetSectorSize was called.
@@ -223,7 +223,7 @@ func isMediaError(err error) bool {
 func (d *Disk) classifyError(kind operationKind, err error) error {
 	matches := func(target error) bool { return errors.Is(err, target) }
 	switch {
-	case err == nil || slices.ContainsFunc(harmlessErrors, matches):
+	case err == nil || slices.ContainsFunc(harmlessErrors, matches), matches(syscall.EINVAL) && failpoint.IsEnabled("ignore-refused-direct-io"):
 		return err
 	case (kind&readsData != 0 || matches(errUnreadableLastBlock)) && isMediaError(err) && !failpoint.IsEnabled("read-error-fails-disk"):
 		d.readErrorCount.Add(1)

@@ -28,7 +28,7 @@ var Replicated = Layout{CopyCount: 5, WriteCopyCount: 4, CopiesPerZone: 2, MinRe
 func (r *Row) GetLayout() Layout { return Replicated }
 
 // ChooseWriteDisks returns the two cheapest disks of zone on distinct nodes, or nil. If only one
-// node is eligible and allowSharedNode is set, it returns two disks of that node.
+// node is eligible and allowSharedNode is set, it returns two of its disks that share no device.
 func (l Layout) ChooseWriteDisks(snapshot *topology.Snapshot, zone string, cost topology.DiskCost, allowSharedNode bool) []topology.DiskID {
 	ranked := snapshot.RankDisks(zone, cost)
 	if len(ranked) < l.CopiesPerZone {
@@ -39,8 +39,12 @@ func (l Layout) ChooseWriteDisks(snapshot *topology.Snapshot, zone string, cost 
 			return []topology.DiskID{ranked[0], disk}
 		}
 	}
-	if allowSharedNode {
-		return ranked[:l.CopiesPerZone]
+	for index := 0; allowSharedNode && index < len(ranked); index++ {
+		for _, disk := range ranked[index+1:] {
+			if !snapshot.SharesDevice(ranked[index], disk) {
+				return []topology.DiskID{ranked[index], disk}
+			}
+		}
 	}
 	return nil
 }

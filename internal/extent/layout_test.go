@@ -31,6 +31,19 @@ func TestChooseWriteDisksUsesDistinctNodes(t *testing.T) {
 	require.Equal(t, []topology.DiskID{11, 12}, Replicated.ChooseWriteDisks(snapshot, "a", preferLowIDs, true))
 }
 
+func TestChooseWriteDisksUsesSeparateDevicesOfASharedNode(t *testing.T) {
+	choose := func(deviceIDs ...[]string) []topology.DiskID {
+		node := &topology.Node{Id: 1, Zone: "a"}
+		for index, ids := range deviceIDs {
+			node.Disks = append(node.Disks, &topology.Disk{Id: topology.DiskID(index + 1), DeviceIds: ids})
+		}
+		return Replicated.ChooseWriteDisks(topology.NewSnapshot(&topology.Map{Nodes: []*topology.Node{node}}), "a", preferLowIDs, true)
+	}
+	require.Nil(t, choose([]string{"sda"}, []string{"sda", "sdb"}))
+	require.Equal(t, []topology.DiskID{1, 3}, choose([]string{"sda"}, []string{"sda"}, []string{"sdb"}))
+	require.Equal(t, []topology.DiskID{2, 3}, choose([]string{"sda", "sdb"}, []string{"sda"}, []string{"sdb"}))
+}
+
 func TestChooseRepairDiskRestoresTheLayout(t *testing.T) {
 	snapshot := newPlacementSnapshot()
 	for _, disks := range [][]topology.DiskID{{11}, {11, 12}, {11, 21, 31, 41, 71}, {41, 51, 71, 81}} {

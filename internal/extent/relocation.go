@@ -60,7 +60,7 @@ func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uin
 	var lengths, possibleLengths []uint64
 	var maxCompleteLength uint64
 	disks := slices.DeleteFunc(c.SortByDistance(c.view.SelfID(), row.Disks), func(disk topology.DiskID) bool { return slices.Contains(row.IncompleteDisks, disk) })
-	for _, disk := range disks {
+	for _, disk := range c.view.Snapshot().ListSeparateDisks(disks) {
 		length, isConfirmed := c.getPossibleLength(ctx, disk, row.Id, requiredLength)
 		if isConfirmed {
 			lengths = append(lengths, length)

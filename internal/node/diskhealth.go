@@ -37,7 +37,7 @@ func (n *Node) buildRegistration() *control.Registration {
 		if dataDisk.label.Label == "" {
 			continue
 		}
-		report := &control.DiskReport{Label: dataDisk.label.Label, Path: dataDisk.Path()}
+		report := &control.DiskReport{Label: dataDisk.label.Label, Path: dataDisk.Path(), DeviceIds: dataDisk.GetDeviceIDs()}
 		if usage, err := dataDisk.getRecentUsage(); err != nil {
 			report.State = topology.DiskState_DISK_STATE_FAILED
 		} else if usage.TotalBytes > 0 {

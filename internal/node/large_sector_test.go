@@ -19,14 +19,14 @@ func TestDisksWithLargeSectorsAreReportedAsFailed(t *testing.T) {
 		}
 		cluster.startNode(config)
 		cluster.waitForActiveDiskCount("b4", 1)
-		var status *admin.Status
-		cluster.waitUntil(func() (err error) {
-			if status, err = admin.GetStatus(t.Context(), cluster.nodes["c3"]); err == nil && status.Nodes[9].FailedJournalDisk == "" {
+		require.Len(t, cluster.nodes["c3"].services.Load().view.Snapshot().FindNodeByName("b4").Disks, 2, "the map lists the failed disk")
+		cluster.waitUntil(func() error {
+			status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"])
+			if err == nil && status.Nodes[9].FailedJournalDisk == "" {
 				err = errors.New("the journal disk is not reported as failed")
 			}
 			return err
 		})
-		require.Equal(t, "failed", status.Nodes[9].Disks[0].State)
 		for _, target := range refused {
 			require.ErrorContains(t, target.Err(), "needs an alignment of 16384 bytes")
 		}

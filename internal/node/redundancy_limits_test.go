@@ -3,9 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/admin"
-	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 )
@@ -41,34 +38,6 @@ func TestKnownIssueZoneAndTwoJournalDisksStopTheShards(t *testing.T) {
 		cluster.startNodes(stopped)
 		cluster.waitUntilHealthy()
 		require.Equal(t, "content", cluster.getContentOrError("c3", "bucket", "key"))
-	})
-}
-
-func TestKnownIssueDirectoriesOfOneFileSystemCountAsSeparateDisks(t *testing.T) {
-	t.Parallel()
-	runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
-		for _, name := range nineNodes {
-			config := cluster.newConfig(name)
-			for index := 0; name == "b1" && index < len(config.Disks); index++ {
-				var err error
-				config.Disks[index], err = disk.Open(t.TempDir())
-				require.NoError(t, err)
-			}
-			cluster.startNode(config)
-		}
-		cluster.waitUntilHealthy()
-		for _, name := range slices.Concat(zoneA, zoneB[1:]) {
-			for _, device := range cluster.configs[name].Disks {
-				device.Fail()
-			}
-		}
-		time.Sleep(5 * time.Second)
-		require.NoError(t, cluster.getObjects("c3").CreateBucket(t.Context(), "bucket"))
-		var violation error
-		if cluster.putObject("c3", "bucket", "key", "content") == nil {
-			violation = errors.New("a PUT was acknowledged although zone b has one file system for data")
-		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }
 

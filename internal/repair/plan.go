@@ -132,6 +132,11 @@ func (p *planner) listIntactDisks(row *extent.Row) []topology.DiskID {
 	return filterDisks(row.Disks, func(disk topology.DiskID) bool { return p.isReachable(disk) && isComplete(row, disk) })
 }
 
+// countIntactCopies counts the intact disks of one device once.
+func (p *planner) countIntactCopies(row *extent.Row) int {
+	return len(p.snapshot.ListSeparateDisks(p.listIntactDisks(row)))
+}
+
 // listKeptDisks returns the disks that have a copy that is to stay, or will have one without a new disk.
 func (p *planner) listKeptDisks(row *extent.Row) []topology.DiskID {
 	return filterDisks(row.Disks, func(disk topology.DiskID) bool {
@@ -220,7 +225,7 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 		}
 	}
 	existing := p.listKeptDisks(row)
-	if len(p.listIntactDisks(row)) < extent.Replicated.MinReachableCount {
+	if p.countIntactCopies(row) < extent.Replicated.MinReachableCount {
 		existing = filterDisks(existing, p.isReachable)
 	}
 	if hasDrainingCopy(p.snapshot, row) {

@@ -116,7 +116,8 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *extent.Row, summary *Summary) {
 	s.rowCount++
 	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
-	summary.BytesByCopyCount[min(len(intact), row.GetLayout().CopyCount)] += row.Length
+	copyCount := s.plan.countIntactCopies(row)
+	summary.BytesByCopyCount[min(copyCount, row.GetLayout().CopyCount)] += row.Length
 	if !s.plan.isFullyReplicated(intact) {
 		summary.UnderReplicatedBytes += row.Length
 	}
@@ -183,7 +184,6 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		s.moves = append(s.moves, move{row: row, shard: shard, destination: destination})
 		return
 	}
-	copyCount := len(intact)
 	if next.kind == stepSeal {
 		copyCount = min(copyCount, row.GetLayout().MinReachableCount-1) // The table does not know which copies are whole.
 	}

@@ -830,7 +830,9 @@ type Disk struct {
 	// Approximate: the controller updates it only after a large change. 0 if unknown.
 	AvailableBytes uint64 `protobuf:"varint,5,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
 	// The size of the file system, updated by the same rule. 0 if unknown.
-	TotalBytes    uint64 `protobuf:"varint,6,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	TotalBytes uint64 `protobuf:"varint,6,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// The devices that store the disk, as of its node's last start; see disk.Disk.GetDeviceIDs. Empty if unknown, as for release 0.3.
+	DeviceIds     []string `protobuf:"bytes,7,rep,name=device_ids,json=deviceIds,proto3" json:"device_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -905,6 +907,13 @@ func (x *Disk) GetTotalBytes() uint64 {
 		return x.TotalBytes
 	}
 	return 0
+}
+
+func (x *Disk) GetDeviceIds() []string {
+	if x != nil {
+		return x.DeviceIds
+	}
+	return nil
 }
 
 // Shard describes one Raft group and the keys that it owns.
@@ -1268,7 +1277,7 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12)\n" +
 	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
-	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xba\x01\n" +
+	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xd9\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x12\n" +
@@ -1276,7 +1285,9 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x18.tyto.topology.DiskStateR\x05state\x12'\n" +
 	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x06 \x01(\x04R\n" +
-	"totalBytes\"\xa1\x01\n" +
+	"totalBytes\x12\x1d\n" +
+	"\n" +
+	"device_ids\x18\a \x03(\tR\tdeviceIds\"\xa1\x01\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x17\n" +

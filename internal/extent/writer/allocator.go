@@ -127,7 +127,7 @@ func (a *allocator) getPenalty(row *extent.Row, mayUseReserve bool) int {
 	ownZone := a.writer.config.View.Self().GetZone()
 	penalty := 0
 	var previous *topology.Node
-	for _, id := range row.WriteDisks {
+	for index, id := range row.WriteDisks {
 		disk, node := snapshot.FindDisk(id)
 		switch value := a.getCondition(disk, now); {
 		case value > health.Full, value == health.Full && !mayUseReserve:
@@ -138,6 +138,10 @@ func (a *allocator) getPenalty(row *extent.Row, mayUseReserve bool) int {
 			penalty += penaltySlowDisk
 		}
 		if node == previous {
+			// The node may have reported its devices since the row was planned.
+			if snapshot.SharesDevice(row.WriteDisks[index-1], id) {
+				return penaltyUnusable
+			}
 			penalty += penaltySharedNode
 		}
 		if node.Zone == ownZone {

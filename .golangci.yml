@@ -95,8 +95,13 @@ linters:
           list-mode: lax
           files: ["**/internal/metadata/**", "!$test", "!**/*test/**"]
           deny:
-            - {pkg: github.com/tyto-store/tyto/internal/metadata/client, desc: clients and servers share only package metadata}
+            - {pkg: github.com/tyto-store/tyto/internal/metadata/client$, desc: clients and servers share only package metadata}
             - {pkg: github.com/tyto-store/tyto/internal/metadata/server, desc: clients and servers share only package metadata}
+        metadata-client-parts:
+          list-mode: lax
+          files: ["**/internal/metadata/**", "!**/internal/metadata/client/*.go", "!**/internal/metadata/client/reclaim/**", "!$test", "!**/*test/**"]
+          deny:
+            - {pkg: github.com/tyto-store/tyto/internal/metadata/client/, desc: only the client composes its parts}
         services:
           list-mode: lax
           files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test", "!**/*test/**"]

@@ -10,8 +10,8 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
-// TimeOrderingVersion is the protocol version from which a command may have a gateway_time.
-const TimeOrderingVersion = 2
+// CommandVersion is the Command.protocol_version that a client sends. Every peer has it.
+const CommandVersion = 3
 
 // TimeFloorVersion is the protocol version from which a shard keeps the time of every deleted version, however far
 // ahead, and passes it on to the next bucket of the same name.
@@ -53,7 +53,7 @@ func (c *Command) Decode(encoded []byte) error {
 }
 
 // VisitCommands visits the commands of an encoded CommandBatch. Each is valid only during its visit.
-func VisitCommands(encoded []byte, visit func(*Command)) error {
+func VisitCommands(encoded []byte, visit func(*Command) error) error {
 	batch, err := DecodeCommandBatch(encoded)
 	if err != nil {
 		return err
@@ -63,20 +63,11 @@ func VisitCommands(encoded []byte, visit func(*Command)) error {
 		if err := command.Decode(encodedCommand); err != nil {
 			return err
 		}
-		visit(command)
+		if err := visit(command); err != nil {
+			return err
+		}
 	}
 	return nil
-}
-
-// MayChangeObject reports whether cached copies of the key's object must be invalidated first.
-func (c *Command) MayChangeObject() bool {
-	switch c.Operation {
-	case Operation_OPERATION_PUT_OBJECT, Operation_OPERATION_DELETE_OBJECT, Operation_OPERATION_SET_TAGS,
-		Operation_OPERATION_SET_ATTRIBUTES,
-		Operation_OPERATION_COMPLETE_UPLOAD, Operation_OPERATION_MOVE_SEGMENTS:
-		return true
-	}
-	return false
 }
 
 // HashObjectKey returns the identity of a routing key in the lease tables.

@@ -22,6 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Each value needs a row in state/operations.go.
 type Operation int32
 
 const (
@@ -322,13 +323,12 @@ type Command struct {
 	// If not empty, it is stored beside the row until the row is deleted.
 	Attachment []byte `protobuf:"bytes,16,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	// The gateway's wall time in Unix milliseconds, in a command that creates or deletes a version. It equals
-	// the modified_time in value. It is 0 until every node has protocol version 2, and the shard then
+	// the modified_time in value. It is 0 in the commands of protocol version 1, and the shard then
 	// stores modified_time unchanged and keeps no tombstone.
 	GatewayTime int64 `protobuf:"varint,17,opt,name=gateway_time,json=gatewayTime,proto3" json:"gateway_time,omitempty"`
-	// Every node has protocol version 1, so the shard may replace its markers of closed buckets with a floor.
+	// The shard may replace its markers of closed buckets with a floor. It is false only in old logs.
 	MayPruneMarkers bool `protobuf:"varint,20,opt,name=may_prune_markers,json=mayPruneMarkers,proto3" json:"may_prune_markers,omitempty"`
-	// 3 once every node has that protocol version, and 0 before. It selects the rules by which the shard applies
-	// the command.
+	// It selects the rules by which the shard applies the command. It is 0 only in old logs.
 	ProtocolVersion uint32 `protobuf:"varint,21,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// In Unix milliseconds, from protocol version 3. In a command that creates a version or a bucket's row, it is
 	// Bucket.time_floor. In one that deletes a bucket's row, it is the latest time of any version under that name.

@@ -7,9 +7,6 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 )
 
-// RecordConditionVersion is the protocol version from which Conditions may have a write_id.
-const RecordConditionVersion = 3
-
 // IsEmpty reports whether the conditions hold for every version.
 func (c *Conditions) IsEmpty() bool {
 	return len(c.GetIfMatch()) == 0 && len(c.GetIfNoneMatch()) == 0 && len(c.GetWriteId()) == 0

@@ -29,6 +29,9 @@ var (
 	ErrOverloaded  = errors.New("shard is overloaded")
 )
 
+// ErrShardOutage is an ErrUnavailable without a wait.
+var ErrShardOutage = fmt.Errorf("%w: the shard does not answer, and too many requests wait for it", ErrUnavailable)
+
 // ErrOutcomeUnknown means that a write may have been applied, or may still be.
 var ErrOutcomeUnknown = errors.New("outcome of the write is unknown")
 

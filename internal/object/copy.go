@@ -32,10 +32,6 @@ func (c *CopyInput) isSelfCopy() bool { return c.Source.Bucket == c.Bucket && c.
 
 // rewriteObject copies an object onto itself, and starts again if the record changes before the commit.
 func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInput) (WriteOutput, error) {
-	if !s.metadata.SupportsRecordConditions() {
-		return WriteOutput{}, ErrUnavailable.withMessage("A copy of an object to itself with a checksum algorithm needs protocol version %d on every node; finish the upgrade.",
-			metadata.RecordConditionVersion)
-	}
 	hasTransferred, onTransferStart := false, input.Source.OnTransferStart
 	input.Source.OnTransferStart = func() {
 		if !hasTransferred && onTransferStart != nil {

@@ -79,20 +79,6 @@ func TestDateConditionsSeeEveryKindOfNewerVersion(t *testing.T) {
 	})
 }
 
-func TestTimesAreNotOrderedWhileANodeHasProtocolVersion1(t *testing.T) {
-	runInCluster(t, func(f *fixture) {
-		clusterMap := f.cluster.Map.CloneVT()
-		clusterMap.Version++
-		clusterMap.Nodes[0].ProtocolVersion = 1
-		f.writer.host.View.Update(clusterMap)
-
-		f.put("key", nil)
-		f.writer.host.Clock.StepWall(-time.Minute)
-		expected := f.put("key", nil).ModificationTime
-		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, nil).ModificationTime, "every replica stores the record as sent")
-	})
-}
-
 func TestCopyReturnsStoredTimeAlthoughTheKeyIsOverwritten(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.put("source", nil)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/coherence"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -43,24 +42,6 @@ func TestSelfCopyWithChecksumKeepsConcurrentWrite(t *testing.T) {
 			require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: "key"}))
 		}), ErrNoSuchKey)
 		require.ErrorIs(f, getError(f.get(GetInput{Key: "key"})), ErrNoSuchKey)
-	})
-}
-
-// No command of protocol version 2 replaces a checksum only if the record is unchanged, so the copy is refused.
-func TestKnownIssueSelfCopyWithChecksumIsRefusedDuringUpgrade(t *testing.T) {
-	runInCluster(t, func(f *fixture) {
-		data := generateBytes(300_000)
-		f.put("key", data)
-		clusterMap := f.cluster.Map.CloneVT()
-		clusterMap.Version++
-		clusterMap.Nodes[0].ProtocolVersion = 2
-		f.writer.host.View.Update(clusterMap)
-
-		err := f.copyOntoItself(Conditions{}, func() { f.Error("the transfer started") })
-		knownissue.ExpectFailure(f, err)
-		require.ErrorIs(f, err, ErrUnavailable)
-		require.ErrorContains(f, err, "upgrade")
-		require.Equal(f, Checksum{}, f.requireBytes(GetInput{Key: "key"}, data).Checksum)
 	})
 }
 

@@ -8,17 +8,8 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// protocolVersion is the first topology.ProtocolVersion whose nodes answer probes.
-const protocolVersion = 2
-
 func isCandidate(self, node *topology.Node) bool {
-	return node.Zone != self.GetZone() && node.StoreId != 0 && node.ProtocolVersion >= protocolVersion
-}
-
-// AwaitsUpgrade reports whether the other zones have nodes of the previous release, and none that can be a witness.
-func AwaitsUpgrade(snapshot *topology.Snapshot, self topology.NodeID) bool {
-	return !snapshot.HasProtocolVersion(protocolVersion) &&
-		!slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool { return isCandidate(snapshot.FindNode(self), node) })
+	return node.Zone != self.GetZone() && node.StoreId != 0
 }
 
 // chooseWitness returns a node of another zone, or 0. The gateways of a zone start at different nodes,

@@ -8,6 +8,7 @@ import "testing"
 func TestExactlyOnceRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "apply-retried-command", directory: "internal/metadata/state"},
+		{failpoint: "propose-ungated-command", directory: "internal/metadata/client", run: "TestLeaderProposesNoCommand"},
 		{failpoint: "forget-refusal", directory: "internal/metadata/state"},
 	})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
@@ -25,8 +26,6 @@ const (
 	// A reopened bucket gets at least the epoch times this as its generation, which passes the floor of
 	// any shard in one step, or a few.
 	generationsPerEpoch = 1 << 16
-	// markerPruningVersion is the first protocol version that has Command.may_prune_markers.
-	markerPruningVersion = 1
 )
 
 // bucketCache needs no coherence: a shard refuses an entry that is out of date (I13).
@@ -103,7 +102,7 @@ func (c *Client) CreateBucket(ctx context.Context, name string) (*metadata.Bucke
 
 func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*metadata.Bucket, error) {
 	for {
-		row, err := c.read(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Table: uint32(metadata.MainTable), Key: keys.EncodeBucket(name)})
+		row, err := c.Read(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Table: uint32(metadata.MainTable), Key: keys.EncodeBucket(name)})
 		if err != nil {
 			return nil, err
 		}
@@ -115,10 +114,10 @@ func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*met
 			clock.Sleep(ctx, delay)
 		}
 		bucket := &metadata.Bucket{Name: strings.Clone(name), Id: id, CreatedTime: c.clock.Wall().UnixMilli(), TimeFloor: row.TimeFloor}
-		command := newRowSwap(keys.EncodeBucket(name), 0, bucket)
+		command := table.NewSwap(keys.EncodeBucket(name), 0, bucket)
 		command.TimeFloor = bucket.TimeFloor
 		rebuildCount := c.rebuilds.getCount()
-		if err := c.commit(ctx, command); errors.Is(err, metadata.ErrConflict) {
+		if err := c.Commit(ctx, command); errors.Is(err, metadata.ErrConflict) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -130,7 +129,7 @@ func (c *Client) createBucket(ctx context.Context, name string, id uint64) (*met
 
 // ListBuckets returns all buckets in the order of their names.
 func (c *Client) ListBuckets(ctx context.Context) (buckets []*metadata.Bucket, err error) {
-	err = c.scanVersionedRows(ctx, keys.GetPrefixSpan(keys.EncodeBucket("")), func(payload []byte, _ uint64) error {
+	err = table.ScanRows(ctx, c, keys.GetPrefixSpan(keys.EncodeBucket("")), func(payload []byte, _ uint64) error {
 		bucket := &metadata.Bucket{}
 		buckets = append(buckets, bucket)
 		return bucket.UnmarshalVT(payload)
@@ -153,7 +152,7 @@ func (c *Client) GetBucket(ctx context.Context, name string) (current *metadata.
 		return c.refreshBucket(ctx, name)
 	}
 	err = c.runInBucket(ctx, name, func(bucket *metadata.Bucket) error {
-		_, err := c.read(ctx, newRead(bucket, metadata.Query_QUERY_BUCKET_IS_OPEN, ""))
+		_, err := c.Read(ctx, newRead(bucket, metadata.Query_QUERY_BUCKET_IS_OPEN, ""))
 		if err = c.confirmAbsence(ctx, bucket, err); err == nil {
 			current = bucket
 		}
@@ -171,7 +170,7 @@ func newCommand(bucket *metadata.Bucket, operation metadata.Operation, key strin
 }
 
 func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Bucket, uint64, error) {
-	payload, version, err := c.getRow(ctx, metadata.MainTable, keys.EncodeBucket(name))
+	payload, version, err := table.GetRow(ctx, c, metadata.MainTable, keys.EncodeBucket(name))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -186,8 +185,8 @@ func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Buck
 // advanceGeneration starts or cancels an attempt to delete bucket, and updates it.
 func (c *Client) advanceGeneration(ctx context.Context, bucket *metadata.Bucket, version uint64) (newVersion uint64, err error) {
 	bucket.Generation++
-	command := newRowSwap(keys.EncodeBucket(bucket.Name), version, bucket)
-	return command.NewVersion, c.commit(ctx, command)
+	command := table.NewSwap(keys.EncodeBucket(bucket.Name), version, bucket)
+	return command.NewVersion, c.Commit(ctx, command)
 }
 
 // refreshBucket reads the bucket from the root shard, once no attempt to delete it is in progress.
@@ -224,7 +223,7 @@ func (c *Client) reopenBucket(ctx context.Context, refused *metadata.Bucket) (*m
 	}
 	if bucket.EqualVT(refused) {
 		bucket.Generation = max(bucket.Generation+2, uint64(c.view.Snapshot().Epoch)*generationsPerEpoch)
-		if err := c.commit(ctx, newRowSwap(keys.EncodeBucket(bucket.Name), version, bucket)); err != nil && !errors.Is(err, metadata.ErrConflict) {
+		if err := c.Commit(ctx, table.NewSwap(keys.EncodeBucket(bucket.Name), version, bucket)); err != nil && !errors.Is(err, metadata.ErrConflict) {
 			return nil, fmt.Errorf("%w: reopen bucket %q: %s", metadata.ErrUnavailable, bucket.Name, err.Error())
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
@@ -20,6 +21,9 @@ const deletionRenewalInterval = 100 * time.Millisecond
 
 // maxDeletionRounds bounds the shards that a deletion visits in sequence, because its deadline does not grow with their number.
 const maxDeletionRounds = 8
+
+// minParallelShards is the lowest limit on the concurrent requests of a deletion.
+const minParallelShards = 16
 
 // DeleteBucket deletes a bucket that has no objects, whatever uploads it has.
 //
@@ -45,13 +49,13 @@ func (c *Client) tryDeleteBucket(ctx context.Context, name string) error {
 		reopened := attempt.bucket.CloneVT()
 		reopened.Generation++
 		// If this fails, the next request that a closed shard refuses cancels the attempt.
-		_ = attempt.swapRow(ctx, newRowSwap(keys.EncodeBucket(name), 0, reopened))
+		_ = attempt.swapRow(ctx, table.NewSwap(keys.EncodeBucket(name), 0, reopened))
 		return err
 	case err != nil:
 		return err
 	}
 	c.buckets.set(name, nil, 0)
-	command := newRowDeletion(keys.EncodeBucket(name), 0)
+	command := table.NewDeletion(keys.EncodeBucket(name), 0)
 	command.TimeFloor, command.GatewayTime = max(timeFloor, attempt.bucket.TimeFloor), c.clock.Wall().UnixMilli()
 	return attempt.swapRow(ctx, command)
 }
@@ -98,7 +102,7 @@ func (c *Client) visitBucketSpans(ctx context.Context, bucket *metadata.Bucket, 
 		spans, rest.Start = append(spans, span), span.End
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(maxParallelShards, (len(spans)+maxDeletionRounds-1)/maxDeletionRounds))
+	group.SetLimit(max(minParallelShards, (len(spans)+maxDeletionRounds-1)/maxDeletionRounds))
 	for _, span := range spans {
 		group.Go(func() error {
 			return visit(ctx, &metadata.ReadRequest{Query: query, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation, Limit: 1})
@@ -109,7 +113,7 @@ func (c *Client) visitBucketSpans(ctx context.Context, bucket *metadata.Bucket, 
 
 func (c *Client) checkBucketIsEmpty(ctx context.Context, bucket *metadata.Bucket) error {
 	return c.visitBucketSpans(ctx, bucket, metadata.Query_QUERY_OBJECT_PAGE, func(ctx context.Context, request *metadata.ReadRequest) error {
-		return c.readPages(ctx, request, func(response *metadata.ReadResponse) error {
+		return c.ReadPages(ctx, request, func(response *metadata.ReadResponse) error {
 			if response.EntryCount > 0 {
 				return metadata.ErrBucketNotEmpty
 			}
@@ -137,16 +141,16 @@ func (a *deletionAttempt) drainShards(ctx context.Context) (timeFloor int64, err
 // drainSpan closes the shards in the span of request, and returns an upper bound on the times of the versions that they had.
 func (c *Client) drainSpan(ctx context.Context, request *metadata.ReadRequest) (timeFloor int64, err error) {
 	for {
-		err := c.readPages(ctx, request, func(response *metadata.ReadResponse) error {
+		err := c.ReadPages(ctx, request, func(response *metadata.ReadResponse) error {
 			timeFloor = max(timeFloor, response.TimeFloor)
 			return nil
 		})
 		if !errors.Is(err, metadata.ErrConflict) {
 			return timeFloor, err
 		}
-		err = c.commit(ctx, &metadata.Command{
+		err = c.Commit(ctx, &metadata.Command{
 			Operation: metadata.Operation_OPERATION_CLOSE_BUCKET, Key: request.Key, BucketGeneration: request.BucketGeneration,
-			MayPruneMarkers: c.view.Snapshot().HasProtocolVersion(markerPruningVersion),
+			MayPruneMarkers: true,
 		})
 		if err != nil {
 			return 0, err
@@ -164,7 +168,7 @@ func (a *deletionAttempt) renewIfDue(ctx context.Context) error {
 		return nil
 	}
 	a.renewalTime = now
-	return a.swapRow(ctx, newRowSwap(keys.EncodeBucket(a.bucket.Name), 0, a.bucket))
+	return a.swapRow(ctx, table.NewSwap(keys.EncodeBucket(a.bucket.Name), 0, a.bucket))
 }
 
 // swapRow commits command against the row of this attempt, whichever gateway renewed it last. It returns
@@ -172,7 +176,7 @@ func (a *deletionAttempt) renewIfDue(ctx context.Context) error {
 func (a *deletionAttempt) swapRow(ctx context.Context, command *metadata.Command) error {
 	for {
 		command.ExpectedVersion = a.rowVersion
-		err := a.client.commit(ctx, command)
+		err := a.client.Commit(ctx, command)
 		if err == nil {
 			a.rowVersion = command.NewVersion
 		}

@@ -13,6 +13,9 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/client/lookup"
+	"github.com/tyto-store/tyto/internal/metadata/client/reclaim"
+	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -41,14 +44,17 @@ type Config struct {
 // until their context ends, and then return ErrUnavailable or ErrOutcomeUnknown. They neither
 // modify nor retain their arguments.
 type Client struct {
+	*table.Extents
+	*table.Root
+	*reclaim.Reclaimer
+
 	transport *rpc.Transport
 	view      *topology.View
 	clock     clock.Clock
 	router    *routing.Router
 	buckets   bucketCache
 	rebuilds  rebuildRegistry
-	lookups   *lookupClient
-	leases    *leaseVerifier
+	lookups   *lookup.Reader
 	// listEntries has the capacity maxListEntries.
 	listEntries *semaphore.Weighted
 	// prefetchedEntries has the capacity maxPrefetchedEntries.
@@ -65,19 +71,27 @@ func New(config Config) *Client {
 		clock:     config.Clock,
 		router:    routing.New(config.Transport, config.View),
 		rebuilds:  rebuildRegistry{numberByID: make(map[uint64]int)},
-		leases:    newLeaseVerifier(config),
 
 		listEntries:       semaphore.NewWeighted(maxListEntries),
 		prefetchedEntries: semaphore.NewWeighted(maxPrefetchedEntries),
 	}
-	client.lookups = newLookupClient(client, config)
+	client.Extents, client.Root, client.Reclaimer = table.NewExtents(client), table.NewRoot(client), reclaim.New(client, config.View)
+	client.lookups = lookup.New(lookup.Config{
+		Transport: config.Transport, View: config.View, Router: client.router,
+		Prover: lookup.NewLeaseProver(lookup.LeaseProverConfig{
+			Transport: config.Transport, View: config.View, Clock: config.Clock,
+			Coherence: config.Coherence, TrustsClocks: config.TrustsClocks, Registerer: config.Registerer,
+		}),
+		UsesKeyLeases: config.Coherence == coherence.ModeLease, RecordCacheBytes: config.RecordCacheBytes, BlockCache: config.BlockCache,
+		ObserveRebuilds: func(ids []uint64) { client.rebuilds.addRebuilds(ids) }, Registerer: config.Registerer,
+	})
 	return client
 }
 
 // Close ends the calls in progress.
 func (c *Client) Close() {
 	c.router.Close()
-	c.lookups.close()
+	c.lookups.Close()
 }
 
 // CallLeader runs call with the address of the presumed leader for key, until it returns nil or
@@ -96,51 +110,24 @@ func (c *Client) callLeader(ctx context.Context, key []byte, call func(context.C
 	return nil
 }
 
-var errShardOutage = fmt.Errorf("%w: the shard does not answer, and too many requests wait for it", metadata.ErrUnavailable)
-
-// read returns a response with STATUS_OK, or the error of its status.
-func (c *Client) read(ctx context.Context, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+// Read returns a response with STATUS_OK, or the error of its status.
+func (c *Client) Read(ctx context.Context, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
 	if c.router.Find(request.Key).Route.IsRefusingCalls() {
-		return nil, errShardOutage
+		return nil, metadata.ErrShardOutage
 	}
 	if keys.GetObjectSpan().Contains(request.Key) {
 		defer func() { c.rebuilds.addRebuilds(response.GetProof().GetRebuildIds()) }()
 	}
-	read, needsQuorum := arrival{time: c.leases.clock.Now()}, false
-	if request.Query == metadata.Query_QUERY_OBJECT_PAGE {
-		targets := c.lookups.findTargets(request.Key)
-		if response = targets.readAtFollower(ctx, request, &read); response != nil {
-			return response, response.Status.ToError()
-		}
-		defer func() { targets.observeRoster(response.GetProof().GetRoster()) }()
-	}
-	err = c.callLeader(ctx, request.Key, func(ctx context.Context, leader *routing.Leader) (err error) {
-		sendTime := c.leases.clock.Now()
-		if request.NeedsQuorum = needsQuorum || c.leases.needsQuorum(leader.Node, sendTime); !request.NeedsQuorum {
-			c.leases.prepare(&read, leader.Node)
-		}
-		if response, err = metadata.ReadMethod.Call(ctx, c.transport, leader.GetAddress(), request); err != nil {
-			return err
-		}
-		if response.Status.NeedsOtherLeader() {
-			c.router.Observe(response.Hint)
-			return metadata.ErrNotLeader
-		}
-		if needsQuorum = !c.leases.isCurrent(c.leases.convertProof(response.Proof, sendTime), &read); needsQuorum {
-			return errLeaseUnverified
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return response, response.Status.ToError()
+	return c.lookups.Read(ctx, request)
 }
 
-// readPages repeats request from each reply's resume key, and so crosses shards without a gap
+// FindShardSpan returns the presumed range of the shard of key.
+func (c *Client) FindShardSpan(key []byte) keys.Span { return c.router.Find(key).Route.Span }
+
+// ReadPages repeats request from each reply's resume key, and so crosses shards without a gap
 // whatever splits happen meanwhile. It advances request.Key.
-func (c *Client) readPages(ctx context.Context, request *metadata.ReadRequest, visit func(*metadata.ReadResponse) error) error {
-	read := c.read
+func (c *Client) ReadPages(ctx context.Context, request *metadata.ReadRequest, visit func(*metadata.ReadResponse) error) error {
+	read := c.Read
 	if request.Query == metadata.Query_QUERY_OBJECT_PAGE || request.Query == metadata.Query_QUERY_UPLOAD_PAGE {
 		read = c.readWithinListLimits
 	}

@@ -65,24 +65,20 @@ func newWrite(bucket *metadata.Bucket, commandCount int) *write {
 // beginWrite numbers commands in one of the route's sessions other than expired.
 func (c *Client) beginWrite(w *write, route *routing.Route, expired *session.Session) {
 	w.session, w.firstSequence = getRouteState(route).sessions.Begin(len(w.commands), c.sessionFloor.Load(), expired)
-	var protocolVersion uint32
-	if c.view.Snapshot().HasProtocolVersion(metadata.TimeFloorVersion) {
-		protocolVersion = metadata.TimeFloorVersion
-	}
 	for index, command := range w.commands {
-		command.Sequence, command.ProtocolVersion = w.firstSequence+uint64(index), protocolVersion
+		command.Sequence, command.ProtocolVersion = w.firstSequence+uint64(index), metadata.CommandVersion
 	}
 }
 
 func (w *write) finish() { w.session.Finish(w.firstSequence, len(w.commands)) }
 
-// commit applies one command, in a batch with those of concurrent callers.
-func (c *Client) commit(ctx context.Context, command *metadata.Command) error {
+// Commit applies one command, in a batch with those of concurrent callers.
+func (c *Client) Commit(ctx context.Context, command *metadata.Command) error {
 	_, err := c.commitVersion(ctx, nil, command)
 	return err
 }
 
-// commitVersion is commit that also returns the time of the version that command stored, or 0 if the
+// commitVersion is Commit that also returns the time of the version that command stored, or 0 if the
 // leader did not report one. bucket is as in write.
 func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
 	if err := ctx.Err(); err != nil {
@@ -90,7 +86,7 @@ func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, com
 	}
 	leader := c.router.Find(command.Key)
 	if leader.Route.IsRefusingCalls() {
-		return 0, errShardOutage
+		return 0, metadata.ErrShardOutage
 	}
 	w := newWrite(bucket, 1)
 	w.commands = []*metadata.Command{command}
@@ -103,9 +99,14 @@ func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, com
 	return w.storedTime, err
 }
 
-// commitAll applies commands in any order, in one journal entry for each shard and each
-// maxBatchCommands, and returns the error of each. bucket is as in write.
-func (c *Client) commitAll(ctx context.Context, bucket *metadata.Bucket, commands []*metadata.Command) []error {
+// CommitAll applies commands in any order, in one journal entry for each shard and each
+// maxBatchCommands, and returns the error of each.
+func (c *Client) CommitAll(ctx context.Context, commands []*metadata.Command) []error {
+	return c.commitAllInBucket(ctx, nil, commands)
+}
+
+// commitAllInBucket is CommitAll with a bucket as in write.
+func (c *Client) commitAllInBucket(ctx context.Context, bucket *metadata.Bucket, commands []*metadata.Command) []error {
 	indexesByRoute := make(map[*routing.Route][]int)
 	for index, command := range commands {
 		route := c.router.Find(command.Key).Route
@@ -116,7 +117,7 @@ func (c *Client) commitAll(ctx context.Context, bucket *metadata.Bucket, command
 	for route, routeIndexes := range indexesByRoute {
 		if route.IsRefusingCalls() {
 			for _, index := range routeIndexes {
-				errs[index] = errShardOutage
+				errs[index] = metadata.ErrShardOutage
 			}
 			continue
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -37,7 +38,7 @@ func (c *Client) CloseFirstShard(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return c.commit(ctx, newCommand(bucket, metadata.Operation_OPERATION_CLOSE_BUCKET, ""))
+	return c.Commit(ctx, newCommand(bucket, metadata.Operation_OPERATION_CLOSE_BUCKET, ""))
 }
 
 // FillBucketMarkers closes so many absent buckets that the shard of firstID prunes its markers.
@@ -47,7 +48,7 @@ func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
 		bucket := &metadata.Bucket{Id: firstID + offset, Generation: 1}
 		commands = append(commands, newCommand(bucket, metadata.Operation_OPERATION_CLOSE_BUCKET, ""))
 	}
-	if err := getFirstError(c.commitAll(ctx, nil, commands)); err != nil {
+	if err := cmp.Or(c.CommitAll(ctx, commands)...); err != nil {
 		return err
 	}
 	span := keys.GetBucketContentSpan(firstID + state.MaxBucketMarkers)
@@ -63,7 +64,7 @@ func (c *Client) PutEmptyParts(ctx context.Context, bucket *metadata.Bucket, key
 		command.UploadId, command.PartNumber, command.Value = uploadID, index+1, metadata.EncodeRecord(&metadata.Part{Number: index + 1})
 		commands = append(commands, command)
 	}
-	return getFirstError(c.commitAll(ctx, nil, commands))
+	return cmp.Or(c.CommitAll(ctx, commands)...)
 }
 
 // ForgetSession makes the next write to the shard of key start a new session.

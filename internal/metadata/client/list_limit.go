@@ -48,7 +48,7 @@ func (c *Client) chargeAndRead(ctx context.Context, state *routeState, request *
 		}
 		defer limit.Release(entryCount)
 	}
-	return c.read(ctx, request)
+	return c.Read(ctx, request)
 }
 
 func acquireListEntries(ctx context.Context, limit *semaphore.Weighted, entryCount int64) error {

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"strings"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -22,21 +23,8 @@ type Deletion struct {
 	Conditions *metadata.Conditions
 }
 
-// getGatewayTime returns the Command.gateway_time for a write at unixMilliseconds.
-func (c *Client) getGatewayTime(unixMilliseconds int64) int64 {
-	if !c.view.Snapshot().HasProtocolVersion(metadata.TimeOrderingVersion) {
-		return 0
-	}
-	return unixMilliseconds
-}
-
-// SupportsRecordConditions reports whether every replica evaluates Conditions.write_id.
-func (c *Client) SupportsRecordConditions() bool {
-	return c.view.Snapshot().HasProtocolVersion(metadata.RecordConditionVersion)
-}
-
 func (c *Client) newDeleteCommand(conditions *metadata.Conditions) *metadata.Command {
-	return &metadata.Command{Operation: metadata.Operation_OPERATION_DELETE_OBJECT, Conditions: conditions, GatewayTime: c.getGatewayTime(c.clock.Wall().UnixMilli())}
+	return &metadata.Command{Operation: metadata.Operation_OPERATION_DELETE_OBJECT, Conditions: conditions, GatewayTime: c.clock.Wall().UnixMilli()}
 }
 
 // PutObject makes object the current version of key. Its frames must name bucket.Id as their owner.
@@ -47,7 +35,7 @@ func (c *Client) PutObject(ctx context.Context, bucket *metadata.Bucket, key str
 }
 
 // PutVersion is PutObject that also returns the modification time that the shard stored. That is 0 if the reply to
-// the first attempt was lost, or if the leader has protocol version 2 or lower.
+// the first attempt was lost.
 func (c *Client) PutVersion(ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions) (storedTime int64, err error) {
 	command := newCommand(bucket, metadata.Operation_OPERATION_PUT_OBJECT, key)
 	command.Conditions, command.ExtentIds = conditions, metadata.GetExtentIDs(object.Parts...)
@@ -55,7 +43,7 @@ func (c *Client) PutVersion(ctx context.Context, bucket *metadata.Bucket, key st
 		object = object.CloneVT()
 		command.Parts, object.Parts, object.ExternalPartCount = object.Parts, nil, uint32(len(object.Parts))
 	}
-	command.Value, command.GatewayTime = metadata.EncodeRecord(object), c.getGatewayTime(object.ModifiedTime)
+	command.Value, command.GatewayTime = metadata.EncodeRecord(object), object.ModifiedTime
 	if failpoint.IsEnabled("refuse-writes-with-node-down") &&
 		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
 		return 0, metadata.ErrUnavailable
@@ -86,7 +74,7 @@ func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string
 func (c *Client) readByName(ctx context.Context, bucketName, key string, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		request.Key, request.BucketGeneration = keys.EncodeObject(bucket.Id, key), bucket.Generation
-		if response, err = c.read(ctx, request); err != nil {
+		if response, err = c.Read(ctx, request); err != nil {
 			return c.confirmAbsence(ctx, bucket, err)
 		}
 		return nil
@@ -113,7 +101,7 @@ func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions
 				commands, indexes = append(commands, command), append(indexes, index)
 			}
 		}
-		for position, result := range c.commitAll(ctx, bucket, commands) {
+		for position, result := range c.commitAllInBucket(ctx, bucket, commands) {
 			if results[indexes[position]] = result; errors.Is(result, metadata.ErrBucketClosed) {
 				err = result
 			}
@@ -154,8 +142,27 @@ func (c *Client) SetTags(ctx context.Context, bucketName, key string, tags []byt
 func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, update *metadata.Object, conditions *metadata.Conditions) (storedTime int64, err error) {
 	return c.commitVersionByName(ctx, bucketName, key, &metadata.Command{
 		Operation: metadata.Operation_OPERATION_SET_ATTRIBUTES, Value: metadata.EncodeRecord(update), Conditions: conditions,
-		GatewayTime: c.getGatewayTime(update.ModifiedTime),
+		GatewayTime: update.ModifiedTime,
 	})
+}
+
+// GetObject returns the current version of key, which is shared and must not be modified. Under a key
+// lease it waits only for a clock probe, which it shares with other reads.
+func (c *Client) GetObject(ctx context.Context, bucketName, key string) (*metadata.Object, error) {
+	return c.GetObjectForRange(ctx, bucketName, key, coherence.Range{})
+}
+
+// GetObjectForRange is GetObject for a caller that will read byteRange. If that lies in one block, the block
+// may arrive with the record, and is then in the block cache.
+func (c *Client) GetObjectForRange(ctx context.Context, bucketName, key string, byteRange coherence.Range) (object *metadata.Object, err error) {
+	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
+		object, err = c.lookups.GetObject(ctx, coherence.Key{BucketID: bucket.Id, BucketGeneration: bucket.Generation, Name: key}, byteRange)
+		if err != nil {
+			return c.confirmAbsence(ctx, bucket, err)
+		}
+		return nil
+	})
+	return object, err
 }
 
 // ReadObject returns the current version of key from the shard's leader, bypassing every cache.
@@ -275,7 +282,7 @@ func getListSpan(bucketID uint64, query metadata.ListQuery) keys.Span {
 func (c *Client) listBucket(ctx context.Context, bucket *metadata.Bucket, kind metadata.Query, query metadata.ListQuery) (*metadata.ListPage, error) {
 	span := getListSpan(bucket.Id, query)
 	if span.IsEmpty() {
-		_, err := c.read(ctx, newRead(bucket, metadata.Query_QUERY_BUCKET_IS_OPEN, ""))
+		_, err := c.Read(ctx, newRead(bucket, metadata.Query_QUERY_BUCKET_IS_OPEN, ""))
 		return &metadata.ListPage{}, err
 	}
 	request := &metadata.ReadRequest{

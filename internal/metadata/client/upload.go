@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -45,7 +47,7 @@ func (c *Client) ListParts(ctx context.Context, bucketName, key string, uploadID
 // succeeds, and changes nothing, for as long as its object is current.
 func (c *Client) CompleteUpload(ctx context.Context, bucketName, key string, uploadID []byte, object *metadata.Object, parts []*metadata.Part, conditions *metadata.Conditions) error {
 	command := &metadata.Command{Operation: metadata.Operation_OPERATION_COMPLETE_UPLOAD, UploadId: uploadID, Value: metadata.EncodeRecord(object), Conditions: conditions}
-	command.GatewayTime = c.getGatewayTime(object.ModifiedTime)
+	command.GatewayTime = object.ModifiedTime
 	for _, part := range parts {
 		command.Parts = append(command.Parts, &metadata.Part{Number: part.Number, WriteId: part.WriteId})
 	}
@@ -60,4 +62,12 @@ func (c *Client) AbortUpload(ctx context.Context, bucketName, key string, upload
 // ListUploads is like ListObjects, with one entry for each upload in progress.
 func (c *Client) ListUploads(ctx context.Context, bucketName string, query metadata.ListQuery) (*metadata.ListPage, error) {
 	return c.listByName(ctx, bucketName, metadata.Query_QUERY_UPLOAD_PAGE, query)
+}
+
+// requireActiveEpoch makes a shard that has fenced epoch refuse the command. A gateway whose clock has stopped
+// has an old wall time and an old epoch, and an upload with those dates would expire at once (I14).
+func requireActiveEpoch(command *metadata.Command, epoch uint32) {
+	if !failpoint.IsEnabled("date-upload-in-fenced-epoch") {
+		command.ExtentIds = append(command.ExtentIds, uint64(extent.GetEpochID(epoch)))
+	}
 }

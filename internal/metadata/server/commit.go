@@ -3,44 +3,23 @@ package server
 import (
 	"slices"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
-	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/metadata/state"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// inspectBatch returns the first key of an encoded CommandBatch, the hashes of the objects that it
-// may change, and its number of commands.
-func inspectBatch(encoded []byte) (firstKey []byte, keyHashes []uint64, commandCount int, err error) {
-	err = metadata.VisitCommands(encoded, func(command *metadata.Command) {
-		if commandCount++; commandCount == 1 {
-			firstKey = command.Key
-		}
-		if hash, isObjectKey := metadata.HashObjectKey(command.Key); isObjectKey && command.MayChangeObject() {
-			keyHashes = append(keyHashes, hash)
-		}
-	})
-	return firstKey, keyHashes, commandCount, err
-}
-
-// hasClientWrite reports whether a valid CommandBatch changes an object or a bucket. The other commands concern the cluster
-// map and the extents, which a cluster with one zone needs to admit nodes and to repair.
-func hasClientWrite(encoded []byte) (found bool) {
-	_ = metadata.VisitCommands(encoded, func(command *metadata.Command) {
-		isFence := command.Operation == metadata.Operation_OPERATION_FENCE_EXTENTS
-		found = found || !isFence && (keys.IsBucket(command.Key) || keys.GetObjectSpan().Contains(command.Key))
-	})
-	return found
-}
-
-// serveCommit decodes the batch before it proposes the same bytes, because a batch that Apply
-// cannot decode would fail every replica.
+// serveCommit inspects the batch before it proposes the same bytes, because a batch that Apply
+// cannot decode or does not know would fail every replica.
 func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply func(*metadata.CommitResponse, error)) {
-	firstKey, keyHashes, commandCount, err := inspectBatch(request.Batch)
+	summary, err := state.InspectBatch(request.Batch)
 	if err != nil {
 		reply(nil, err)
 		return
 	}
+	firstKey, commandCount := summary.FirstKey, summary.CommandCount
 	s.batchCount.Inc()
 	s.commandCount.Add(float64(commandCount))
 	var leaderRebuilds *metadata.ShardRebuilds
@@ -55,7 +34,8 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		reply(response, nil)
 	}
 	shard := s.findShard(firstKey)
-	if shard == nil {
+	// The gateway's map can be newer than this node's, so it may try again.
+	if shard == nil || !s.isSupportedByAllNodes(summary.MinProtocolVersion) {
 		finish(nil, &journal.NotLeaderError{})
 		return
 	}
@@ -67,10 +47,14 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		finish(nil, &journal.NotLeaderError{})
 		return
 	}
-	if !shard.replica.HasSecondZone() && hasClientWrite(request.Batch) {
+	if !shard.replica.HasSecondZone() && summary.HasClientWrite {
 		// Gateways of every version treat this error as final. NotLeaderError would make them refuse reads too.
 		finish(nil, journal.ErrOverloaded)
 		return
 	}
-	s.gate.propose(shard.replica, keyHashes, request.Batch, finish)
+	s.gate.propose(shard.replica, summary.KeyHashes, request.Batch, finish)
+}
+
+func (s *Server) isSupportedByAllNodes(protocolVersion uint32) bool {
+	return protocolVersion <= topology.MinProtocolVersion || s.view.Snapshot().HasProtocolVersion(protocolVersion) || failpoint.IsEnabled("propose-ungated-command")
 }

@@ -47,6 +47,17 @@ func (s *Machine) IsBucketOpen(id, generation uint64) bool {
 	return !s.closedBuckets.contains(id, generation) || failpoint.IsEnabled("serve-deleted-bucket")
 }
 
+func (s *Machine) addBucketMarker(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	mayPrune := command.MayPruneMarkers && !failpoint.IsEnabled("never-prune-markers") || failpoint.IsEnabled("always-prune-markers")
+	if mayPrune && len(s.closedBuckets.markers) >= MaxBucketMarkers {
+		if err := s.pruneBucketMarkers(batch); err != nil {
+			return 0, err
+		}
+	}
+	id, _ := keys.GetBucketID(command.Key)
+	return metadata.Status_STATUS_OK, s.closeBucket(batch, id, command.BucketGeneration)
+}
+
 func (s *Machine) closeBucket(batch journal.Batch, id, generation uint64) error {
 	if s.closedBuckets.contains(id, generation) {
 		return nil

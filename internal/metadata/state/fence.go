@@ -38,15 +38,15 @@ func (f *fenceSet) contains(id uint64) bool {
 
 func (f *fenceSet) containsAny(ids []uint64) bool { return slices.ContainsFunc(ids, f.contains) }
 
-func (f *fenceSet) add(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
-	if err := f.raiseWatermark(batch, command.OldestActiveEpoch); err != nil {
+func (s *Machine) fenceExtents(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	if err := s.fences.raiseWatermark(batch, command.OldestActiveEpoch); err != nil {
 		return 0, err
 	}
 	for _, id := range command.ExtentIds {
-		if len(f.extents) >= maxFences && !f.contains(id) {
+		if len(s.fences.extents) >= maxFences && !s.fences.contains(id) {
 			return metadata.Status_STATUS_OVERLOADED, nil
 		}
-		if err := f.addExtent(batch, id); err != nil {
+		if err := s.fences.addExtent(batch, id); err != nil {
 			return 0, err
 		}
 	}

@@ -84,7 +84,8 @@ func loadSessions(reader localReader) (*session.Table, error) {
 	})
 }
 
-// Apply implements journal.StateMachine. The result is a *CommitResponse.
+// Apply implements journal.StateMachine. The result is a *CommitResponse. An unknown operation is an error, because
+// this replica would diverge from those that know it.
 func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 	commands, err := metadata.DecodeCommandBatch(encoded)
 	if err != nil {
@@ -98,6 +99,10 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 		if err := command.Decode(encodedCommand); err != nil {
 			return nil, err
 		}
+		operation, err := findOperation(command)
+		if err != nil {
+			return nil, err
+		}
 		status := &response.Statuses[index]
 		switch {
 		case !s.span.Contains(command.Key):
@@ -108,7 +113,7 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 			*status = metadata.Status_STATUS_SEQUENCE_EXPIRED
 		default:
 			s.storedTime = 0
-			if *status, err = s.executeOnce(batch, entry, command); err != nil {
+			if *status, err = s.executeOnce(batch, entry, operation, command); err != nil {
 				return nil, fmt.Errorf("%v of key %q: %w", command.Operation, command.Key, err)
 			}
 			if s.storedTime != 0 {
@@ -124,86 +129,15 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 
 // executeOnce records refusals too: a delayed copy of a command must not succeed after the client
 // has reported its refusal (I2).
-func (s *Machine) executeOnce(batch journal.Batch, entry *session.Entry, command *metadata.Command) (metadata.Status, error) {
+func (s *Machine) executeOnce(batch journal.Batch, entry *session.Entry, operation *operation, command *metadata.Command) (metadata.Status, error) {
 	if status, found := entry.Find(command.Sequence); found && !failpoint.IsEnabled("apply-retried-command") {
 		return metadata.Status(status), nil
 	}
-	status, err := s.execute(batch, command)
+	status, err := s.execute(batch, operation, command)
 	if status == metadata.Status_STATUS_OK || !failpoint.IsEnabled("forget-refusal") {
 		entry.Record(command.Sequence, int32(status))
 	}
 	return status, err
-}
-
-func (s *Machine) execute(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
-	if command.Operation == metadata.Operation_OPERATION_SWAP_ROW {
-		if keys.IsBucket(command.Key) && command.ProtocolVersion >= metadata.TimeFloorVersion {
-			return s.swapBucketRow(batch, command)
-		}
-		return swapRow(batch, command)
-	}
-	bucketID, isObjectKey := keys.GetBucketID(command.Key)
-	switch {
-	case !isObjectKey:
-		return metadata.Status_STATUS_INVALID_REQUEST, nil
-	case len(command.UploadId) > metadata.MaxUploadIDSize:
-		return metadata.Status_STATUS_NO_SUCH_UPLOAD, nil
-	case command.Operation == metadata.Operation_OPERATION_FENCE_EXTENTS:
-		return s.fences.add(batch, command)
-	case command.Operation == metadata.Operation_OPERATION_CLOSE_BUCKET:
-		mayPrune := command.MayPruneMarkers && !failpoint.IsEnabled("never-prune-markers") || failpoint.IsEnabled("always-prune-markers")
-		if mayPrune && len(s.closedBuckets.markers) >= MaxBucketMarkers {
-			if err := s.pruneBucketMarkers(batch); err != nil {
-				return 0, err
-			}
-		}
-		return metadata.Status_STATUS_OK, s.closeBucket(batch, bucketID, command.BucketGeneration)
-	case !isMaintenance(command) && s.closedBuckets.contains(bucketID, command.BucketGeneration):
-		return metadata.Status_STATUS_BUCKET_CLOSED, nil
-	case s.fences.containsAny(command.ExtentIds):
-		return metadata.Status_STATUS_EXTENT_FENCED, nil
-	}
-	switch command.Operation {
-	case metadata.Operation_OPERATION_PUT_OBJECT:
-		return s.putObject(batch, command)
-	case metadata.Operation_OPERATION_DELETE_OBJECT:
-		return s.deleteObject(batch, command)
-	case metadata.Operation_OPERATION_SET_TAGS:
-		return setTags(batch, command)
-	case metadata.Operation_OPERATION_SET_ATTRIBUTES:
-		return s.setAttributes(batch, command)
-	case metadata.Operation_OPERATION_CREATE_UPLOAD:
-		return metadata.Status_STATUS_OK, s.createUpload(batch, command)
-	case metadata.Operation_OPERATION_PUT_PART:
-		return s.putPart(batch, command)
-	case metadata.Operation_OPERATION_COMPLETE_UPLOAD:
-		return s.completeUpload(batch, command)
-	case metadata.Operation_OPERATION_ABORT_UPLOAD:
-		return s.abortUpload(batch, command)
-	case metadata.Operation_OPERATION_MOVE_SEGMENTS:
-		s.uploads.remove(command)
-		return moveSegments(batch, command)
-	case metadata.Operation_OPERATION_DROP_LAYOUT:
-		return metadata.Status_STATUS_OK, dropUnusedLayout(batch, command.Key)
-	}
-	return metadata.Status_STATUS_INVALID_REQUEST, nil
-}
-
-// VisitWrittenKeys implements journal.StateMachine.
-func (s *Machine) VisitWrittenKeys(encoded []byte, visit func(hash uint64)) error {
-	return metadata.VisitCommands(encoded, func(command *metadata.Command) {
-		if command.Operation == metadata.Operation_OPERATION_CLOSE_BUCKET && !failpoint.IsEnabled("follower-ignores-closed-bucket") {
-			visit(journal.AllKeys)
-		} else if hash, isObjectKey := metadata.HashObjectKey(command.Key); isObjectKey && command.MayChangeObject() {
-			visit(hash)
-		}
-	})
-}
-
-// isMaintenance reports whether the command comes from background work, which knows a bucket only
-// by its ID and also runs in closed buckets.
-func isMaintenance(command *metadata.Command) bool {
-	return command.Operation == metadata.Operation_OPERATION_MOVE_SEGMENTS || command.Operation == metadata.Operation_OPERATION_DROP_LAYOUT || command.IdleSince != nil
 }
 
 // Flush implements journal.StateMachine. It writes one row for each session that the batch used.

@@ -287,7 +287,7 @@ func TestMalformedCommandsChangeNothing(t *testing.T) {
 	shard := newMemoryShard(t)
 	shard.requireStatus(metadata.Status_STATUS_INVALID_REQUEST,
 		&metadata.Command{Sequence: 0, Operation: metadata.Operation_OPERATION_PUT_OBJECT, Key: keys.EncodeBucket("name")},
-		&metadata.Command{Sequence: 1, Operation: 99, Key: encodeTestKey("a")},
+		&metadata.Command{Sequence: 1, Key: encodeTestKey("a")},
 		&metadata.Command{Sequence: 2, Operation: metadata.Operation_OPERATION_COMPLETE_UPLOAD, Key: encodeTestKey("a"), Value: []byte{metadata.FormatVersion, 0xff}})
 	require.Empty(t, shard.tables[metadata.MainTable])
 	_, err := metadata.DecodeCommandBatch(metadata.AppendCommand([]byte{0x08, metadata.FormatVersion + 1}, makePut(0, "a", "content")))

@@ -47,7 +47,7 @@ func (s *Machine) deleteObject(batch journal.Batch, command *metadata.Command) (
 	return metadata.Status_STATUS_OK, s.deleteVersion(batch, command)
 }
 
-func setTags(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+func (*Machine) setTags(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
 	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
 	if err != nil || object == nil {
 		return metadata.Status_STATUS_NO_SUCH_KEY, err
@@ -96,12 +96,12 @@ func getLayoutSpan(objectKey []byte, firstIndex uint32) keys.Span {
 	return keys.Span{Start: keys.EncodeLayout(objectKey, firstIndex), End: keys.EncodeLayout(objectKey, math.MaxUint32)}
 }
 
-func dropUnusedLayout(batch journal.Batch, objectKey []byte) error {
-	object, err := getRecord[metadata.Object](batch, metadata.MainTable, objectKey)
+func (*Machine) dropUnusedLayout(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return truncateLayout(batch, objectKey, object.GetExternalPartCount())
+	return metadata.Status_STATUS_OK, truncateLayout(batch, command.Key, object.GetExternalPartCount())
 }
 
 func readObject(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {

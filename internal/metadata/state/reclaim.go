@@ -161,7 +161,8 @@ func moveRowSegments(batch journal.Batch, table journal.Table, span keys.Span, m
 
 // moveSegments is a compare-and-set on each location: a frame that is no longer referenced, or was
 // already moved, is left alone.
-func moveSegments(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+func (s *Machine) moveSegments(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	s.uploads.remove(command)
 	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
 	if err != nil {
 		return 0, err

@@ -111,6 +111,13 @@ func deleteRows(batch journal.Batch, table journal.Table, span keys.Span) error 
 	return err
 }
 
+func (s *Machine) swapVersionedRow(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	if keys.IsBucket(command.Key) && command.ProtocolVersion >= metadata.TimeFloorVersion {
+		return s.swapBucketRow(batch, command)
+	}
+	return swapRow(batch, command)
+}
+
 func swapRow(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
 	value, _, err := batch.Get(metadata.MainTable, command.Key)
 	if err != nil {

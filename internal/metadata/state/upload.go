@@ -9,9 +9,9 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
-func (s *Machine) createUpload(batch journal.Batch, command *metadata.Command) error {
+func (s *Machine) createUpload(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
 	s.uploads.add(command)
-	return batch.Set(metadata.UploadTable, keys.EncodeUpload(command.Key, command.UploadId), command.Value)
+	return metadata.Status_STATUS_OK, batch.Set(metadata.UploadTable, keys.EncodeUpload(command.Key, command.UploadId), command.Value)
 }
 
 func (s *Machine) putPart(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {

@@ -1,4 +1,4 @@
-package client
+package reclaim
 
 import (
 	"context"
@@ -19,20 +19,20 @@ func newReferenceRequest(query metadata.Query, startKey []byte) *metadata.ReadRe
 
 // ListReferencedExtents returns the sorted IDs of the extents that one page of FenceAndFindReferences references.
 // It fences nothing.
-func (c *Client) ListReferencedExtents(ctx context.Context, startKey []byte) (ids []uint64, resumeKey []byte, err error) {
-	response, err := c.read(ctx, newReferenceRequest(metadata.Query_QUERY_REFERENCED_EXTENTS, startKey))
+func (r *Reclaimer) ListReferencedExtents(ctx context.Context, startKey []byte) (ids []uint64, resumeKey []byte, err error) {
+	response, err := r.shards.Read(ctx, newReferenceRequest(metadata.Query_QUERY_REFERENCED_EXTENTS, startKey))
 	return response.GetExtentIds(), response.GetResumeKey(), err
 }
 
 // FenceAndFindReferences examines one page of all objects, layouts and uploaded parts, from startKey or, if that is
 // empty, from the first. For each of ids it returns the highest offset plus length of a segment there, or 0. The
 // page's keys can gain no reference into those extents afterwards (I12). resumeKey is empty after the last page.
-func (c *Client) FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) (referenceEnds []uint64, resumeKey []byte, err error) {
+func (r *Reclaimer) FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) (referenceEnds []uint64, resumeKey []byte, err error) {
 	request := newReferenceRequest(metadata.Query_QUERY_REFERENCE_PAGE, startKey)
 	for _, id := range ids {
 		request.ExtentIds = append(request.ExtentIds, uint64(id))
 	}
-	response, err := c.readWithFence(ctx, request, c.view.Snapshot().OldestActiveEpoch)
+	response, err := r.readWithFence(ctx, request, r.view.Snapshot().OldestActiveEpoch)
 	if err != nil {
 		return nil, nil, err
 	}

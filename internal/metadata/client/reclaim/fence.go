@@ -1,4 +1,4 @@
-package client
+package reclaim
 
 import (
 	"context"
@@ -8,50 +8,50 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // FenceExtent makes every shard refuse new references into extent id (I12).
-func (c *Client) FenceExtent(ctx context.Context, id extent.ID) error {
-	return c.fenceShards(ctx, keys.GetObjectSpan(), id, 0)
+func (r *Reclaimer) FenceExtent(ctx context.Context, id extent.ID) error {
+	return r.fenceShards(ctx, keys.GetObjectSpan(), id, 0)
 }
 
 // FenceEpochs makes the range of shard, or every shard if that is nil, refuse new references into the
 // extents of all epochs below watermark (I12).
-func (c *Client) FenceEpochs(ctx context.Context, shard *topology.Shard, watermark uint32) error {
+func (r *Reclaimer) FenceEpochs(ctx context.Context, shard *topology.Shard, watermark uint32) error {
 	if watermark == 0 {
 		return nil
 	}
 	span := keys.GetObjectSpan().Intersect(keys.Span{Start: shard.GetStartKey(), End: shard.GetEndKey()})
-	return c.fenceShards(ctx, span, extent.GetEpochID(watermark-1), watermark)
+	return r.fenceShards(ctx, span, extent.GetEpochID(watermark-1), watermark)
 }
 
 // fenceShards uses the routes only to divide the work, so they may be outdated.
-func (c *Client) fenceShards(ctx context.Context, span keys.Span, id extent.ID, watermark uint32) error {
+func (r *Reclaimer) fenceShards(ctx context.Context, span keys.Span, id extent.ID, watermark uint32) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelShards)
 	for !span.IsEmpty() {
-		routeSpan := span.Intersect(c.router.Find(span.Start).Route.Span)
+		routeSpan := span.Intersect(r.shards.FindShardSpan(span.Start))
 		span.Start = routeSpan.End
-		group.Go(func() error { return c.fenceSpan(ctx, routeSpan, id, watermark) })
+		group.Go(func() error { return r.fenceSpan(ctx, routeSpan, id, watermark) })
 	}
 	return group.Wait()
 }
 
 // fenceSpan reads the end of each shard after fencing it. Splits and merges keep fences, so whichever
 // shard owns the key by then is fenced up to that end.
-func (c *Client) fenceSpan(ctx context.Context, span keys.Span, id extent.ID, watermark uint32) error {
+func (r *Reclaimer) fenceSpan(ctx context.Context, span keys.Span, id extent.ID, watermark uint32) error {
 	for len(span.Start) > 0 {
 		span.Start = padToBucketPrefix(span.Start)
 		check := &metadata.ReadRequest{Query: metadata.Query_QUERY_LIVENESS, Key: span.Start, ExtentId: uint64(id), RequiresFence: true}
-		if _, err := c.readWithFence(ctx, check, watermark); err != nil {
+		if _, err := r.readWithFence(ctx, check, watermark); err != nil {
 			return err
 		}
 		// Objects have no attachments, so the page is empty and ends with the shard.
-		page, err := c.read(ctx, newRowPageRequest(metadata.AttachmentTable, span))
+		page, err := r.shards.Read(ctx, table.NewPageRequest(metadata.AttachmentTable, span))
 		if err != nil {
 			return err
 		}
@@ -67,29 +67,21 @@ func padToBucketPrefix(key []byte) []byte {
 
 // readWithFence sends a fence only to a shard that lacks it. The shard checks the fence in the same
 // request that judges the frames, so a split between the two steps does no harm.
-func (c *Client) readWithFence(ctx context.Context, request *metadata.ReadRequest, watermark uint32) (*metadata.ReadResponse, error) {
+func (r *Reclaimer) readWithFence(ctx context.Context, request *metadata.ReadRequest, watermark uint32) (*metadata.ReadResponse, error) {
 	ids := request.ExtentIds
 	if len(ids) == 0 {
 		ids = []uint64{request.ExtentId}
 	}
 	for {
-		response, err := c.read(ctx, request)
+		response, err := r.shards.Read(ctx, request)
 		if !errors.Is(err, metadata.ErrExtentNotFenced) {
 			return response, err
 		}
-		if err := c.commit(ctx, &metadata.Command{
+		if err := r.shards.Commit(ctx, &metadata.Command{
 			Operation: metadata.Operation_OPERATION_FENCE_EXTENTS, Key: request.Key,
 			ExtentIds: ids, OldestActiveEpoch: watermark,
 		}); err != nil {
 			return nil, err
 		}
-	}
-}
-
-// requireActiveEpoch makes a shard that has fenced epoch refuse the command. A gateway whose clock has stopped
-// has an old wall time and an old epoch, and an upload with those dates would expire at once (I14).
-func requireActiveEpoch(command *metadata.Command, epoch uint32) {
-	if !failpoint.IsEnabled("date-upload-in-fenced-epoch") {
-		command.ExtentIds = append(command.ExtentIds, uint64(extent.GetEpochID(epoch)))
 	}
 }

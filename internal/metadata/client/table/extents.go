@@ -1,4 +1,4 @@
-package client
+package table
 
 import (
 	"context"
@@ -10,7 +10,13 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-var _ extent.Table = (*Client)(nil)
+// Extents is the table of all extents.
+type Extents struct{ shards Shards }
+
+var _ extent.Table = (*Extents)(nil)
+
+// NewExtents returns the extent table behind shards.
+func NewExtents(shards Shards) *Extents { return &Extents{shards} }
 
 func decodeExtentRow(payload []byte, version uint64) (*extent.Row, error) {
 	row := &extent.Row{}
@@ -20,8 +26,8 @@ func decodeExtentRow(payload []byte, version uint64) (*extent.Row, error) {
 }
 
 // CreateExtent implements extent.Table.
-func (c *Client) CreateExtent(ctx context.Context, row *extent.Row) error {
-	err := c.commit(ctx, newExtentSwap(extent.ID(row.Id), 0, row))
+func (e *Extents) CreateExtent(ctx context.Context, row *extent.Row) error {
+	err := e.shards.Commit(ctx, newExtentSwap(extent.ID(row.Id), 0, row))
 	if errors.Is(err, metadata.ErrConflict) {
 		return extent.ErrExists
 	}
@@ -29,8 +35,8 @@ func (c *Client) CreateExtent(ctx context.Context, row *extent.Row) error {
 }
 
 // GetExtent implements extent.Table.
-func (c *Client) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, error) {
-	payload, version, err := c.getRow(ctx, metadata.MainTable, keys.EncodeExtent(uint64(id)))
+func (e *Extents) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, error) {
+	payload, version, err := GetRow(ctx, e.shards, metadata.MainTable, keys.EncodeExtent(uint64(id)))
 	if err != nil {
 		return nil, err
 	}
@@ -41,9 +47,9 @@ func (c *Client) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, erro
 }
 
 // UpdateExtent implements extent.Table.
-func (c *Client) UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error {
+func (e *Extents) UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error {
 	for {
-		row, err := c.GetExtent(ctx, id)
+		row, err := e.GetExtent(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -51,7 +57,7 @@ func (c *Client) UpdateExtent(ctx context.Context, id extent.ID, update func(*ex
 		if row, err = update(row); err != nil {
 			return err
 		}
-		if err := c.commit(ctx, newExtentSwap(id, version, row)); !errors.Is(err, metadata.ErrConflict) {
+		if err := e.shards.Commit(ctx, newExtentSwap(id, version, row)); !errors.Is(err, metadata.ErrConflict) {
 			return err
 		}
 	}
@@ -62,18 +68,18 @@ func (c *Client) UpdateExtent(ctx context.Context, id extent.ID, update func(*ex
 func newExtentSwap(id extent.ID, expectedVersion uint64, row *extent.Row) *metadata.Command {
 	key := keys.EncodeExtent(uint64(id))
 	if row == nil {
-		return newRowDeletion(key, expectedVersion)
+		return NewDeletion(key, expectedVersion)
 	}
 	stored := row.CloneVT()
 	stored.Version, stored.Sample = 0, nil
-	command := newRowSwap(key, expectedVersion, stored)
+	command := NewSwap(key, expectedVersion, stored)
 	command.Attachment = metadata.EncodeMessage(row.Sample)
 	return command
 }
 
 // GetExtentSample returns the last sample that was stored with an extent's row, or an empty one.
-func (c *Client) GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error) {
-	payload, _, err := c.getRow(ctx, metadata.AttachmentTable, keys.EncodeExtent(uint64(id)))
+func (e *Extents) GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error) {
+	payload, _, err := GetRow(ctx, e.shards, metadata.AttachmentTable, keys.EncodeExtent(uint64(id)))
 	if err != nil {
 		return nil, err
 	}
@@ -83,9 +89,9 @@ func (c *Client) GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sam
 
 // ScanExtents visits the extent rows in the range of shard, or all of them if shard is nil. It reads
 // one page at a time, so visit may block and may use the client.
-func (c *Client) ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error {
+func (e *Extents) ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error {
 	span := keys.GetExtentSpan().Intersect(keys.Span{Start: shard.GetStartKey(), End: shard.GetEndKey()})
-	return c.scanVersionedRows(ctx, span, func(payload []byte, version uint64) error {
+	return ScanRows(ctx, e.shards, span, func(payload []byte, version uint64) error {
 		row, err := decodeExtentRow(payload, version)
 		if err != nil {
 			return err

@@ -9,6 +9,9 @@ import (
 
 // ListObjects returns one page of a bucket's keys.
 func (s *Service) ListObjects(ctx context.Context, input ListInput) (ListOutput, error) {
+	if input.IncludesMetadata {
+		return s.listWithMetadata(ctx, input)
+	}
 	page, err := s.listPage(ctx, s.metadata.ListObjects, input.Bucket, metadata.ListQuery{
 		Prefix:     input.Prefix,
 		Delimiter:  input.Delimiter,

@@ -174,6 +174,13 @@ type ListInput struct {
 	StartAfter string
 	// MaxKeys bounds objects plus common prefixes. It is clamped to MaxPageSize; 0 lists nothing.
 	MaxKeys int
+	// IncludesMetadata sets ListEntry.Metadata. A page then has at most 100 entries.
+	IncludesMetadata bool
+}
+
+// ListedMetadata is what a listing returns of an object only on request.
+type ListedMetadata struct {
+	Headers, Tags Pairs
 }
 
 // ListEntry is one object of a listing.
@@ -182,6 +189,7 @@ type ListEntry struct {
 	Size             int64
 	ETag             ETag
 	ModificationTime time.Time
+	Metadata         *ListedMetadata
 }
 
 // ListOutput is one page, in byte order.

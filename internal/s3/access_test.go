@@ -74,10 +74,10 @@ func TestGrantsAreEnforcedOnEveryOperation(t *testing.T) {
 		"ListObjects", "ListObjectsV2", "ListObjectVersions", "ListMultipartUploads",
 	})
 	writes := slices.Concat(reads, []string{
-		"PutObject", "CopyObject", "DeleteObject", "DeleteObjects", "PutObjectTagging", "DeleteObjectTagging",
+		"PutObject", "CopyObject", "DeleteObject", "DeleteObjects", "PutObjectTagging", "PutObjectAcl", "DeleteObjectTagging",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload",
 	})
-	all := slices.Concat(writes, []string{"CreateBucket", "DeleteBucket"})
+	all := slices.Concat(writes, []string{"CreateBucket", "DeleteBucket", "PutBucketAcl"})
 
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})

@@ -289,6 +289,8 @@ var validRequests = map[string]testRequest{
 	"GetObject":               {line: "GET /lake/data/key?x-id=GetObject"},
 	"HeadObject":              {line: "HEAD /lake/data/key?versionId=null"},
 	"PutObjectTagging":        {line: "PUT /lake/data/key?tagging", body: "<Tagging><TagSet/></Tagging>"},
+	"PutObjectAcl":            {line: "PUT /lake/data/key?acl", headers: []string{"x-amz-acl: private"}},
+	"PutBucketAcl":            {line: "PUT /lake?acl", headers: []string{"x-amz-acl: bucket-owner-full-control"}},
 	"UploadPartCopy":          {line: "PUT /lake/data/key?uploadId=u&partNumber=1", headers: []string{"x-amz-copy-source: lake/data/source"}},
 	"UploadPart":              {line: "PUT /lake/data/key?uploadId=u&partNumber=1", body: "bytes"},
 	"CopyObject":              {line: "PUT /lake/data/key?", headers: []string{"x-amz-copy-source: /lake/data/source"}},

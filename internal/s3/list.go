@@ -17,7 +17,7 @@ func init() {
 	registerFeature(feature{
 		operations: []*operation{
 			{name: "ListObjects", resource: resourceBucket, method: "GET", scope: scopePrefix, parameters: listParameters("max-keys", "marker"), handle: (*call).listObjectsV1},
-			{name: "ListObjectsV2", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner"), handle: (*call).listObjectsV2},
+			{name: "ListObjectsV2", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner", metadataParameter), handle: (*call).listObjectsV2},
 			{name: "ListMultipartUploads", resource: resourceBucket, method: "GET", selector: "uploads", scope: scopePrefix, parameters: listParameters("max-uploads", "key-marker", "upload-id-marker"), handle: (*call).listUploads},
 		},
 		headers: []headerRule{
@@ -70,6 +70,7 @@ func (c *call) listPage(startAfter string) (listing, object.ListOutput, error) {
 	}
 	page, err := c.objects.ListObjects(c.ctx, object.ListInput{
 		Bucket: l.bucket, Prefix: l.prefix, Delimiter: l.delimiter, StartAfter: startAfter, MaxKeys: l.pageSize,
+		IncludesMetadata: c.getParameter(metadataParameter) == "true",
 	})
 	return l, page, err
 }
@@ -117,7 +118,11 @@ func (l *listing) appendPage(d document, page *object.ListOutput, start, end str
 		d = l.appendEncoded(d.raw(start).raw("<Key>"), entry.Key).raw("</Key>")
 		d = d.timestamp("LastModified", entry.ModificationTime).etag(entry.ETag)
 		d = strconv.AppendInt(d.raw("<Size>"), entry.Size, 10)
-		d = d.raw("</Size>" + storageClassElement).raw(end)
+		d = d.raw("</Size>" + storageClassElement)
+		if entry.Metadata != nil {
+			d = d.objectMetadata(entry.Metadata)
+		}
+		d = d.raw(end)
 	}
 	return l.appendCommonPrefixes(d, page.CommonPrefixes)
 }

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"net/http"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/object"
 )
@@ -15,6 +16,8 @@ type probe struct {
 	absenceErr *object.Error
 	// isList is set if the request lists configurations, or reads one of them with the parameter id.
 	isList bool
+	// parameters lists further query parameters that have no effect on the response.
+	parameters []string
 }
 
 const emptyList = "<IsTruncated>false</IsTruncated>"
@@ -53,7 +56,7 @@ func listProbeOperations(target resource, probes ...probe) (list []*operation) {
 	for _, probe := range probes {
 		added := &operation{name: probe.name, resource: target, method: http.MethodGet, selector: probe.selector, scope: scopeAnyPrefix, handle: probe.serveCall, isProbe: true}
 		if target == resourceObject {
-			added.scope, added.parameters = scopeKey, versionParameter
+			added.scope, added.parameters = scopeKey, slices.Concat(versionParameter, probe.parameters)
 		} else if probe.isList {
 			added.parameters = []string{"id", "continuation-token"}
 		}
@@ -62,12 +65,18 @@ func listProbeOperations(target resource, probes ...probe) (list []*operation) {
 	return list
 }
 
-func (p *probe) serveCall(c *call) (err error) {
+// checkTargetExists returns the error for an absent bucket or object.
+func (c *call) checkTargetExists() (err error) {
 	if c.operation.resource == resourceObject {
 		_, err = c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key})
 	} else {
 		_, err = c.objects.GetBucket(c.ctx, c.bucket)
 	}
+	return err
+}
+
+func (p *probe) serveCall(c *call) error {
+	err := c.checkTargetExists()
 	switch id, hasID := c.findParameter("id"); {
 	case err != nil:
 		return err

@@ -19,7 +19,7 @@ func TestProbesAnswerAsS3Does(t *testing.T) {
 	otherBucketKey := server.createKey("read:other")
 	for expected, targets := range map[string]string{
 		"200 ": "?abac ?accelerate ?acl ?logging ?notification ?ownershipControls ?requestPayment ?versioning " +
-			"?analytics ?intelligent-tiering ?inventory ?metrics /key?acl",
+			"?analytics ?intelligent-tiering ?inventory ?metrics /key?acl /key?annotation /key?annotation&annotation-prefix=a&max-annotation-results=5",
 		"400 InvalidRequest":                                 "/key?legal-hold /key?retention&versionId=null",
 		"404 NoSuchBucketPolicy":                             "?policy ?policyStatus",
 		"404 NoSuchCORSConfiguration":                        "?cors",

@@ -43,6 +43,9 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
 				continue // That request is a probe.
 			}
+			if strings.HasSuffix(valid.line, "?"+parameter) {
+				continue
+			}
 			request := valid
 			request.line = strings.Replace(request.line, "versionId=null", "", 1) + "&" + parameter
 			requests = append(requests, request)
@@ -54,6 +57,9 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 			"x-amz-if-match-size: 5", "x-amz-checksum-sha512: AA==", "x-amz-website-redirect-location: /a",
 		} {
 			presigned := valid
+			if strings.HasSuffix(name, "Acl") && strings.HasPrefix(header, "x-amz-acl") {
+				presigned.headers = nil
+			}
 			presigned.line, presigned.isPresigned = valid.line+"&"+strings.Replace(header, ": ", "=", 1), true
 			requests = append(requests, valid.withHeaders(header), presigned)
 		}
@@ -72,6 +78,7 @@ func TestInvalidRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	for expected, requests := range map[string][]testRequest{
 		"501 NotImplemented": {
+			{line: "PUT /lake/key?acl", headers: []string{"x-amz-acl: private"}, body: "<AccessControlPolicy/>"}, {line: "GET /lake/key?annotation&annotationName=a"},
 			{line: "PUT /lake?versioning"}, {line: "PUT /lake?tagging"}, {line: "DELETE /lake?tagging"}, {line: "DELETE /lake?uploads"},
 			{line: "PUT /lake/key?partNumber=1"}, {line: "PUT /lake/key?uploads"}, {line: "POST /lake"}, {line: "POST /lake/key?select"},
 			{line: "DELETE /lake/key?tagging&uploadId=u"}, {line: "PUT /lake/key?x-amz-acl=public-read"},
@@ -91,6 +98,7 @@ func TestInvalidRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 			{line: "PUT /lake/key?x-amz-meta-a=%0D%0Ab:c", isPresigned: true}, {line: "PUT /lake/key?x-amz-meta-%0A=b", isPresigned: true},
 			put.withHeaders("x-amz-copy-source: lake"), put.withHeaders("x-amz-content-sha256: abc"), put.withHeaders("x-amz-tagging: a=%"),
 			validRequests["CopyObject"].withHeaders("x-amz-metadata-directive: MERGE"),
+			validRequests["CopyObject"].withHeaders("x-amz-object-annotation-directive: REPLACE"), {line: "GET /lake?list-type=2&metadata=yes"},
 			validRequests["UploadPartCopy"].withHeaders("x-amz-copy-source-range: bytes=5-"),
 		},
 		"400 InvalidRequest": {
@@ -173,5 +181,12 @@ func TestFeaturesCannotRegisterTheSameRouteOrHeader(t *testing.T) {
 		{parameterChecks: map[string]parameterCheck{"versionId": checkVersionParameter}},
 	} {
 		require.Panics(t, func() { registerFeature(duplicate) })
+	}
+}
+
+func TestCopyAcceptsBothAnnotationDirectives(t *testing.T) {
+	server := startServer(t, Config{Objects: &recordingStore{}})
+	for _, directive := range []string{"COPY", "EXCLUDE"} {
+		require.Equal(t, http.StatusOK, server.send(validRequests["CopyObject"].withHeaders(annotationDirectiveHeader+": "+directive)).status)
 	}
 }

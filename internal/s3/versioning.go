@@ -10,7 +10,7 @@ var versionParameter = []string{"versionId"}
 func init() {
 	registerFeature(feature{
 		operations: append(listProbeOperations(resourceBucket, probe{name: "GetBucketVersioning", selector: "versioning", root: "VersioningConfiguration"}),
-			&operation{name: "ListObjectVersions", resource: resourceBucket, method: "GET", selector: "versions", scope: scopePrefix, parameters: listParameters("max-keys", "key-marker", "version-id-marker"), handle: (*call).listObjectVersions}),
+			&operation{name: "ListObjectVersions", resource: resourceBucket, method: "GET", selector: "versions", scope: scopePrefix, parameters: listParameters("max-keys", "key-marker", "version-id-marker", metadataParameter), handle: (*call).listObjectVersions}),
 		parameterChecks: map[string]parameterCheck{"versionId": checkVersionParameter},
 	})
 }

@@ -1,14 +1,18 @@
-"""The AWS CLI, rclone and s5cmd."""
+"""The AWS CLI, mc, rclone and s5cmd."""
 
 import hashlib
 import json
 import os
 import random
+import sys
 from pathlib import Path
 
 import pytest
 
 from cluster import MIB, Endpoint, run_program
+
+# The programs of environment-tools.yml.
+TOOLS_DIRECTORY = Path(sys.prefix).parent / "tools" / "bin"
 
 
 def hash_tree(directory: Path) -> dict[str, str]:
@@ -77,6 +81,58 @@ def test_aws_cli_sync_with_exact_timestamps_downloads_once(
     run_aws(reader, *arguments)
     assert hash_tree(tmp_path / "downloaded") == hash_tree(source_directory)
     assert run_aws(reader, *arguments) == ""
+
+
+@pytest.mark.parametrize("properties", ["none", "metadata-directive", "default", "all"])
+def test_current_aws_cli_copies_moves_and_syncs_between_keys(
+    writer: Endpoint, reader: Endpoint, bucket: str, large_payload: bytes, properties: str
+) -> None:
+    contents = {"large": large_payload, "small": b"hello"}
+    for name, content in contents.items():
+        writer.create_client().put_object(
+            Bucket=bucket, Key=f"0/{name}", Body=content, Metadata={"owner": "ingest"}, Tagging="tier=hot"
+        )
+    for index, command in enumerate([["cp", "--recursive"], ["sync"], ["mv", "--recursive"]]):
+        paths = f"s3://{bucket}/{index}/", f"s3://{bucket}/{index + 1}/"
+        arguments = ["--endpoint-url", writer.url, "s3", *command, "--copy-props", properties, *paths]
+        run_program(str(TOOLS_DIRECTORY / "aws"), *arguments)
+    assert reader.list_keys(bucket) == [f"{index}/{name}" for index in [0, 1, 3] for name in contents]
+    for name, content in contents.items():
+        copy = reader.create_client().get_object(Bucket=bucket, Key=f"3/{name}")
+        assert copy["Body"].read() == content
+        assert copy["Metadata"] == ({} if properties == "none" else {"owner": "ingest"})
+        assert copy.get("TagCount", 0) == (1 if properties in ["default", "all"] else 0)
+
+
+def test_mc_mirrors_with_attributes(
+    writer: Endpoint,
+    reader: Endpoint,
+    bucket: str,
+    source_directory: Path,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    for alias, endpoint in {"writer": writer, "reader": reader}.items():
+        credentials = f"{endpoint.access_key}:{endpoint.secret_key}"
+        monkeypatch.setenv(f"MC_HOST_{alias}", f"{endpoint.scheme}://{credentials}@{endpoint.address}")
+    monkeypatch.setenv("MC_UPDATE", "off")
+
+    def mirror_directory(source: str | Path, target: str | Path) -> None:
+        options = ["--config-dir", str(tmp_path / "mc"), "--quiet"]
+        run_program(str(TOOLS_DIRECTORY / "mc"), *options, "mirror", "--preserve", source, target)
+
+    # The listing has two pages.
+    for index in range(110):
+        (source_directory / f"part-{index}").write_text(str(index))
+    (source_directory / "a b").chmod(0o600)
+    os.utime(source_directory / "a b", (1e9, 1e9))
+    mirror_directory(source_directory, f"writer/{bucket}/first")
+    mirror_directory(f"reader/{bucket}/first", f"writer/{bucket}/second")
+    (tmp_path / "downloaded").mkdir()
+    mirror_directory(f"reader/{bucket}/second", tmp_path / "downloaded")
+    assert hash_tree(tmp_path / "downloaded") == hash_tree(source_directory)
+    attributes = (tmp_path / "downloaded" / "a b").stat()
+    assert (attributes.st_mode & 0o777, attributes.st_mtime) == (0o600, 1e9)
 
 
 def test_rclone_syncs_checks_and_purges(

@@ -1,0 +1,25 @@
+package s3
+
+import "github.com/tyto-store/tyto/internal/object"
+
+const annotationDirectiveHeader = "x-amz-object-annotation-directive"
+
+// No object has annotations, so a copy can both copy and exclude them. The AWS CLI asks for one or the other.
+func init() {
+	list := listProbeOperations(resourceObject, probe{
+		name: "ListObjectAnnotations", selector: "annotation", root: "ListObjectAnnotationsOutput",
+		content:    "<Annotations></Annotations><AnnotationCount>0</AnnotationCount>",
+		parameters: []string{"annotation-prefix", "max-annotation-results", "continuation-token"},
+	})
+	registerFeature(feature{
+		operations: list,
+		headers:    []headerRule{{names: []string{annotationDirectiveHeader}, isAllowed: allowOperations("CopyObject"), check: checkAnnotationDirective}},
+	})
+}
+
+func checkAnnotationDirective(_ *operation, name, value string) error {
+	if value != "" && value != "COPY" && value != "EXCLUDE" {
+		return object.NewArgumentError(name, value, "%s is %q; expected COPY or EXCLUDE.", name, value)
+	}
+	return nil
+}

@@ -83,6 +83,7 @@ type keyChecker struct {
 	// unresolved holds failed writes that may still take effect. They are apart from live, which
 	// every response scans, because an outage leaves thousands of them on a hot key.
 	unresolved []version
+	removals   removalCounter
 }
 
 func (k *keyChecker) lock() {
@@ -140,6 +141,9 @@ func (k *keyChecker) retire(superseded version) {
 func (k *keyChecker) confirm(v *version, during interval) error {
 	if v.supersededBy < during.Call {
 		return fmt.Errorf("%w: %s was superseded %v before the request", errStale, v, during.Call-v.supersededBy)
+	}
+	if err := k.countRemovals(v.size == absentSize, during); err != nil {
+		return err
 	}
 	v.visibleBy, v.currentAfter = min(v.visibleBy, during.Return), max(v.currentAfter, during.Call)
 	confirmed := *v
@@ -218,6 +222,9 @@ func (k *keyChecker) confirmAbsence(during interval) error {
 	case 1:
 		return k.confirm(candidate, during)
 	}
+	if err := k.countRemovals(true, during); err != nil {
+		return err
+	}
 	absence := version{size: absentSize, visibleBy: during.Return, currentAfter: during.Call}
 	return k.retirePredecessors(absence, func(other *version) bool { return other.size == absentSize })
 }
@@ -264,6 +271,9 @@ func (k *keyChecker) beginWrite(w *write, call, horizon instant) {
 		delete(k.retiredNumbers, k.retired[0].etag)
 		k.retired = k.retired[1:]
 		k.forgottenCount++
+	}
+	if w.size == absentSize {
+		k.removals.unusedDeleteCount++
 	}
 	k.live = append(k.live, version{etag: w.etag, writeID: w.id, size: w.size, visibleBy: never, currentAfter: call, supersededBy: never})
 }

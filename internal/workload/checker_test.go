@@ -1,14 +1,11 @@
 package workload
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 func beginTestWrite(checker *keyChecker, id byte, call instant) *write {
@@ -177,20 +174,14 @@ func TestObjectMustNotReturnAfterOverlappingDeletes(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCheckerMissesARepeatedDeleteAmongOverlappingOnes(t *testing.T) {
+func TestCheckerReportsARepeatedDeleteAmongOverlappingOnes(t *testing.T) {
 	var checker keyChecker
-	require.NoError(t, checker.acknowledgeWrite(beginTestWrite(&checker, 1, 0), interval{0, 1}))
-	checker.abandonWrite(beginTestDelete(&checker, 2, 2))
-	checker.abandonWrite(beginTestDelete(&checker, 3, 2))
-	var reported error
-	for round := range instant(3) {
-		start := 10 * (round + 1)
-		reported = errors.Join(reported, checkTestAbsence(&checker, start, start+1))
+	require.NoError(t, checker.acknowledgeWrite(beginTestWrite(&checker, 1, 1), interval{1, 2}))
+	checker.abandonWrite(beginTestDelete(&checker, 2, 3))
+	checker.abandonWrite(beginTestDelete(&checker, 3, 3))
+	for _, start := range []instant{10, 20} {
+		require.NoError(t, checkTestAbsence(&checker, start, start+1))
 		require.NoError(t, checker.acknowledgeWrite(beginTestWrite(&checker, byte(start), start+2), interval{start + 2, start + 3}))
 	}
-	var violation error
-	if reported == nil {
-		violation = errors.New("2 DELETEs removed 3 objects, and the checker reported nothing")
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.ErrorIs(t, checkTestAbsence(&checker, 30, 31), errStale)
 }

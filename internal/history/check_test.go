@@ -35,6 +35,10 @@ func remove(outcome Outcome) exchange {
 	return exchange{Request{Kind: Delete, Key: "k"}, Response{Outcome: outcome}}
 }
 
+func removeVersion(value string, outcome Outcome) exchange {
+	return exchange{Request{Kind: Delete, Key: "k", IfMatch: value}, Response{Outcome: outcome}}
+}
+
 func get(value string) exchange {
 	if value == absentValue {
 		return exchange{Request{Kind: Get, Key: "k"}, Response{Outcome: NotFound}}
@@ -77,6 +81,8 @@ func TestCheckSequentialHistories(t *testing.T) {
 		"412 applies":              {[]exchange{put("1", OK), create("2", PreconditionFailed), get("2")}, ErrNotLinearizable},
 		"two creators succeed":     {[]exchange{create("1", OK), create("2", OK)}, ErrNotLinearizable},
 		"two replacers succeed":    {[]exchange{put("1", OK), replace("1", "2", OK), replace("1", "3", OK)}, ErrNotLinearizable},
+		"one deleter succeeds":     {[]exchange{put("1", OK), removeVersion("1", OK), removeVersion("1", NotFound)}, nil},
+		"two deleters succeed":     {[]exchange{put("1", OK), removeVersion("1", OK), removeVersion("1", OK)}, ErrNotLinearizable},
 		"fresh listing":            {[]exchange{put("1", OK), list("", false, Entry{"k", "1"})}, nil},
 		"stale listing":            {[]exchange{put("1", OK), put("2", OK), list("", false, Entry{"k", "1"})}, ErrNotLinearizable},
 		"listing omits a key":      {[]exchange{put("1", OK), list("", false)}, ErrNotLinearizable},

@@ -131,9 +131,7 @@ func (s registerState) applyCompleted(operation *Operation) (next registerState,
 		s.value = request.Value
 		return s, conditionHolds
 	default:
-		// S3 acknowledges a conditional DELETE of an absent key.
-		isLegal = conditionHolds || s.value == absentValue
 		s.value = absentValue
-		return s, isLegal
+		return s, conditionHolds
 	}
 }

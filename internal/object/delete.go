@@ -2,20 +2,19 @@ package object
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 )
 
-// DeleteObject deletes a key. Deleting an absent key succeeds, with or without a condition.
+// DeleteObject deletes a key. Deleting an absent key succeeds, unless a condition makes that ErrNoSuchKey.
 func (s *Service) DeleteObject(ctx context.Context, bucket string, deletion Deletion) error {
 	if err := validateKey(deletion.Key); err != nil {
 		return err
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	return translateDeleteError(s.metadata.DeleteObject(ctx, bucket, deletion.Key, deletion.toRecordConditions()))
+	return translateError(s.metadata.DeleteObject(ctx, bucket, deletion.Key, deletion.toRecordConditions()))
 }
 
 // DeleteObjects deletes up to MaxPageSize keys, with one journal command for each shard. It returns one
@@ -40,7 +39,7 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, deletions []
 	}
 	for index := range results {
 		if results[index] == nil {
-			results[index], outcomes = translateDeleteError(outcomes[0]), outcomes[1:]
+			results[index], outcomes = translateError(outcomes[0]), outcomes[1:]
 		}
 	}
 	return results, nil
@@ -48,11 +47,4 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, deletions []
 
 func (d Deletion) toRecordConditions() *metadata.Conditions {
 	return (&Conditions{IfMatch: d.IfMatch}).toRecordConditions()
-}
-
-func translateDeleteError(err error) error {
-	if err = translateError(err); errors.Is(err, ErrNoSuchKey) {
-		return nil
-	}
-	return err
 }

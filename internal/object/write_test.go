@@ -2,6 +2,7 @@ package object
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/md5"
 	"errors"
 	"io"
@@ -100,10 +101,35 @@ func TestConditionalPutAndDelete(t *testing.T) {
 		})
 		require.NoError(f, err)
 		require.ErrorIs(f, actual[0], ErrKeyTooLong)
-		require.Equal(f, []error{ErrPreconditionFailed, nil, nil}, actual[1:])
+		require.Equal(f, []error{ErrPreconditionFailed, nil, ErrNoSuchKey}, actual[1:])
 		_, err = f.get(GetInput{Key: "key"})
 		require.ErrorIs(f, err, ErrNoSuchKey)
 		f.requireBytes(GetInput{Key: "other"}, nil)
+	})
+}
+
+func TestOneOfConcurrentConditionalDeletesSucceeds(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, func(f *fixture) {
+		deletion := Deletion{Key: "lock", IfMatch: f.put("lock", nil).ETag.String()}
+		results := make(chan error)
+		for index := range 8 {
+			go func() {
+				if index%2 == 0 {
+					results <- f.writer.DeleteObject(background, testBucket, deletion)
+				} else {
+					outcomes, err := f.reader.DeleteObjects(background, testBucket, []Deletion{deletion})
+					results <- cmp.Or(append(outcomes, err)...)
+				}
+			}()
+		}
+		counts := map[error]int{}
+		for range 8 {
+			counts[<-results]++
+		}
+		require.Equal(f, map[error]int{nil: 1, ErrNoSuchKey: 7}, counts)
+		require.ErrorIs(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "lock", IfMatch: "*"}), ErrNoSuchKey)
+		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "lock"}))
 	})
 }
 

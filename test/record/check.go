@@ -23,7 +23,7 @@ func isWrite(kind string) bool {
 func applyWrite(state version, entry *operation) (int, version) {
 	isDelete, isAbsent := strings.HasPrefix(entry.Kind, "delete"), state.Content == 0
 	switch {
-	case isDelete && isAbsent:
+	case isDelete && isAbsent && entry.IfMatch == 0:
 		return 200, state
 	case isAbsent && (entry.IfMatch > 0 || entry.Input.Content == 0):
 		return 404, state

@@ -34,6 +34,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Replicas that return after a seal](decisions/late-replicas.md)
 - [Leaving a silent leader](decisions/leader-discovery.md)
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
+- [Running beside one release, and opening the disks of all](decisions/old-releases.md)
 - [The admin API, the console and the config file](decisions/operator-interfaces.md)
 - [Deleting a replica needs a proof](decisions/orphan-proofs.md)
 - [Shedding overload](decisions/overload.md)
@@ -72,6 +73,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [503s on 120 nodes without a fault](measurements/planned-changes-at-scale.md)
 - [The speed of the read path](measurements/read-path-speed.md)
 - [The runs behind the figures of release `b35770d`](measurements/release-measurements.md)
+- [Releases 0.1, 0.2 and 0.3 side by side](measurements/releases-compared.md)
 - [Scale-out to 120 machines](measurements/scale-out.md)
 - [Where a small PUT spends its time](measurements/write-path-speed.md)
 

@@ -24,7 +24,7 @@ const (
 type divergence struct {
 	// peers are the stores of the other history.
 	peers map[topology.StoreID]bool
-	// since is when the first of peers was found. An earlier sighting does not show that a voter agrees.
+	// since is when the first of peers was found. An earlier observation does not show that a voter agrees.
 	since clock.Instant
 	// isLineageExcluded is true if the history of another shard has excluded the replica since it last had a leader.
 	isLineageExcluded bool
@@ -188,7 +188,7 @@ func (g *group) isExcluded() bool {
 		return true
 	}
 	return len(g.divergence.peers) > 0 && g.leader == 0 && (g.store.now < g.supersededUntil ||
-		len(g.recovery.evidence.listSightedLogs(g.getFloorQuery(), g.divergence.since)) < len(g.state.Shard.Voters)/2)
+		len(g.recovery.evidence.listObservedLogs(g.getFloorQuery(), g.divergence.since)) < len(g.state.Shard.Voters)/2)
 }
 
 // listAncestors returns the local replicas of the shards from which this one was split.

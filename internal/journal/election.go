@@ -32,9 +32,9 @@ type election struct {
 	hasMinorityPreVote bool
 	// candidateSince is when the current candidacy began.
 	candidateSince clock.Instant
-	// supporters have voted for it, and hasVoidVote is true once one of them has restarted (I3).
-	supporters  []topology.StoreID
-	hasVoidVote bool
+	// grantedVotes have voted for it, and hasStaleVote is true once one of them has restarted (I3).
+	grantedVotes []topology.StoreID
+	hasStaleVote bool
 	// earlierLeasesEnd is when the leases end that the votes received so far may have supported.
 	earlierLeasesEnd clock.Instant
 
@@ -107,7 +107,7 @@ func (g *group) mayCampaign() bool {
 
 func (g *group) startCandidacy() {
 	g.election.candidateSince, g.election.earlierLeasesEnd = g.store.now, 0
-	g.election.supporters, g.election.hasVoidVote = nil, false
+	g.election.grantedVotes, g.election.hasStaleVote = nil, false
 	g.noteSilence(g.store.now.Sub(g.election.lastContact))
 	g.election.failedCount++
 	g.scheduleCampaign(g.getRetryDelay())
@@ -159,10 +159,10 @@ func (g *group) acceptVoteResponse(from topology.StoreID, message *Message) bool
 	if g.role != raft.StateCandidate || message.Term != g.log.term || message.Reject {
 		return true
 	}
-	if g.election.hasVoidVote || g.isTooOld(g.election.candidateSince) && !failpoint.IsEnabled("count-old-vote") {
+	if g.election.hasStaleVote || g.isTooOld(g.election.candidateSince) && !failpoint.IsEnabled("count-old-vote") {
 		return false
 	}
-	g.election.supporters = append(g.election.supporters, from)
+	g.election.grantedVotes = append(g.election.grantedVotes, from)
 	if !failpoint.IsEnabled("ignore-voter-contact") {
 		g.noteSilence(time.Duration(message.SilenceNanoseconds))
 	}

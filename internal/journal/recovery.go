@@ -30,7 +30,7 @@ type recovery struct {
 	// nonce identifies the reports that answer this group's polls.
 	nonce int64
 	// evidence is what the floor is computed from.
-	evidence floorEvidence
+	evidence recoveryReports
 	// lastPoll is when the replica last polled all voters, or 0.
 	lastPoll clock.Instant
 	// floor is at least as current as every committed entry that the replica may have acknowledged.
@@ -47,7 +47,7 @@ type recovery struct {
 }
 
 func newRecovery() recovery {
-	return recovery{nonce: rand.Int64(), evidence: newFloorEvidence()}
+	return recovery{nonce: rand.Int64(), evidence: newRecoveryReports()}
 }
 
 func (r *recovery) isCurrentEnough(last position) bool { return comparePositions(last, r.floor) >= 0 }
@@ -250,7 +250,7 @@ func (g *group) isLeaderless() bool {
 func (g *group) getFloorQuery() floorQuery {
 	return floorQuery{
 		state: g.getNewestState(), self: g.store.ID(), now: g.store.now, timing: g.getTiming(), absenceTimes: g.store.absenceTimes,
-		isRolledBack: g.recovery.isRolledBack, maxSilentVoters: g.store.config.MaxSilentVoters,
+		isRolledBack: g.recovery.isRolledBack, maxUnresponsiveVoters: g.store.config.MaxSilentVoters,
 	}
 }
 
@@ -276,9 +276,9 @@ func (g *group) completeRecovery(basis floorBasis) {
 	term, self := max(g.log.term, g.recovery.evidence.highestTerm), g.store.ID()
 	if basis == basisTimeout {
 		query := g.getFloorQuery()
-		silentVoters := g.recovery.evidence.listSilentVoters(query)
-		g.logger.Warn("recovering without the voters that do not answer", "stores", silentVoters)
-		for _, voter := range silentVoters {
+		unresponsiveVoters := g.recovery.evidence.listUnresponsiveVoters(query)
+		g.logger.Warn("recovering without the voters that do not answer", "stores", unresponsiveVoters)
+		for _, voter := range unresponsiveVoters {
 			if query.needsFullWait(voter) {
 				g.store.absenceTimes[voter] = g.store.now
 			}

@@ -20,7 +20,7 @@ func makeStateWithTerms(shard topology.ShardID, terms ...uint64) *ShardState {
 	return state
 }
 
-func TestTermGapOutlastsManyLaterRecoveries(t *testing.T) {
+func TestTermGapPersistsAfterManyLaterRecoveries(t *testing.T) {
 	lost := makeStateWithTerms(1, 2)
 	var terms []uint64
 	for count := range uint64(100) {
@@ -29,7 +29,7 @@ func TestTermGapOutlastsManyLaterRecoveries(t *testing.T) {
 	}
 }
 
-func TestInheritedTermGapOutlastsManyMerges(t *testing.T) {
+func TestInheritedTermGapPersistsAfterManyMerges(t *testing.T) {
 	merged, lost, revived := makeStateWithTerms(1), makeStateWithTerms(2, 2), makeStateWithTerms(2, 5000, 9000)
 	for count := range uint64(100) {
 		merged.inheritTermGaps(makeStateWithTerms(count+2, 5000))

@@ -31,7 +31,7 @@ func TestMarkerRules(t *testing.T) {
 		{failpoint: "marker-ignores-downgrade", directory: "internal/journal", run: "OutdatedMarkersHidesNoWrite"},
 		{failpoint: "keep-marker-links", directory: "internal/journal", run: "UnusedCopyOfAMovedStore"},
 		{failpoint: "trust-outdated-marker", directory: "internal/journal", run: "TestOutdatedMarkerIsNoProof"},
-		{failpoint: "merge-tombstone-expires", directory: "internal/journal", run: "TestI3MergeTombstoneOutlasts"},
+		{failpoint: "merge-tombstone-expires", directory: "internal/journal", run: "TestI3MergeTombstonePersistsAfter"},
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // The roster is the set of followers to which a busy leader grants read leases, so that they answer reads too
-// (I15). This file is the leader's side, and read_lease.go the follower's.
+// (I15). This file is the leader's side, and read_follower_lease.go the follower's.
 //
 // The leader applies a committed entry only when every member has received it, and tells followers of
 // a commit only after it has applied the entry (I16). So applied state is released state on every replica.

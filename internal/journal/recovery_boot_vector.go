@@ -102,7 +102,7 @@ func (g *group) repeatRecovery() {
 	_ = g.node.ForgetLeader() // Otherwise the library ignores the term that the recovery adopts.
 	g.processReady(nil)
 	g.dropReadLease()
-	g.boots.isUnannounced, g.election.hasVoidVote = true, true
+	g.boots.isUnannounced, g.election.hasStaleVote = true, true
 	previous := g.recovery
 	g.recovery = newRecovery()
 	g.recovery.newest, g.recovery.lastSender = previous.newest, previous.lastSender
@@ -139,8 +139,8 @@ func (g *group) recordBootID(store topology.StoreID, bootID uint64) {
 		l.followers[store].acknowledgedRound = min(l.followers[store].acknowledgedRound, l.confirmedRound)
 	}
 	// The library cannot take back a vote or an acknowledgment that it has counted.
-	if g.role == raft.StateCandidate && slices.Contains(g.election.supporters, store) {
-		g.election.hasVoidVote = true
+	if g.role == raft.StateCandidate && slices.Contains(g.election.grantedVotes, store) {
+		g.election.hasStaleVote = true
 	} else if g.leadership != nil && g.getProgress()[store].Match > g.log.commit {
 		g.resign(0, "a follower has restarted after it acknowledged an uncommitted entry")
 	}

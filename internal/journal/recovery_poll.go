@@ -59,7 +59,7 @@ func (g *group) makePoll() *Message {
 }
 
 func (g *group) describeReplica(kind Kind, nonce int64) *Message {
-	last, relayed := g.getPromisedPosition(), g.recovery.evidence.findHighestSighting(g.getFloorQuery())
+	last, relayed := g.getPromisedPosition(), g.recovery.evidence.findHighestObservedLog(g.getFloorQuery())
 	return &Message{
 		ShardId: g.id, Kind: kind, Round: nonce, Term: g.log.term, LogTerm: last.term, Index: last.index, State: g.state,
 		IsRestored: g.isRestored(), RelayedTerm: relayed.term, RelayedIndex: relayed.index,
@@ -119,14 +119,14 @@ func (g *group) recordDescription(from topology.StoreID, description *Message) b
 	// Generations rise along one history, so such a state is of another rebuild, even if it contradicts no entry.
 	isOtherRebuild := state.isTentative() && state.AppliedIndex <= g.state.AppliedIndex && state.Shard.Generation > g.state.Shard.Generation
 	if !g.compareHistory(from, state) || isOtherRebuild {
-		delete(evidence.sightings, from)
+		delete(evidence.observations, from)
 		return false
 	}
 	if state.Shard.Generation > g.getNewestState().Shard.Generation {
 		g.recovery.newest = state.CloneVT()
 	}
 	evidence.committed = findHighestPosition(evidence.committed, state.getApplied())
-	evidence.sightings[from] = logSighting{
+	evidence.observations[from] = observedLogPosition{
 		last: position{description.LogTerm, description.Index}, relayed: position{description.RelayedTerm, description.RelayedIndex}, time: g.store.now,
 	}
 	return true
@@ -161,12 +161,12 @@ func (g *group) recordMissing(from topology.StoreID, missing *Message) {
 		return
 	}
 	evidence := &g.recovery.evidence
-	delete(evidence.sightings, from)
+	delete(evidence.observations, from)
 	g.formerVoters = slices.DeleteFunc(g.formerVoters, func(voter topology.StoreID) bool { return voter == from })
 	switch generation := missing.RemovalGeneration; {
 	case failpoint.IsEnabled("recovery-ignores-tombstones"):
 	case generation == math.MaxUint64:
-		evidence.sightings[from] = logSighting{last: unreachablePosition, time: g.store.now} // The shard was merged.
+		evidence.observations[from] = observedLogPosition{last: unreachablePosition, time: g.store.now} // The shard was merged.
 	case generation > g.getNewestState().Shard.Generation:
 		delete(evidence.answers, from) // The store's successor is a silent voter until it polls this replica.
 		return

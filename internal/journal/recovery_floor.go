@@ -40,20 +40,20 @@ type pollAnswer struct {
 	time                   clock.Instant
 }
 
-// logSighting is the latest description of a store's log in any message. It may precede this replica's
+// observedLogPosition is the latest description of a store's log in any message. It may precede this replica's
 // start, so it can only raise a floor.
-type logSighting struct {
+type observedLogPosition struct {
 	last position
 	// relayed is the most current log that the store has seen of another voter.
 	relayed position
 	time    clock.Instant
 }
 
-// floorEvidence is what a replica knows of the other voters' logs (I3). It does no I/O.
+// recoveryReports is what a replica knows of the other voters' logs (I3). It does no I/O.
 // See journal/decisions/zone-rollback.md.
-type floorEvidence struct {
-	answers   map[topology.StoreID]pollAnswer
-	sightings map[topology.StoreID]logSighting
+type recoveryReports struct {
+	answers      map[topology.StoreID]pollAnswer
+	observations map[topology.StoreID]observedLogPosition
 	// highestTerm is the highest term in any report.
 	highestTerm uint64
 	// committed is the highest position that any other replica has applied.
@@ -77,12 +77,12 @@ type floorQuery struct {
 	// absenceTimes is Store.absenceTimes.
 	absenceTimes map[topology.StoreID]clock.Instant
 	// isRolledBack is recovery.isRolledBack.
-	isRolledBack    bool
-	maxSilentVoters int
+	isRolledBack          bool
+	maxUnresponsiveVoters int
 }
 
-func newFloorEvidence() floorEvidence {
-	return floorEvidence{answers: make(map[topology.StoreID]pollAnswer), sightings: make(map[topology.StoreID]logSighting)}
+func newRecoveryReports() recoveryReports {
+	return recoveryReports{answers: make(map[topology.StoreID]pollAnswer), observations: make(map[topology.StoreID]observedLogPosition)}
 }
 
 func findHighestPosition(positions ...position) position {
@@ -93,11 +93,11 @@ func (q floorQuery) hasExpired(time clock.Instant) bool {
 	return q.now.Sub(time) >= q.timing.AbsenceTimeout && !failpoint.IsEnabled("floor-outlives-its-holder")
 }
 
-func (e *floorEvidence) recordAnswer(query floorQuery, from topology.StoreID, answer pollAnswer) {
+func (e *recoveryReports) recordAnswer(query floorQuery, from topology.StoreID, answer pollAnswer) {
 	isRecent := func(answer pollAnswer) bool {
 		return answer.hasReplica && query.now.Sub(answer.time) < query.timing.RecoveryWait
 	}
-	if _, hasQuorum := e.findQuorumPosition(query, isRecent); !hasQuorum || !e.mayOutwaitSilentVoters(query) {
+	if _, hasQuorum := e.findQuorumPosition(query, isRecent); !hasQuorum || !e.mayTimeOutUnresponsiveVoters(query) {
 		e.quorumSince = query.now
 	}
 	answer.time = query.now
@@ -107,7 +107,7 @@ func (e *floorEvidence) recordAnswer(query floorQuery, from topology.StoreID, an
 
 // confirmsMarker reports whether an intact replica and the voters that have lost nothing are a majority. Any later boot
 // than the marker's has announced itself to one of them, whose report would have discarded the marker.
-func (e *floorEvidence) confirmsMarker(query floorQuery) bool {
+func (e *recoveryReports) confirmsMarker(query floorQuery) bool {
 	return query.state.hasMajority(func(voter topology.StoreID) bool {
 		return voter == query.self || e.answers[voter].isRestored || e.answers[voter].isIntact
 	})
@@ -130,7 +130,7 @@ func (s *ShardState) listVoters() []topology.StoreID {
 
 // computeFloor returns the lower of two bounds on the committed entries that the replica may have
 // acknowledged: that of a quorum of restored voters, and the most current reachable log.
-func (e *floorEvidence) computeFloor(query floorQuery) (position, floorBasis) {
+func (e *recoveryReports) computeFloor(query floorQuery) (position, floorBasis) {
 	if _, hasQuorum := e.findQuorumPosition(query, func(answer pollAnswer) bool { return answer.hasReplica }); !hasQuorum {
 		return position{}, basisNone
 	}
@@ -141,9 +141,9 @@ func (e *floorEvidence) computeFloor(query floorQuery) (position, floorBasis) {
 	switch {
 	case e.hasUnprovenZoneMajority(query) && floor != getRebuildStart(query.state.getRebuildNumber()):
 		// Only a rebuild accepts that risk, and its result is the floor until it has a leader.
-	case len(e.listSilentVoters(query)) == 0:
+	case len(e.listUnresponsiveVoters(query)) == 0:
 		basis = basisProof
-	case e.mayOutwaitSilentVoters(query) && e.hasTimedOut(query):
+	case e.mayTimeOutUnresponsiveVoters(query) && e.hasTimedOut(query):
 		basis = basisTimeout
 	}
 	if isProven && (basis == basisNone || comparePositions(restoredFloor, floor) <= 0) {
@@ -154,7 +154,7 @@ func (e *floorEvidence) computeFloor(query floorQuery) (position, floorBasis) {
 
 // hasUnprovenZoneMajority reports whether the rollback of one zone may have removed a committed entry from every log.
 // This replica counts as unproven, because confirmsMarker covers an intact one.
-func (e *floorEvidence) hasUnprovenZoneMajority(query floorQuery) bool {
+func (e *recoveryReports) hasUnprovenZoneMajority(query floorQuery) bool {
 	return query.state.mayCommitInOneZone() && query.state.hasMajority(func(voter topology.StoreID) bool {
 		return !e.answers[voter].isRestored && !e.answers[voter].isIntact
 	})
@@ -165,7 +165,7 @@ func (s *ShardState) mayCommitInOneZone() bool { return len(s.Shard.Voters) < 2*
 
 // findQuorumPosition returns the fifth-lowest log among the eligible answers of nine voters. Any five
 // of the others include one of each majority, even if this replica was in that majority.
-func (e *floorEvidence) findQuorumPosition(query floorQuery, isEligible func(pollAnswer) bool) (highest position, hasQuorum bool) {
+func (e *recoveryReports) findQuorumPosition(query floorQuery, isEligible func(pollAnswer) bool) (highest position, hasQuorum bool) {
 	for _, voters := range [][]topology.StoreID{query.state.Shard.Voters, query.state.OutgoingVoters} {
 		var positions []position
 		otherCount := 0
@@ -193,21 +193,21 @@ func (e *floorEvidence) findQuorumPosition(query floorQuery, isEligible func(pol
 	return highest, true
 }
 
-func (e *floorEvidence) listSilentVoters(query floorQuery) []topology.StoreID {
+func (e *recoveryReports) listUnresponsiveVoters(query floorQuery) []topology.StoreID {
 	return slices.DeleteFunc(query.state.listVoters(), func(voter topology.StoreID) bool {
 		answer, found := e.answers[voter]
 		return voter == query.self || found && !query.hasExpired(answer.time)
 	})
 }
 
-// mayOutwaitSilentVoters is false if the loss of one zone's disks could leave a committed entry only on silent voters.
-func (e *floorEvidence) mayOutwaitSilentVoters(query floorQuery) bool {
+// mayTimeOutUnresponsiveVoters is false if the loss of one zone's disks could leave a committed entry only on silent voters.
+func (e *recoveryReports) mayTimeOutUnresponsiveVoters(query floorQuery) bool {
 	if (query.isRolledBack || e.hasSeenRollback) && !failpoint.IsEnabled("outwait-voter-after-rollback") {
 		return false
 	}
 	// A rebuilt shard can have fewer voters, and so fewer copies of an entry.
 	missingCount := topology.ZoneCount*topology.VotersPerZone - len(query.state.Shard.Voters)
-	return missingCount+len(e.listSilentVoters(query)) <= query.maxSilentVoters || failpoint.IsEnabled("outwait-several-voters")
+	return missingCount+len(e.listUnresponsiveVoters(query)) <= query.maxUnresponsiveVoters || failpoint.IsEnabled("outwait-several-voters")
 }
 
 // needsFullWait is false if another local replica has just outwaited store, which has been silent since.
@@ -217,37 +217,37 @@ func (q floorQuery) needsFullWait(store topology.StoreID) bool {
 }
 
 // hasTimedOut reports whether the replica has waited long enough for the silent voters.
-func (e *floorEvidence) hasTimedOut(query floorQuery) bool {
+func (e *recoveryReports) hasTimedOut(query floorQuery) bool {
 	timeout := query.timing.AbsenceTimeout
 	if e.lastOpening != 0 && query.now.Sub(e.lastOpening) < query.timing.RecoveryWait && !failpoint.IsEnabled("recovery-ignores-opening-store") {
 		timeout *= openingTimeoutFactor
-	} else if !slices.ContainsFunc(e.listSilentVoters(query), query.needsFullWait) {
+	} else if !slices.ContainsFunc(e.listUnresponsiveVoters(query), query.needsFullWait) {
 		// A replica that gets its quorum only after its parent has recovered waits just for relayed logs.
 		timeout = min(timeout, 2*query.timing.RecoveryWait)
 	}
 	return query.now.Sub(e.quorumSince) >= timeout || failpoint.IsEnabled("recovery-ignores-silent-voters")
 }
 
-// listSightedLogs returns the logs that voters have recently described as their own, later than after.
-func (e *floorEvidence) listSightedLogs(query floorQuery, after clock.Instant) (logs []position) {
-	for store, sighting := range e.sightings {
+// listObservedLogs returns the logs that voters have recently described as their own, later than after.
+func (e *recoveryReports) listObservedLogs(query floorQuery, after clock.Instant) (logs []position) {
+	for store, observation := range e.observations {
 		// A merge is committed, so its tombstone does not expire.
-		isCurrent := !query.hasExpired(sighting.time) || sighting.last == unreachablePosition && !failpoint.IsEnabled("merge-tombstone-expires")
-		if query.state.isVoter(store) && sighting.time > after && isCurrent {
-			logs = append(logs, sighting.last)
+		isCurrent := !query.hasExpired(observation.time) || observation.last == unreachablePosition && !failpoint.IsEnabled("merge-tombstone-expires")
+		if query.state.isVoter(store) && observation.time > after && isCurrent {
+			logs = append(logs, observation.last)
 		}
 	}
 	return logs
 }
 
-func (e *floorEvidence) findHighestSighting(query floorQuery) position {
-	return findHighestPosition(append(e.listSightedLogs(query, 0), position{})...)
+func (e *recoveryReports) findHighestObservedLog(query floorQuery) position {
+	return findHighestPosition(append(e.listObservedLogs(query, 0), position{})...)
 }
 
 // findHighestReachable forgets the log of a voter that has fallen silent, because no candidate may ever
 // reach it. It never forgets an entry that is known to be committed.
-func (e *floorEvidence) findHighestReachable(query floorQuery) position {
-	highest := e.findHighestSighting(query)
+func (e *recoveryReports) findHighestReachable(query floorQuery) position {
+	highest := e.findHighestObservedLog(query)
 	if !failpoint.IsEnabled("floor-forgets-applied-entries") {
 		highest = findHighestPosition(highest, e.committed)
 	}
@@ -257,7 +257,7 @@ func (e *floorEvidence) findHighestReachable(query floorQuery) position {
 		}
 		highest = findHighestPosition(highest, answer.last)
 		if !failpoint.IsEnabled("recovery-ignores-relayed-logs") {
-			highest = findHighestPosition(highest, e.sightings[store].relayed)
+			highest = findHighestPosition(highest, e.observations[store].relayed)
 		}
 	}
 	return highest

@@ -244,7 +244,7 @@ func TestI3ReplicaDoesNotVoteInAShardThatAnotherVoterHasMerged(t *testing.T) {
 	})
 }
 
-func TestI3MergeTombstoneOutlastsTheSilenceOfItsVoter(t *testing.T) {
+func TestI3MergeTombstonePersistsAfterTheSilenceOfItsVoter(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
 		s.answerPollsFor(2*recoveryWait, func(peer int) *message {
 			if peer == silentPeer {

@@ -21,6 +21,9 @@ const (
 	LayoutTable
 	// AttachmentTable holds the rarely read part of a versioned row, under the same key.
 	AttachmentTable
+	// UsedTableCount follows the last table. One whose rows can hold segments needs a row in state/reference_tables.go.
+	// journal/decisions/reserved-tables-and-fields.md assigns the free ones.
+	UsedTableCount
 )
 
 const (
@@ -28,6 +31,8 @@ const (
 	MaxUploadIDSize = 64
 	// MaxInlineLayoutSize bounds the encoded parts in an object record, which a listing steps over.
 	MaxInlineLayoutSize = 1024
+	// MaxBucketConfigurationSize bounds Bucket.configuration, which every gateway caches.
+	MaxBucketConfigurationSize = 64 << 10
 )
 
 // ViewAsString does not copy data, which must not change while the result is in use.

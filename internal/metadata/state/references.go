@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"errors"
 	"maps"
 	"slices"
@@ -13,21 +12,10 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
-// findNextKey returns the first object key from position on that has a record or an uploaded part, or nil.
-func (r *livenessReader) findNextKey(position []byte) (objectKey []byte, err error) {
-	if r.parts.SeekGE(position) && !failpoint.IsEnabled("reference-scan-skips-uploads") {
-		objectKey = keys.TrimSuffix(r.parts.Key())
-	}
-	if r.objects.SeekGE(position) && (objectKey == nil || bytes.Compare(r.objects.Key(), objectKey) < 0) {
-		objectKey = r.objects.Key()
-	}
-	return bytes.Clone(objectKey), errors.Join(r.parts.Error(), r.objects.Error())
-}
-
 // visitPageSegments examines about request.Limit parts. A page ends only between two object keys, because a
 // completion moves segments between the rows of one key.
 func visitPageSegments(reader journal.Reader, request *metadata.ReadRequest, visit func(*extent.Segment)) (resumeKey []byte, err error) {
-	rows, err := openLivenessReader(reader, request.Key)
+	rows, err := openReferenceReader(reader, request.Key)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,218 @@
+package state
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
+// referenceTable is a table whose rows reference bytes in extents.
+type referenceTable struct {
+	table  journal.Table
+	newRow func() referenceRow
+	// hasOneRowPerKey is true if the row's key is the object's. Otherwise the rows are in its keys.GetRowSpan.
+	hasOneRowPerKey bool
+	// getMoveScope returns the rows that one move examines, and the most that it may. If it is nil, a move examines all.
+	getMoveScope func(*metadata.Command) (span keys.Span, maxRows int)
+}
+
+// referenceTables drives liveness, the reference scan and moves. Compaction deletes the bytes of a table that is missing here.
+//
+// A reader has no snapshot across tables, so it opens them in this order: that in which commands pass segments on. Then
+// a segment cannot be missed in all. A move uses the reverse order, and so reads the parts of uploads only if it must.
+var referenceTables = [...]referenceTable{
+	{table: metadata.PartTable, newRow: newPartRow, getMoveScope: getPartMoveScope},
+	{table: metadata.MainTable, newRow: newObjectRow, hasOneRowPerKey: true},
+}
+
+// layoutReferences has the rows that count only behind a row with external parts. They are visited right after it.
+var layoutReferences = referenceTable{table: metadata.LayoutTable, newRow: newPartRow}
+
+// referenceRow is a decoded row of a referenceTable.
+type referenceRow interface {
+	metadata.Message
+	GetParts() []*metadata.Part
+	GetExternalPartCount() uint32
+	// recordMove is called before a row with a moved segment is stored.
+	recordMove()
+}
+
+type objectRow struct{ metadata.Object }
+
+func newObjectRow() referenceRow { return &objectRow{} }
+func (r *objectRow) recordMove() { r.Revision++ }
+
+type partRow struct{ metadata.Part }
+
+func newPartRow() referenceRow                { return &partRow{} }
+func (r *partRow) GetParts() []*metadata.Part { return []*metadata.Part{&r.Part} }
+func (*partRow) GetExternalPartCount() uint32 { return 0 }
+func (*partRow) recordMove()                  {}
+
+func (t *referenceTable) getSpan(objectKey []byte) keys.Span {
+	if t.hasOneRowPerKey {
+		return keys.Span{Start: objectKey, End: keys.GetSuccessor(objectKey)}
+	}
+	return keys.GetRowSpan(objectKey)
+}
+
+// scanRows visits the rows in span, one at a time. The arguments of visit are valid only during the visit.
+func (t *referenceTable) scanRows(reader journal.Reader, span keys.Span, visit func(key []byte, row referenceRow) error) error {
+	decodeRow := func(key, value []byte) error {
+		row := t.newRow()
+		if err := metadata.DecodeRecord(value, row); err != nil {
+			return err
+		}
+		return visit(key, row)
+	}
+	if !t.hasOneRowPerKey {
+		return scanRows(reader, t.table, span, decodeRow)
+	}
+	value, found, err := reader.Get(t.table, span.Start)
+	if err != nil || !found {
+		return err
+	}
+	return decodeRow(span.Start, value)
+}
+
+// referenceReader answers for keys in ascending order, from one iterator on each of referenceTables.
+type referenceReader struct {
+	reader    journal.Reader
+	iterators []journal.Iterator
+}
+
+func openReferenceReader(reader journal.Reader, startKey []byte) (*referenceReader, error) {
+	r := &referenceReader{reader: reader}
+	for _, table := range referenceTables {
+		iterator, err := reader.NewIterator(table.table, startKey, nil)
+		if err != nil {
+			return nil, errors.Join(err, r.close())
+		}
+		r.iterators = append(r.iterators, iterator)
+	}
+	return r, nil
+}
+
+func (r *referenceReader) close() (err error) {
+	for _, iterator := range slices.Backward(r.iterators) {
+		err = errors.Join(err, iterator.Close())
+	}
+	return err
+}
+
+// findNextKey returns the first object key from position on that has a row in one of referenceTables, or nil.
+func (r *referenceReader) findNextKey(position []byte) (objectKey []byte, err error) {
+	for index, iterator := range r.iterators {
+		isSkipped := referenceTables[index].table == metadata.PartTable && failpoint.IsEnabled("reference-scan-skips-uploads")
+		if iterator.SeekGE(position) && !isSkipped {
+			if key := keys.TrimSuffix(iterator.Key()); objectKey == nil || bytes.Compare(key, objectKey) < 0 {
+				objectKey = key
+			}
+		}
+		err = errors.Join(err, iterator.Error())
+	}
+	return bytes.Clone(objectKey), err
+}
+
+// visitParts visits every part that a row of objectKey references. Each is valid only during its visit.
+func (r *referenceReader) visitParts(objectKey []byte, visit func(*metadata.Part)) error {
+	var visitRow func([]byte, referenceRow) error
+	visitRow = func(_ []byte, row referenceRow) error {
+		for _, part := range row.GetParts() {
+			visit(part)
+		}
+		if row.GetExternalPartCount() == 0 {
+			return nil
+		}
+		return layoutReferences.scanRows(r.reader, getLayoutSpan(objectKey, 0), visitRow)
+	}
+	for index, iterator := range r.iterators {
+		table := &referenceTables[index]
+		span := table.getSpan(objectKey)
+		for isValid := iterator.SeekGE(span.Start); isValid && span.IsBeforeEnd(iterator.Key()); isValid = !table.hasOneRowPerKey && iterator.Next() {
+			row := table.newRow()
+			if err := decodeCurrentRow(iterator, row); err != nil {
+				return err
+			}
+			if err := visitRow(nil, row); err != nil {
+				return err
+			}
+		}
+		// A failed seek must not pass for an absent row, and the next seek would clear its error.
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// maxMoveScanRows is the most parts that an upload can have. Changing it needs a new protocol version.
+const maxMoveScanRows = 10000
+
+func getPartMoveScope(command *metadata.Command) (span keys.Span, maxRows int) {
+	switch {
+	case command.ProtocolVersion < metadata.BoundedMoveVersion:
+		return keys.GetRowSpan(command.Key), math.MaxInt
+	case len(command.UploadId) > 0:
+		return getPartSpan(command), math.MaxInt
+	}
+	return keys.GetRowSpan(command.Key), maxMoveScanRows
+}
+
+// moveSegments is a compare-and-set on each location: a frame that is no longer referenced, or was
+// already moved, is left alone.
+func (s *Machine) moveSegments(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
+	s.uploads.remove(command)
+	for _, table := range slices.Backward(referenceTables[:]) {
+		isComplete, err := table.moveSegments(batch, command)
+		if errors.Is(err, errMoveScopeExceeded) {
+			return metadata.Status_STATUS_CONFLICT, nil
+		}
+		if err != nil || isComplete {
+			return metadata.Status_STATUS_OK, err
+		}
+	}
+	return metadata.Status_STATUS_OK, nil
+}
+
+var errMoveScopeExceeded = errors.New("the key has more rows than one move examines")
+
+// moveSegments returns true if the key's only row in t had every frame of command. A frame has one reference, so the
+// other tables then need no reading.
+func (t *referenceTable) moveSegments(batch journal.Batch, command *metadata.Command) (isComplete bool, err error) {
+	span, maxRows := t.getSpan(command.Key), math.MaxInt
+	if t.getMoveScope != nil {
+		span, maxRows = t.getMoveScope(command)
+	}
+	err = t.scanRows(batch, span, func(key []byte, row referenceRow) error {
+		if maxRows--; maxRows < 0 {
+			return errStopScan
+		}
+		movedCount := 0
+		for _, part := range row.GetParts() {
+			movedCount += applyMoves(part, command.Moves)
+		}
+		if movedCount > 0 {
+			row.recordMove()
+			isComplete = t.hasOneRowPerKey && movedCount == len(command.Moves)
+			if err := batch.Set(t.table, key, metadata.EncodeRecord(row)); err != nil || isComplete {
+				return err
+			}
+		}
+		if row.GetExternalPartCount() == 0 {
+			return nil
+		}
+		_, err := layoutReferences.moveSegments(batch, command)
+		return err
+	})
+	if err == nil && maxRows < 0 {
+		err = errMoveScopeExceeded
+	}
+	return isComplete, err
+}

@@ -87,6 +87,15 @@ func GetBucketID(encoded []byte) (uint64, bool) {
 	return binary.BigEndian.Uint64(encoded[1:]), true
 }
 
+// PadToBucketPrefix makes a shard boundary in the object space a valid key for a command, which needs a whole bucket ID.
+// It returns any other key unchanged.
+func PadToBucketPrefix(key []byte) []byte {
+	if len(key) == 0 || len(key) >= BucketPrefixSize || key[0] != objectSpace {
+		return key
+	}
+	return append(bytes.Clone(key), make([]byte, BucketPrefixSize-len(key))...)
+}
+
 // TrimSuffix returns the routing key of the object that a row of any table belongs to.
 func TrimSuffix(encoded []byte) []byte {
 	if index := bytes.IndexByte(encoded[BucketPrefixSize:], separator); index >= 0 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 const (
@@ -97,8 +98,9 @@ func (g *garbageTable) recordMeasurement(id extent.ID, previousEstimate, deadSha
 
 // recordFailure doubles the retry delay, or unreadable extents would be chosen every time.
 func (g *garbageTable) recordFailure(id extent.ID, minRetryDelay time.Duration) {
+	backoff := flow.Backoff{Min: minRetryDelay, Max: maxMeasurementRetryDelay}
 	g.updateEntry(id, func(entry *garbageEntry) {
-		entry.measuredAt, entry.queuedAt, entry.retryDelay = time.Now(), time.Now(), min(max(2*entry.retryDelay, minRetryDelay), maxMeasurementRetryDelay)
+		entry.measuredAt, entry.queuedAt, entry.retryDelay = time.Now(), time.Now(), backoff.GetNextDelay(entry.retryDelay)
 	})
 }
 

@@ -5,6 +5,11 @@ import (
 	"time"
 )
 
+// UpdateMean adds sample to an exponentially weighted mean, with the weight 1/sampleCount.
+func UpdateMean[T ~int64 | ~float64](mean *T, sample, sampleCount T) {
+	*mean += (sample - *mean) / sampleCount
+}
+
 // MovingMean is an exponentially weighted mean of latencies, which starts at 0. It is safe for concurrent use.
 type MovingMean struct{ nanoseconds atomic.Int64 }
 

@@ -217,7 +217,7 @@ func (t *Throttle) adjustLocked(now time.Time) {
 		if probed, found := t.signals[signal].probe.take(); found && *baseline == 0 {
 			*baseline = probed
 		} else if found {
-			*baseline += (probed - *baseline) / 3
+			UpdateMean(baseline, probed, 3)
 		}
 		if loaded, found := t.signals[signal].loaded.take(); found {
 			t.foregroundAt = now
@@ -227,7 +227,7 @@ func (t *Throttle) adjustLocked(now time.Time) {
 		}
 	}
 	elapsedSeconds := now.Sub(t.adjustedAt).Seconds()
-	t.writeRate += (float64(t.clientBytes.Swap(0))/elapsedSeconds - t.writeRate) * min(elapsedSeconds/writeRateWindow.Seconds(), 1)
+	UpdateMean(&t.writeRate, float64(t.clientBytes.Swap(0))/elapsedSeconds, max(writeRateWindow.Seconds()/elapsedSeconds, 1))
 	usedRate := float64(max(t.usedBytes[DirectionOut], t.usedBytes[DirectionIn])) / elapsedSeconds
 	hasForeground := now.Sub(t.foregroundAt) < probePeriod
 	if hasForeground {

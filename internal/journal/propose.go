@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -103,7 +104,7 @@ func (g *group) proposeQueued() {
 		}
 		data, proposals := queue.takeEntry()
 		queue.lastEntry = g.store.now
-		queue.meanCommandCount += (float64(len(proposals)) - queue.meanCommandCount) / 4
+		flow.UpdateMean(&queue.meanCommandCount, float64(len(proposals)), 4)
 		queue.pending = append(queue.pending, pendingEntry{g.log.getLast().index + 1, proposals})
 		g.store.metrics.commands.Add(float64(len(proposals)))
 		g.proposeEntry(data)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -73,7 +74,7 @@ func (g *group) tickRoster() {
 	}
 	r := &g.leadership.roster
 	readCount := g.replica.sharedReadCount.Swap(0) * uint64(max(1, len(r.nodes)))
-	r.meanReadRate += (float64(readCount)/g.getTiming().HeartbeatInterval.Seconds() - r.meanReadRate) / 4
+	flow.UpdateMean(&r.meanReadRate, float64(readCount)/g.getTiming().HeartbeatInterval.Seconds(), 4)
 	threshold := g.store.config.RosterReadRate
 	if threshold == 0 && len(g.store.config.View.Snapshot().Nodes) > smallClusterNodeCount {
 		threshold = defaultRosterReadRate

@@ -12,6 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -158,7 +159,8 @@ func (b *body) fetchChunkWithRetries() error {
 		return err
 	}
 	deadline := time.Now().Add(resumeTimeout)
-	for delay := minResumeDelay; b.canRetry(err) && time.Now().Before(deadline) && clock.Sleep(b.requestContext, delay); delay = min(2*delay, maxResumeDelay) {
+	backoff := flow.Backoff{Min: minResumeDelay, Max: maxResumeDelay}
+	for delay := backoff.Min; b.canRetry(err) && time.Now().Before(deadline) && clock.Sleep(b.requestContext, delay); delay = backoff.GetNextDelay(delay) {
 		b.closeStreams()
 		b.ctx, b.stall = startStallTimer(b.requestContext, stepTimeout, nil)
 		err = b.fetchChunk()

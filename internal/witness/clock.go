@@ -12,6 +12,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -157,7 +158,7 @@ func (c *Clock) advanceLocked() {
 func (c *Clock) closeOpenLocked() {
 	if c.open != nil {
 		c.sequence++
-		c.meanReadCount += (float64(c.open.readCount) - c.meanReadCount) / 4
+		flow.UpdateMean(&c.meanReadCount, float64(c.open.readCount), 4)
 		c.open.sequence = c.sequence
 		c.open, c.sent = nil, append(c.sent, c.open)
 	}
@@ -193,7 +194,7 @@ func (c *Clock) sendProbeLocked(target *witness, now time.Time) {
 		}
 		c.loss.Add(int64(target.estimate.update(reading, sendTime, c.config.Local.Now())))
 		if c.completeLocked(sequence, c.Now()) {
-			c.meanRoundTrip += (min(time.Since(now), maxProbeInterval) - c.meanRoundTrip) / 8
+			flow.UpdateMean(&c.meanRoundTrip, min(time.Since(now), maxProbeInterval), 8)
 			index := slices.Index(c.witnesses[:], target)
 			c.witnesses[0], c.witnesses[index] = target, c.witnesses[0]
 		}

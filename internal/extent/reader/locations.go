@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/flow"
@@ -23,36 +25,25 @@ const (
 // for concurrent use.
 type locationCache struct {
 	signal chan struct{}
+	disks  *otter.Cache[extent.ID, []topology.DiskID]
 
-	mutex sync.Mutex // Guards the maps.
-	disks map[extent.ID][]topology.DiskID
+	mutex sync.Mutex // Guards stale.
 	// stale has the extents that await a lookup.
 	stale map[extent.ID]bool
 }
 
 func newLocationCache() *locationCache {
-	return &locationCache{signal: make(chan struct{}, 1), disks: make(map[extent.ID][]topology.DiskID), stale: make(map[extent.ID]bool)}
+	// Eviction runs on the caller, so the cache owns no goroutine.
+	disks := otter.Must(&otter.Options[extent.ID, []topology.DiskID]{MaximumSize: maxCachedLocations, Executor: func(task func()) { task() }})
+	return &locationCache{signal: make(chan struct{}, 1), disks: disks, stale: make(map[extent.ID]bool)}
 }
 
 // findDisks returns a slice that must not be modified.
 func (l *locationCache) findDisks(id extent.ID) (disks []topology.DiskID, found bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	disks, found = l.disks[id]
-	return disks, found
+	return l.disks.GetIfPresent(id)
 }
 
-func (l *locationCache) setDisks(id extent.ID, disks []topology.DiskID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	for victim := range l.disks {
-		if len(l.disks) < maxCachedLocations {
-			break
-		}
-		delete(l.disks, victim)
-	}
-	l.disks[id] = disks
-}
+func (l *locationCache) setDisks(id extent.ID, disks []topology.DiskID) { l.disks.Set(id, disks) }
 
 // markStale does not block. A request beyond maxStaleLocations is dropped; the next read repeats it.
 func (l *locationCache) markStale(id extent.ID) {

@@ -340,7 +340,7 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	if attempt.extent.hasOutlivedLease() {
 		return false, fmt.Errorf("extent %v is older than %v", extent.ID(attempt.extent.row.Id), extentLease)
 	}
-	l.meanLatency += (latency - l.meanLatency) / 32
+	flow.UpdateMean(&l.meanLatency, latency, 32)
 	if l.profile.class == rpc.ClassData {
 		l.writer.config.Throttle.Observe(flow.SignalAppend, latency)
 		for index, disk := range attempt.acknowledged {

@@ -16,14 +16,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+var callBackoff = flow.Backoff{Min: 2 * time.Millisecond, Max: 100 * time.Millisecond}
+
 const (
-	minimumBackoff = 2 * time.Millisecond
-	maximumBackoff = 100 * time.Millisecond
 	// AttemptTimeout bounds the first attempt of a call, in case a message is lost while the leader
 	// stays. It doubles with each attempt that reaches it.
 	AttemptTimeout = 1500 * time.Millisecond
@@ -185,7 +186,7 @@ func (r *Router) addShardLocked(routes []*Route, shard *topology.Shard) (first, 
 // Call runs attempt against the presumed leader for key until it returns nil or ctx ends. The
 // context of an attempt is also cancelled when another leader becomes known.
 func (r *Router) Call(ctx context.Context, key []byte, attempt func(context.Context, *Leader) error) error {
-	backoff, timeout := minimumBackoff, AttemptTimeout
+	backoff, timeout := callBackoff.Min, AttemptTimeout
 	for {
 		leader := r.Find(key)
 		leader.Route.BeginCall()
@@ -204,6 +205,6 @@ func (r *Router) Call(ctx context.Context, key []byte, attempt func(context.Cont
 		case isTimedOut:
 			timeout *= 2
 		}
-		backoff = min(2*backoff, maximumBackoff)
+		backoff = callBackoff.GetNextDelay(backoff)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -17,8 +18,8 @@ import (
 
 // A failed request stays in flight for a backoff before its reads try again. Retries join ordinary
 // batches, so a failover costs the same messages however many reads wait. Each consecutive failure adds
-// lookupBackoffStep, because every gateway retries at a node that is trying to win an election.
-const minLookupBackoff, lookupBackoffStep, maxLookupBackoff = 10 * time.Millisecond, 5 * time.Millisecond, 100 * time.Millisecond
+// a step, because every gateway retries at a node that is trying to win an election.
+var lookupBackoff = flow.Backoff{Min: 10 * time.Millisecond, Max: 100 * time.Millisecond, Step: 5 * time.Millisecond}
 
 // errLookupFailed means that a validation gave no answer and may be repeated.
 var errLookupFailed = errors.New("validation failed")
@@ -34,8 +35,8 @@ type lookupBatcher struct {
 	*readTargets
 	node  topology.NodeID
 	queue coherence.Queue[*metadata.Object]
-	// failureCount counts the requests that have failed since the last success.
-	failureCount atomic.Int64
+	// retryDelay is the time.Duration of the last backoff, or 0 after a success.
+	retryDelay atomic.Int64
 	// avoidedUntil is a clock.Instant.
 	avoidedUntil atomic.Int64
 }
@@ -101,7 +102,7 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 			err = fmt.Errorf("reply has %d results for %d keys", len(response.Results), len(batch.Validations))
 		default:
 			b.applyResponse(batch, response, shard, now)
-			b.failureCount.Store(0)
+			b.retryDelay.Store(0)
 			if b.isLeader() {
 				route.EndCall(true)
 			}
@@ -117,8 +118,9 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 			b.finish(batch, now)
 			return
 		}
-		backoff := minLookupBackoff + time.Duration(b.failureCount.Add(1)-1)*lookupBackoffStep
-		time.AfterFunc(min(backoff, maxLookupBackoff), func() {
+		delay := lookupBackoff.GetNextDelay(time.Duration(b.retryDelay.Load()))
+		b.retryDelay.Store(int64(delay))
+		time.AfterFunc(delay, func() {
 			route.EndCall(false)
 			b.finish(batch, b.prover.Now())
 		})

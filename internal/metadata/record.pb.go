@@ -48,7 +48,9 @@ type Object struct {
 	// The number of parts that are in the layout table because they are too long for this record.
 	ExternalPartCount uint32 `protobuf:"varint,12,opt,name=external_part_count,json=externalPartCount,proto3" json:"external_part_count,omitempty"`
 	// An earlier version of the key may have had a modified_time in the same second. The shard sets it.
-	IsDateShared  bool `protobuf:"varint,13,opt,name=is_date_shared,json=isDateShared,proto3" json:"is_date_shared,omitempty"`
+	IsDateShared bool `protobuf:"varint,13,opt,name=is_date_shared,json=isDateShared,proto3" json:"is_date_shared,omitempty"`
+	// The Conditions.request_id of the command that stored this version, if any.
+	RequestId     []byte `protobuf:"bytes,14,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *Object) GetIsDateShared() bool {
 		return x.IsDateShared
 	}
 	return false
+}
+
+func (x *Object) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
 }
 
 // Part is one immutable byte sequence: the body of a PUT or an uploaded part.
@@ -526,8 +535,13 @@ type Conditions struct {
 	IfNoneMatch []*ETag                `protobuf:"bytes,2,rep,name=if_none_match,json=ifNoneMatch,proto3" json:"if_none_match,omitempty"`
 	// If write_id is set, the current record must have it and revision. Older replicas ignore both
 	// fields, so they need protocol version 3.
-	WriteId       []byte `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	Revision      uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	WriteId  []byte `protobuf:"bytes,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	Revision uint32 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Identifies a client's request across gateways. The shard keeps the result of a command that has one and
+	// succeeds. It needs topology.FeatureRequestIDs.
+	RequestId []byte `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If the shard has a result for request_id, the command succeeds without an effect.
+	IsRetry       bool `protobuf:"varint,6,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,11 +604,25 @@ func (x *Conditions) GetRevision() uint32 {
 	return 0
 }
 
+func (x *Conditions) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *Conditions) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
 var File_internal_metadata_record_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\x91\x03\n" +
+	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\xb0\x03\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +
@@ -610,7 +638,9 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	" \x01(\fR\buploadId\x12)\n" +
 	"\x05parts\x18\v \x03(\v2\x13.tyto.metadata.PartR\x05parts\x12.\n" +
 	"\x13external_part_count\x18\f \x01(\rR\x11externalPartCount\x12$\n" +
-	"\x0eis_date_shared\x18\r \x01(\bR\fisDateShared\"\x80\x02\n" +
+	"\x0eis_date_shared\x18\r \x01(\bR\fisDateShared\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x0e \x01(\fR\trequestId\"\x80\x02\n" +
 	"\x04Part\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -641,13 +671,16 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\x03 \x01(\rR\tpartCount\"\xac\x01\n" +
+	"part_count\x18\x03 \x01(\rR\tpartCount\"\xe6\x01\n" +
 	"\n" +
 	"Conditions\x12.\n" +
 	"\bif_match\x18\x01 \x03(\v2\x13.tyto.metadata.ETagR\aifMatch\x127\n" +
 	"\rif_none_match\x18\x02 \x03(\v2\x13.tyto.metadata.ETagR\vifNoneMatch\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\rR\brevisionB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\brevision\x18\x04 \x01(\rR\brevision\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\fR\trequestId\x12\x19\n" +
+	"\bis_retry\x18\x06 \x01(\bR\aisRetryB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_record_proto_rawDescOnce sync.Once

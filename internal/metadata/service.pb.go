@@ -57,6 +57,8 @@ const (
 	Query_QUERY_REFERENCE_PAGE Query = 12
 	// Uses end_key and limit. Returns extent_ids and resume_key. It needs protocol version 3.
 	Query_QUERY_REFERENCED_EXTENTS Query = 13
+	// Uses request_id. Returns completed, if the shard has a result. It needs topology.FeatureRequestIDs.
+	Query_QUERY_REQUEST_RESULT Query = 16
 )
 
 // Enum value maps for Query.
@@ -76,6 +78,7 @@ var (
 		11: "QUERY_UNUSED_LAYOUTS",
 		12: "QUERY_REFERENCE_PAGE",
 		13: "QUERY_REFERENCED_EXTENTS",
+		16: "QUERY_REQUEST_RESULT",
 	}
 	Query_value = map[string]int32{
 		"QUERY_UNSPECIFIED":        0,
@@ -92,6 +95,7 @@ var (
 		"QUERY_UNUSED_LAYOUTS":     11,
 		"QUERY_REFERENCE_PAGE":     12,
 		"QUERY_REFERENCED_EXTENTS": 13,
+		"QUERY_REQUEST_RESULT":     16,
 	}
 )
 
@@ -330,7 +334,8 @@ type ReadRequest struct {
 	// The gateway cannot verify a lease of this node.
 	NeedsQuorum bool `protobuf:"varint,20,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	// A follower may answer. Only for QUERY_OBJECT_PAGE.
-	AllowsFollower bool `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	AllowsFollower bool   `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
+	RequestId      []byte `protobuf:"bytes,25,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -496,6 +501,13 @@ func (x *ReadRequest) GetAllowsFollower() bool {
 		return x.AllowsFollower
 	}
 	return false
+}
+
+func (x *ReadRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
 }
 
 type FrameQuery struct {
@@ -801,7 +813,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	" \x03(\x03R\vstoredTimes\x128\n" +
 	"\brebuilds\x18\v \x01(\v2\x1c.tyto.metadata.ShardRebuildsR\brebuilds\"!\n" +
 	"\rShardRebuilds\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x06R\x03ids\"\xe5\x04\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\"\x84\x05\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -825,7 +837,9 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
 	"extent_ids\x18\x11 \x03(\x06R\textentIds\x12!\n" +
 	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
-	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\"g\n" +
+	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x19 \x01(\fR\trequestId\"g\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
@@ -858,7 +872,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.tyto.extent.SegmentR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xdf\x02\n" +
 	"\x05Query\x12\x15\n" +
 	"\x11QUERY_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tQUERY_ROW\x10\x01\x12\x12\n" +
@@ -874,7 +888,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14QUERY_UNUSED_LAYOUTS\x10\v\x12\x18\n" +
 	"\x14QUERY_REFERENCE_PAGE\x10\f\x12\x1c\n" +
-	"\x18QUERY_REFERENCED_EXTENTS\x10\rB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x18QUERY_REFERENCED_EXTENTS\x10\r\x12\x18\n" +
+	"\x14QUERY_REQUEST_RESULT\x10\x10B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_service_proto_rawDescOnce sync.Once

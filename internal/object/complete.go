@@ -18,8 +18,20 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 	if err != nil {
 		return WriteOutput{}, err
 	}
+	conditions := input.Conditions.toRecordConditions()
+	if conditions != nil {
+		etag, err := computeMultipartETag(input.Parts)
+		if err == nil {
+			conditions = s.addRequestID(conditions, input.Attempt, "complete", input.Bucket, input.Key, string(id), etag.String())
+		}
+	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
+	output, err := s.commitCompletion(ctx, &input, id, conditions)
+	return s.resolveRetry(ctx, input.Bucket, input.Key, conditions, output, err)
+}
+
+func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInput, id uploadID, conditions *metadata.Conditions) (WriteOutput, error) {
 	for {
 		page, err := s.metadata.ListParts(ctx, input.Bucket, input.Key, id, 0, MaxPartCount)
 		if err != nil {
@@ -30,14 +42,14 @@ func (s *Service) CompleteUpload(ctx context.Context, input CompleteUploadInput)
 			return WriteOutput{}, err
 		}
 		if page.Completed != nil {
-			return s.verifyRepeatedCompletion(ctx, &input, page.Completed, etag)
+			return s.verifyRepeatedCompletion(ctx, input, page.Completed, etag)
 		}
-		record, parts, err := assembleObject(&input, page, etag)
+		record, parts, err := assembleObject(input, page, etag)
 		if err != nil {
 			return WriteOutput{}, err
 		}
-		record.ModifiedTime = s.getTimestamp()
-		err = s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, input.Conditions.toRecordConditions())
+		record.ModifiedTime, record.RequestId = s.getTimestamp(), conditions.GetRequestId()
+		err = s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, conditions)
 		if err == nil {
 			return toWriteOutput(record), nil
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/coherence"
@@ -13,25 +14,40 @@ import (
 
 // CopyObject copies the bytes of the source's current version, because each frame has one owner. A copy of
 // an object onto itself changes only the record, unless it asks for a new checksum.
-func (s *Service) CopyObject(ctx context.Context, input CopyInput) (WriteOutput, error) {
+func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output WriteOutput, err error) {
 	if err := validateObject(input.Key, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
 	openContext, cancel := s.deadlines.limit(ctx)
 	defer cancel()
+	conditions := s.getCopyConditions(&input)
 	switch {
 	case !input.isSelfCopy():
-		return s.copyCurrentVersion(ctx, openContext, &input)
+		output, err = s.copyCurrentVersion(ctx, openContext, &input, conditions)
 	case input.ChecksumAlgorithm == ChecksumNone:
-		return s.replaceAttributes(openContext, &input)
+		output, err = s.replaceAttributes(openContext, &input, conditions)
+	default:
+		output, err = s.rewriteObject(ctx, openContext, &input, conditions)
 	}
-	return s.rewriteObject(ctx, openContext, &input)
+	return s.resolveRetry(ctx, input.Bucket, input.Key, conditions, output, err)
+}
+
+// getCopyConditions also gives a request ID to a copy onto itself with conditions on the source, which it can invalidate.
+func (s *Service) getCopyConditions(input *CopyInput) *metadata.Conditions {
+	conditions, source := input.Conditions.toRecordConditions(), &input.Source
+	if conditions == nil && input.isSelfCopy() && source.Conditions != (Conditions{}) {
+		conditions = &metadata.Conditions{}
+	}
+	options := fmt.Sprint(input.ReplaceHeaders, input.ReplaceTags, input.ChecksumAlgorithm,
+		source.Conditions.IfModifiedSince.Unix(), source.Conditions.IfUnmodifiedSince.Unix())
+	return s.addRequestID(conditions, input.Attempt, "copy", input.Bucket, input.Key, source.Bucket, source.Key,
+		source.Conditions.IfMatch, source.Conditions.IfNoneMatch, string(input.Headers), string(input.Tags), options)
 }
 
 func (c *CopyInput) isSelfCopy() bool { return c.Source.Bucket == c.Bucket && c.Source.Key == c.Key }
 
 // rewriteObject copies an object onto itself, and starts again if the record changes before the commit.
-func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInput) (WriteOutput, error) {
+func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInput, conditions *metadata.Conditions) (WriteOutput, error) {
 	hasTransferred, onTransferStart := false, input.Source.OnTransferStart
 	input.Source.OnTransferStart = func() {
 		if !hasTransferred && onTransferStart != nil {
@@ -40,7 +56,7 @@ func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInp
 		hasTransferred = true
 	}
 	for attempt, attemptContext := 1, openContext; ; attempt++ {
-		output, err := s.copyCurrentVersion(ctx, attemptContext, input)
+		output, err := s.copyCurrentVersion(ctx, attemptContext, input, conditions)
 		if hasTransferred {
 			// A transfer can outlast openContext, so each step of a later attempt has its own deadline.
 			attemptContext = ctx
@@ -51,14 +67,14 @@ func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInp
 	}
 }
 
-func (s *Service) copyCurrentVersion(ctx, openContext context.Context, input *CopyInput) (WriteOutput, error) {
+func (s *Service) copyCurrentVersion(ctx, openContext context.Context, input *CopyInput, conditions *metadata.Conditions) (WriteOutput, error) {
 	source, err := s.openCopySource(ctx, openContext, input.Source, Range{})
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	target := &destination{bucket: input.Bucket, key: input.Key, conditions: input.Conditions.toRecordConditions(), onTransferStart: input.Source.OnTransferStart}
+	target := &destination{bucket: input.Bucket, key: input.Key, conditions: conditions, onTransferStart: input.Source.OnTransferStart}
 	if input.isSelfCopy() {
-		target.conditions = cmp.Or(target.conditions, &metadata.Conditions{})
+		target.conditions = cmp.Or(conditions.CloneVT(), &metadata.Conditions{})
 		target.conditions.WriteId, target.conditions.Revision = source.record.WriteId, source.record.Revision
 	}
 	target.openContext, target.readsStoredTime = openContext, true
@@ -78,7 +94,7 @@ func (c *CopyInput) selectAttributes(source *Info) (headers, tags Pairs) {
 }
 
 // replaceAttributes is how clients change the metadata of an object. It keeps the bytes and the ETag.
-func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (output WriteOutput, err error) {
+func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, conditions *metadata.Conditions) (output WriteOutput, err error) {
 	if !input.ReplaceHeaders && !input.ReplaceTags {
 		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags or checksum.")
 	}
@@ -87,9 +103,9 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput) (outp
 		if err := input.Source.Conditions.checkCopySource(&source); err != nil {
 			return err
 		}
-		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp()}
+		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp(), RequestId: conditions.GetRequestId()}
 		update.Headers, update.Tags = input.selectAttributes(&source)
-		storedTime, err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, input.Conditions.toRecordConditions())
+		storedTime, err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, conditions)
 		if err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
@@ -14,7 +15,7 @@ func (s *Service) DeleteObject(ctx context.Context, bucket string, deletion Dele
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	return translateError(s.metadata.DeleteObject(ctx, bucket, deletion.Key, deletion.toRecordConditions()))
+	return translateError(s.metadata.DeleteObject(ctx, bucket, deletion.Key, s.getDeletionConditions(bucket, deletion, 0)))
 }
 
 // DeleteObjects deletes up to MaxPageSize keys, with one journal command for each shard. It returns one
@@ -27,7 +28,7 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, deletions []
 	valid := make([]metadataclient.Deletion, 0, len(deletions))
 	for index, deletion := range deletions {
 		if results[index] = validateKey(deletion.Key); results[index] == nil {
-			valid = append(valid, metadataclient.Deletion{Key: deletion.Key, Conditions: deletion.toRecordConditions()})
+			valid = append(valid, metadataclient.Deletion{Key: deletion.Key, Conditions: s.getDeletionConditions(bucket, deletion, index)})
 		}
 	}
 
@@ -45,6 +46,11 @@ func (s *Service) DeleteObjects(ctx context.Context, bucket string, deletions []
 	return results, nil
 }
 
-func (d Deletion) toRecordConditions() *metadata.Conditions {
-	return (&Conditions{IfMatch: d.IfMatch}).toRecordConditions()
+// getDeletionConditions takes the deletion's index in its request, which can list a key twice.
+func (s *Service) getDeletionConditions(bucket string, deletion Deletion, index int) *metadata.Conditions {
+	if deletion.IfMatch == "" {
+		return nil
+	}
+	conditions := (&Conditions{IfMatch: deletion.IfMatch}).toRecordConditions()
+	return s.addRequestID(conditions, deletion.Attempt, "delete", bucket, deletion.Key, strconv.Itoa(index))
 }

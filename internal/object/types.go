@@ -128,6 +128,7 @@ type PutInput struct {
 	Headers, Tags Pairs
 	Conditions    Conditions
 	Payload       Payload
+	Attempt       Attempt
 }
 
 // WriteOutput describes the object or the part that a request wrote. After PutObject and CompleteUpload,
@@ -159,12 +160,14 @@ type CopyInput struct {
 	Headers, Tags               Pairs
 	// ChecksumAlgorithm defaults to that of the source.
 	ChecksumAlgorithm ChecksumAlgorithm
+	Attempt           Attempt
 }
 
-// Deletion names one key to delete. IfMatch is as in Conditions; an absent key always succeeds.
+// Deletion names one key to delete. IfMatch is as in Conditions.
 type Deletion struct {
 	Key     string
 	IfMatch string
+	Attempt Attempt
 }
 
 // ListInput is the input of ListObjects, which serves every version of the listing API.
@@ -255,6 +258,7 @@ type CompleteUploadInput struct {
 	Checksum     Checksum
 	ChecksumType ChecksumType
 	ObjectSize   *int64
+	Attempt      Attempt
 }
 
 // Part describes a part of an upload or of a multipart object. A part of an object has no ETag and no

@@ -16,6 +16,8 @@ type destination struct {
 
 	headers, tags Pairs
 	conditions    *metadata.Conditions
+	// attempt is set for PutObject, whose request ID depends on the payload.
+	attempt Attempt
 
 	uploadID   uploadID
 	partNumber int
@@ -40,6 +42,7 @@ func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, e
 		headers:    input.Headers,
 		tags:       input.Tags,
 		conditions: input.Conditions.toRecordConditions(),
+		attempt:    input.Attempt,
 	})
 }
 
@@ -180,6 +183,11 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		}
 		return toPart(part).WriteOutput, nil
 	}
+	conditions := target.conditions
+	if conditions != nil {
+		conditions = s.addRequestID(conditions, target.attempt, "put", target.bucket, target.key,
+			string(part.Md5), string(part.Checksum), string(target.headers), string(target.tags))
+	}
 	record := &metadata.Object{
 		Size:         part.Size,
 		Md5:          part.Md5,
@@ -188,12 +196,13 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		Headers:      target.headers,
 		Tags:         target.tags,
 		Checksum:     part.Checksum,
+		RequestId:    conditions.GetRequestId(),
 	}
 	if part.Size > 0 {
 		part.Md5, part.Checksum = nil, nil
 		record.Parts = []*metadata.Part{part}
 	}
-	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, target.conditions)
+	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions)
 	if err != nil {
 		return WriteOutput{}, err
 	}

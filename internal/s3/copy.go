@@ -25,7 +25,7 @@ func init() {
 func hasCopySource(o *operation) bool { return o.isCopy }
 
 func (c *call) copyObject() (err error) {
-	input := object.CopyInput{Bucket: c.bucket, Key: c.key, Conditions: c.parseConditions(&targetConditionHeaders)}
+	input := object.CopyInput{Bucket: c.bucket, Key: c.key, Conditions: c.parseConditions(&targetConditionHeaders), Attempt: c.parseAttempt()}
 	if input.Source, err = c.parseCopySource(); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ func init() {
 }
 
 func (c *call) deleteObject() error {
-	if err := c.objects.DeleteObject(c.ctx, c.bucket, object.Deletion{Key: c.key, IfMatch: c.joinHeader("if-match")}); err != nil {
+	if err := c.objects.DeleteObject(c.ctx, c.bucket, object.Deletion{Key: c.key, IfMatch: c.joinHeader("if-match"), Attempt: c.parseAttempt()}); err != nil {
 		return err
 	}
 	return c.respond(http.StatusNoContent, nil)
@@ -60,12 +60,13 @@ func (c *call) deleteObjects() error {
 	if count := len(request.Objects); count == 0 || count > object.MaxPageSize {
 		return newError("MalformedXML", "The request lists %d objects; expected 1 to %d.", count, object.MaxPageSize)
 	}
+	attempt := c.parseAttempt()
 	refusals := make([]error, len(request.Objects))
 	deletions := make([]object.Deletion, 0, len(request.Objects))
 	for index := range request.Objects {
 		entry := &request.Objects[index]
 		if refusals[index] = c.checkDeletion(entry); refusals[index] == nil {
-			deletions = append(deletions, object.Deletion{Key: entry.Key.value, IfMatch: entry.ETag.value})
+			deletions = append(deletions, object.Deletion{Key: entry.Key.value, IfMatch: entry.ETag.value, Attempt: attempt})
 		}
 	}
 	var outcomes []error

@@ -147,7 +147,7 @@ func (c *call) readCompletedParts() ([]object.CompletedPart, error) {
 }
 
 func (c *call) completeUpload() (err error) {
-	input := object.CompleteUploadInput{UploadName: c.getUploadName(), Conditions: c.parseConditions(&targetConditionHeaders)}
+	input := object.CompleteUploadInput{UploadName: c.getUploadName(), Conditions: c.parseConditions(&targetConditionHeaders), Attempt: c.parseAttempt()}
 	if input.Checksum, err = c.parseChecksumHeader(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ func TestExactlyOnceRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "apply-retried-command", directory: "internal/metadata/state"},
 		{failpoint: "propose-ungated-command", directory: "internal/metadata/client", run: "TestLeaderProposesNoCommand"},
+		{failpoint: "deduplicate-first-attempt", directory: "internal/metadata/state", run: "TestRetriedRequest"},
 		{failpoint: "forget-refusal", directory: "internal/metadata/state"},
 	})
 }

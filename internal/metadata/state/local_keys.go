@@ -10,6 +10,7 @@ const (
 	closedBucketPrefix = 'b'
 	fencePrefix        = 'f'
 	counterPrefix      = 'c'
+	requestPrefix      = 'q'
 	tombstonePrefix    = 't'
 )
 

@@ -29,6 +29,7 @@ type Machine struct {
 	uploads            uploadCache
 	timeBounds         timeBounds
 	tombstones         tombstoneSet
+	requests           requestLog
 	absentKeys         map[string]bool
 	// storedTime is the time that storeVersion chose for the current command, or 0.
 	storedTime int64
@@ -60,6 +61,9 @@ func Load(reader journal.Reader) (*Machine, error) {
 		return nil, err
 	}
 	if state.tombstones, err = loadTombstones(reader); err != nil {
+		return nil, err
+	}
+	if state.requests, err = loadRequestLog(reader); err != nil {
 		return nil, err
 	}
 	if state.closedBuckets, err = loadClosedBuckets(reader, state.span); err != nil {

@@ -37,6 +37,9 @@ func (s *Machine) MergeLocal(batch journal.Batch, right journal.Reader) error {
 			return err
 		}
 	}
+	if err := s.requests.merge(batch, right, &absorbed.requests); err != nil {
+		return err
+	}
 	s.sessions.Merge(absorbed.sessions)
 	return s.Flush(batch)
 }

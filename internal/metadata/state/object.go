@@ -71,6 +71,9 @@ func (s *Machine) setAttributes(batch journal.Batch, command *metadata.Command) 
 	}
 	object.Headers, object.Tags, object.ModifiedTime = update.Headers, update.Tags, update.ModifiedTime
 	object.IsDateShared = false
+	if len(update.RequestId) > 0 {
+		object.RequestId = update.RequestId
+	}
 	object.Revision++
 	return s.storeVersion(batch, command, metadata.EncodeRecord(object))
 }

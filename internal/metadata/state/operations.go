@@ -95,6 +95,8 @@ func (s *Machine) execute(batch journal.Batch, operation *operation, command *me
 		return metadata.Status_STATUS_BUCKET_CLOSED, nil
 	case scope >= scopeMaintenance && s.fences.containsAny(command.ExtentIds):
 		return metadata.Status_STATUS_EXTENT_FENCED, nil
+	case len(command.Conditions.GetRequestId()) > 0:
+		return s.applyRequest(batch, operation, command)
 	}
 	return operation.apply(s, batch, command)
 }
@@ -154,6 +156,9 @@ func InspectBatch(encoded []byte) (summary BatchSummary, err error) {
 			summary.KeyHashes = append(summary.KeyHashes, hash)
 		}
 		summary.MinProtocolVersion = max(summary.MinProtocolVersion, operation.minProtocolVersion, command.ProtocolVersion)
+		if len(command.Conditions.GetRequestId()) > 0 {
+			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureRequestIDs.GetVersion())
+		}
 		summary.HasClientWrite = summary.HasClientWrite ||
 			!operation.allowsOneZone && (keys.IsBucket(command.Key) || keys.GetObjectSpan().Contains(command.Key))
 		return nil

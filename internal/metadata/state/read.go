@@ -47,6 +47,9 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 		return &metadata.ReadResponse{}, nil
 	case metadata.Query_QUERY_OBJECT:
 		return readObject(reader, request)
+	case metadata.Query_QUERY_REQUEST_RESULT:
+		result, err := findRequestResult(reader, request.Key, request.RequestId)
+		return &metadata.ReadResponse{Completed: result}, err
 	case metadata.Query_QUERY_LAYOUT:
 		return readLayout(reader, request)
 	case metadata.Query_QUERY_OBJECT_PAGE:

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -51,4 +52,16 @@ func (s *Service) resolveRetry(ctx context.Context, bucket, key string, conditio
 		return WriteOutput{}, err
 	}
 	return WriteOutput{}, ErrUnavailable.withCause(errors.Join(errors.New("the result of a retried request is not available"), readErr))
+}
+
+// checkIdenticalVersion returns nil if the current version has the bytes of refused, whose condition has failed.
+func (s *Service) checkIdenticalVersion(ctx context.Context, target *destination, refused *metadata.Object) error {
+	current, err := s.metadata.ReadObject(ctx, target.bucket, target.key)
+	if err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
+		return err
+	}
+	if current.GetPartCount() > 0 || current.GetSize() != refused.Size || !bytes.Equal(current.GetMd5(), refused.Md5) {
+		return metadata.ErrPreconditionFailed
+	}
+	return nil
 }

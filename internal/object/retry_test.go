@@ -94,3 +94,20 @@ func TestReusedInvocationIDDoesNotMergeDifferentWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestPutAcceptsOnlyAnIdenticalCurrentVersion(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, func(f *fixture) {
+		createKey := func(content string, acceptsIdenticalVersion bool) error {
+			return getError(f.writer.PutObject(background, PutInput{
+				Bucket: testBucket, Key: "key", Conditions: Conditions{IfNoneMatch: "*"}, Payload: streamPayload([]byte(content)),
+				AcceptsIdenticalVersion: acceptsIdenticalVersion,
+			}))
+		}
+		require.NoError(f, createKey("first", true))
+		require.NoError(f, createKey("first", true))
+		require.ErrorIs(f, createKey("first", false), ErrPreconditionFailed)
+		require.ErrorIs(f, createKey("other", true), ErrPreconditionFailed)
+		f.requireBytes(GetInput{Key: "key"}, []byte("first"))
+	})
+}

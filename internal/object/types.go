@@ -129,6 +129,8 @@ type PutInput struct {
 	Conditions    Conditions
 	Payload       Payload
 	Attempt       Attempt
+	// AcceptsIdenticalVersion turns a failed condition into a success if the current version has the payload's bytes.
+	AcceptsIdenticalVersion bool
 }
 
 // WriteOutput describes the object or the part that a request wrote. After PutObject and CompleteUpload,

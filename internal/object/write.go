@@ -17,7 +17,8 @@ type destination struct {
 	headers, tags Pairs
 	conditions    *metadata.Conditions
 	// attempt is set for PutObject, whose request ID depends on the payload.
-	attempt Attempt
+	attempt                 Attempt
+	acceptsIdenticalVersion bool
 
 	uploadID   uploadID
 	partNumber int
@@ -43,6 +44,8 @@ func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, e
 		tags:       input.Tags,
 		conditions: input.Conditions.toRecordConditions(),
 		attempt:    input.Attempt,
+
+		acceptsIdenticalVersion: input.AcceptsIdenticalVersion,
 	})
 }
 
@@ -203,6 +206,9 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		record.Parts = []*metadata.Part{part}
 	}
 	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions)
+	if target.acceptsIdenticalVersion && errors.Is(err, metadata.ErrPreconditionFailed) {
+		err = s.checkIdenticalVersion(ctx, target, record)
+	}
 	if err != nil {
 		return WriteOutput{}, err
 	}

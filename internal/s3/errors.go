@@ -91,7 +91,11 @@ func (c *call) respondError(err error) {
 	document = append(document.open("RequestId"), c.requestID[:]...)
 	// Request IDs count up from a random value, so their first half identifies the server process.
 	document = append(document.close("RequestId").open("HostId"), c.requestID[:len(c.requestID)/2]...)
-	_ = c.respondDocument(status, document.close("HostId").close("Error"))
+	if document = document.close("HostId").close("Error"); c.mustAbortFailure(status) {
+		c.respondAborted(status, document)
+	} else {
+		_ = c.respondDocument(status, document)
+	}
 }
 
 func (c *call) logFailure(err error) {

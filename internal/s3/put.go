@@ -29,6 +29,7 @@ func (c *call) parseObjectMetadata() (headers, tags object.Pairs, err error) {
 
 func (c *call) putObject() (err error) {
 	input := object.PutInput{Bucket: c.bucket, Key: c.key, Conditions: c.parseConditions(&targetConditionHeaders), Attempt: c.parseAttempt()}
+	input.AcceptsIdenticalVersion = c.isDeltaCommit()
 	if input.Headers, input.Tags, err = c.parseObjectMetadata(); err != nil {
 		return err
 	}

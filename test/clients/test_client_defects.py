@@ -3,7 +3,6 @@
 A test that is marked as a known issue fails the run if the client no longer has the defect.
 """
 
-import contextlib
 import subprocess
 import sys
 import time
@@ -16,8 +15,9 @@ import polars as pl
 import pyarrow as pa
 import pytest
 import s3fs
+from aiohttp import ClientPayloadError
+from botocore.exceptions import BotoCoreError
 from deltalake import CommitProperties, Transaction, write_deltalake
-from deltalake.exceptions import CommitFailedError
 
 from cluster import Endpoint
 from proxy import Request, Response, create_error, run_proxy
@@ -144,7 +144,7 @@ def test_duckdb_interrupted_listing(reader: Endpoint, partitions: str, retry_cou
     check_result(rows, [(PARTITION_COUNT,)])
 
 
-@pytest.mark.parametrize("pattern", [pytest.param("*/*.csv", marks=known_issue), "**/*.csv"])
+@pytest.mark.parametrize("pattern", ["*/*.csv", "**/*.csv"])
 def test_s3fs_glob_with_failed_listing(reader: Endpoint, partitions: str, pattern: str) -> None:
     def count_files(successful_request_count: int) -> tuple[int | None, int]:
         """Return the number of matches, or None after an exception, and the number of requests."""
@@ -152,9 +152,12 @@ def test_s3fs_glob_with_failed_listing(reader: Endpoint, partitions: str, patter
 
         def fail_later_requests(request: Request) -> Response:
             requests.append(request)
-            if len(requests) > successful_request_count:
-                return create_error(503, "ServiceUnavailable")
-            return request.forward()
+            if len(requests) <= successful_request_count:
+                return request.forward()
+            failure = create_error(503, "ServiceUnavailable")
+            # TestFailedDirectoryListingOfS3fsIsAborted shows that a node aborts this response.
+            is_aborted = "delimiter=%2F" in request.target and "aiobotocore/" in request.headers["User-Agent"]
+            return replace(failure, byte_limit=len(failure.body) - 1) if is_aborted else failure
 
         with run_proxy(reader, fail_later_requests) as proxy:
             filesystem = s3fs.S3FileSystem(
@@ -162,15 +165,16 @@ def test_s3fs_glob_with_failed_listing(reader: Endpoint, partitions: str, patter
                 skip_instance_cache=True,
                 config_kwargs={"retries": {"total_max_attempts": 1}},
             )
+            filesystem.retries = 1
             try:
                 return len(filesystem.glob(f"{partitions}/{pattern}")), len(requests)
-            except OSError:
+            except (OSError, ClientPayloadError, BotoCoreError):
                 return None, len(requests)
 
     file_count, request_count = count_files(sys.maxsize)
     assert file_count == PARTITION_COUNT
     for successful_request_count in range(request_count):
-        check_result(count_files(successful_request_count)[0], PARTITION_COUNT, None)
+        assert count_files(successful_request_count)[0] in [PARTITION_COUNT, None]
 
 
 @pytest.mark.xfail(raises=FileNotFoundError, strict=True, reason="s3fs copies each prefix as an object")
@@ -231,7 +235,7 @@ def test_aws_cli_and_rclone_sync_with_failed_listing(
     assert mirror_file.exists()
 
 
-@pytest.mark.parametrize("has_transaction", [pytest.param(False, marks=known_issue), True])
+@pytest.mark.parametrize("has_transaction", [False, True])
 def test_deltalake_commit_with_lost_response(
     writer: Endpoint, reader: Endpoint, bucket: str, has_transaction: bool
 ) -> None:
@@ -250,7 +254,7 @@ def test_deltalake_commit_with_lost_response(
         return create_error(503, "ServiceUnavailable")
 
     properties = CommitProperties(app_transactions=[Transaction("job", 1)] if has_transaction else None)
-    with run_proxy(writer, fail_first_commit) as proxy, contextlib.suppress(CommitFailedError):
+    with run_proxy(writer, fail_first_commit) as proxy:
         write_deltalake(
             uri,
             pa.table({"id": [2]}),
@@ -258,7 +262,7 @@ def test_deltalake_commit_with_lost_response(
             storage_options=proxy.get_storage_options(),
             commit_properties=properties,
         )
-    assert statuses == [200, 412]
+    assert statuses == [200, 200]
     table = open_table(reader, uri)
     assert table.transaction_version("job") == (1 if has_transaction else None)
-    check_result(read_ids(table), [1])
+    assert read_ids(table) == [1]

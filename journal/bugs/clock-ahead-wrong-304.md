@@ -15,7 +15,7 @@ and an equal date counts as modified. Such writes need a client whose clock is a
 was written through such a clock keeps its time, as before: any lower time would give a 304 to a client that holds the old date.
 
 **Not fixed.** Records from before protocol version 2 do not say whether their second is shared. That information was never stored, and nothing
-tells such a record from a later one (`TestKnownIssueVersionsOfTheFirstReleaseDoNotShareTheirDate`).
+tells such a record from a later one (`TestVersionsOfTheFirstReleaseDoNotShareTheirDate`).
 
 **Tests.** `TestDeletedTimeOutlastsEvictionUnderAnyClocks` fails under the old rule. `TestMinorityOfTombstonesFarAheadChangesNoOtherKey` holds the limit above.
 `TestClockFarAheadChangesNoOtherKey` now covers the old rule, with `InProtocolVersion2` in its name.

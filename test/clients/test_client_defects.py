@@ -1,4 +1,5 @@
-"""Defects of the clients that docs/clients.md lists, each beside a test of its workaround.
+"""Defects of the clients that docs/clients.md lists, each beside a test of its workaround,
+and those that the server prevents.
 
 A test that is marked as a known issue fails the run if the client no longer has the defect.
 """

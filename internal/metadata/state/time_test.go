@@ -258,3 +258,11 @@ func TestMergeEvictsTombstonesBeyondTheLimitOfTheirProtocolVersion(t *testing.T)
 		require.Equal(t, testStartTime, left.state.tombstones.floor)
 	}
 }
+
+// The commands of release 0.1 have no gateway time, and must be replayed as that release applied them.
+func TestVersionsOfTheFirstReleaseDoNotShareTheirDate(t *testing.T) {
+	shard := newMemoryShard(t)
+	shard.applyAt(0, makeDatedPut("key", testStartTime))
+	shard.applyAt(0, makeDatedPut("key", testStartTime+1))
+	require.False(t, shard.getVersionTime("key").isDateShared)
+}

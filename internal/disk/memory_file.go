@@ -38,12 +38,19 @@ func (n *inode) markDirty(start, end int) {
 	}
 }
 
-// resize cuts data, or extends it with zeros.
+// resize truncates data, or extends it with zeros. It doubles the capacity, because append adds only a quarter
+// to a large slice, and so would copy a growing file five times.
 func resize(data []byte, length int) []byte {
 	if length <= len(data) {
 		return data[:length]
 	}
-	return append(data, make([]byte, length-len(data))...)
+	if length <= cap(data) {
+		clear(data[len(data):length])
+		return data[:length]
+	}
+	extended := make([]byte, length, max(length, 2*cap(data)))
+	copy(extended, data)
+	return extended
 }
 
 func (n *inode) sync() {

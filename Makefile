@@ -5,7 +5,7 @@ INSTALL_TOOL := GOBIN=$(CURDIR)/bin go install
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
 RELEASE_COMMIT ?= 5292a6e
 
-.PHONY: bench release build test test-alerts test-upgrade lint generate
+.PHONY: bench release build check test test-alerts test-upgrade lint lint-python generate bin/last-release
 
 build:
 	go build -o bin/tyto ./cmd/tyto
@@ -26,6 +26,10 @@ release:
 	rm -r dist/completion
 	cd dist && sha256sum *.tar.gz >SHA256SUMS
 
+# The Go linters and the quick tests. .ci/run has every check.
+check:
+	go run ./test/ci -quick
+
 test:
 	go test -timeout 40m ./...
 
@@ -35,6 +39,9 @@ test-alerts: bin/promtool
 # A rolling upgrade from RELEASE_COMMIT to the working tree, under checked load, and downgrades during and after one.
 test-upgrade: bin/tyto-$(RELEASE_COMMIT)
 	go test -count 1 -run 'TestRollingUpgrade|TestDowngrade' ./test/cluster -release-binary $(CURDIR)/$<
+
+bin/last-release: bin/tyto-$(RELEASE_COMMIT)
+	ln -sf $(<F) $@
 
 # The executable of a commit, such as bin/tyto-5292a6e. It is built outside the repository.
 bin/tyto-%:
@@ -47,8 +54,16 @@ bench: build
 	scripts/bench-table.sh $(ROWS) -- $(BENCH_FLAGS)
 
 lint: bin/golangci-lint
-	go vet ./...
+	go vet -tags browser,mutation ./...
 	bin/golangci-lint run
+	bin/golangci-lint run --build-tags failpoints ./internal/failpoint/...
+
+# ruff checks every Python file, and mypy those of the clients' tests and the scripts.
+lint-python:
+	set -e; tools=$$(test/clients/install.sh)/clients/bin; cd test/clients; \
+		$$tools/ruff check --config pyproject.toml ../..; \
+		$$tools/ruff format --check --config pyproject.toml --extend-exclude '*.md' ../..; \
+		$$tools/mypy .; $$tools/mypy ../../scripts
 
 generate: bin/buf bin/protoc-gen-go bin/protoc-gen-go-vtproto
 	bin/buf generate

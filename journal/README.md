@@ -6,12 +6,14 @@ Each entry records what was known when it was written: the problem, the options 
 
 ## Decisions
 
+- [Abandoned writes: probe the connection instead of judging its age](decisions/abandoned-writes.md)
 - [Batching and syncing small appends](decisions/append-batching.md)
 - [Several appends in flight on one extent](decisions/append-window.md) **(not in the product)**
 - [Eviction in the block cache](decisions/block-cache.md)
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
 - [Deleting a bucket: closed markers instead of open markers](decisions/bucket-deletion.md)
 - [Checking every answer at full speed](decisions/checking-answers.md)
+- [Running CI side by side](decisions/ci-runner.md)
 - [Forming a cluster, and knowing whose disk is whose](decisions/cluster-formation.md)
 - [The size of the cluster map](decisions/cluster-map-size.md)
 - [The default coherence mode](decisions/coherence-modes.md)
@@ -31,6 +33,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Elections, leases and restart recovery](decisions/journal-elections.md)
 - [Returning a journal store to the journal disk](decisions/journal-store-return.md)
 - [Large objects: memory, copies and the disk queue](decisions/large-objects.md)
+- [A disk with sectors above 4 KiB is refused](decisions/large-sectors.md)
 - [Replicas that return after a seal](decisions/late-replicas.md)
 - [Leaving a silent leader](decisions/leader-discovery.md)
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
@@ -51,6 +54,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Error fields, listed times and probes](decisions/s3-answers.md)
 - [Scrub keeps its progress](decisions/scrub-progress.md)
 - [One connection for a pair of nodes](decisions/shared-connection.md)
+- [Disks of one node that share a device count as one](decisions/shared-devices.md)
 - [The whole-cluster simulation](decisions/simulation.md)
 - [One slow disk or node](decisions/slow-nodes.md)
 - [Splits, merges and the rebuild of a lost shard](decisions/splits-and-merges.md)
@@ -80,6 +84,7 @@ Each entry records what was known when it was written: the problem, the options 
 ## Reviews
 
 - [Twenty contradictions in the documents](reviews/contradictions.md)
+- [Review of forced recovery by exclusion](reviews/forced-recovery-design.md)
 - [Three extent faults that had been fixed on an inferred cause](reviews/inferred-extent-faults.md)
 - [Four faults that the first reviews left open](reviews/known-faults.md)
 - [Faults that only repetition found](reviews/rare-faults.md)
@@ -298,7 +303,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A leader with a slow disk stopped its shard during a split or a merge](bugs/slow-leader-during-split.md)
 - [One slow upload kept other clients' dead bytes on disk for as long as it lasted](bugs/slow-upload-blocks-reclamation.md)
 - [A burst of listings that returned one key each got SlowDown](bugs/small-listings-refused.md)
-- [A shard with one voter elects no leader after that voter restarts (open)](bugs/sole-voter-never-restarts.md)
+- [A shard with one voter elected no leader after that voter restarted](bugs/sole-voter-never-restarts.md)
 - [A shard that a superseded majority split off after a merge kept its leader](bugs/split-after-superseded-merge-serves.md)
 - [A shard that was split off a superseded rebuild kept serving](bugs/split-of-superseded-rebuild-serves.md)
 - [A shard that the winning rebuild had split off got no further voters](bugs/split-shard-waits-for-diverged-node.md)

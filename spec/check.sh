@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Searches each model exhaustively, and checks that removing any rule gives a counterexample.
-# An argument selects one model. Needs spin and a C compiler. See README.md.
+# An argument selects one model, and JOBS limits the parallel searches. Needs spin and a C compiler. See README.md.
 set -euo pipefail
 
 # Each line is a model, a part of the assertion that must fail or "-" if none may, and the macros to define.
@@ -87,4 +87,4 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 export model_directory work_directory
 export -f run_check
-grep "^${1:-[a-z_]*} " <<<"$checks" | xargs -r -L 1 -P "$(nproc)" bash -euc 'run_check "$@"' run_check
+grep "^${1:-[a-z_]*} " <<<"$checks" | xargs -r -L 1 -P "${JOBS:-$(nproc)}" bash -euc 'run_check "$@"' run_check

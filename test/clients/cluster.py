@@ -1,6 +1,7 @@
 """A nine-node `tyto dev` cluster, and the endpoints through which the tests reach it."""
 
 import json
+import os
 import subprocess
 import sys
 import time
@@ -13,7 +14,7 @@ from urllib.parse import urlsplit
 
 import boto3
 
-TYTO_BINARY = Path(__file__).resolve().parents[2] / "bin" / "tyto"
+TYTO_BINARY = os.environ.get("TYTO_TEST_BINARY") or Path(__file__).resolve().parents[2] / "bin" / "tyto"
 MIB = 1 << 20
 
 # Keys that differ only in characters which URL encoding, XML or path normalization can alter.

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	testTimeout = 40 * time.Minute
+	seedCount   = 200
+	// maxQuickRaceTime is the recorded time under the race detector, about ten times the plain one, from which -quick omits a test.
+	maxQuickRaceTime = 40 * time.Second
+	// cpuTimePerThread gives a package one more thread for each such amount of recorded CPU time.
+	cpuTimePerThread = time.Minute
+	// noRaceExitDelay saves the second for which the race detector sleeps before each exit.
+	noRaceExitDelay = "GORACE=atexit_sleep_ms=0"
+	// skippedRaceCases add over 5 minutes each under the race detector. The same tests run with nine nodes.
+	skippedRaceCases = `JournalDisksWereFull/18_nodes|HistoryOfOneReturningVoter/12_nodes$`
+)
+
+// raceServerTests selects, by package, the tests that also run on servers with the race detector.
+// Servers use no virtual time, so they have several threads. A race in the log of a node fails its test.
+var raceServerTests = map[string]*regexp.Regexp{
+	"test/s3api":   regexp.MustCompile(``),
+	"test/cluster": regexp.MustCompile(`TestAWSSDK|TestOperatorInterfaces|TestHistoryIsLinearizableThroughFailovers`),
+}
+
+// planGoTests returns the jobs that run the compiled tests.
+func (p *planner) planGoTests(ctx context.Context) ([]*job, error) {
+	var (
+		listings errgroup.Group
+		mutex    sync.Mutex
+		jobs     []*job
+	)
+	listings.SetLimit(max(1, p.coreCount))
+	for suite, binaries := range p.binaries {
+		for _, binary := range binaries {
+			if p.isQuick && (binary.startsServers || binary.directory == "test/simulation") {
+				continue
+			}
+			listings.Go(func() error {
+				tests, err := binary.listTests(ctx, p.getServerEnvironment(plainSuite))
+				mutex.Lock()
+				defer mutex.Unlock()
+				jobs = append(jobs, p.planPackage(suite, binary, tests)...)
+				return err
+			})
+		}
+	}
+	if err := listings.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(jobs, func(a, b *job) int { return strings.Compare(a.name, b.name) })
+	return p.selectJobs(jobs...), nil
+}
+
+func (p *planner) planPackage(suite string, binary testBinary, tests []string) (jobs []*job) {
+	switch {
+	case binary.startsServers:
+		for _, test := range tests {
+			jobs = append(jobs, p.planServerTest(suite, binary, test)...)
+		}
+	case suite == raceSuite:
+		for _, test := range tests {
+			jobs = append(jobs, p.planRaceTest(binary, test)...)
+		}
+	case suite == mutationSuite:
+		jobs = append(jobs, p.newPackageJob(suite, binary, "-test.run=Rules"))
+	case p.isQuick:
+		quickTests := slices.DeleteFunc(tests, func(test string) bool { return p.isSlow(binary, test) })
+		if len(quickTests) > 0 {
+			jobs = append(jobs, p.newPackageJob(suite, binary, "-test.run="+matchExactly(quickTests...)))
+		}
+	case len(tests) > 0:
+		jobs = append(jobs, p.newPackageJob(suite, binary))
+	}
+	if binary.directory == "test/simulation" {
+		for seed := 1; seed <= seedCount; seed++ {
+			j := newGoJob("seeds", binary, fmt.Sprint(seed), "-test.run=^TestSeeds$", fmt.Sprint("-first-seed=", seed), "-seeds=1")
+			j.environment = garbageCollectorSettings
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs
+}
+
+// garbageCollectorSettings trade memory for CPU time in tests that measure neither. See journal/decisions/ci-runner.md.
+var garbageCollectorSettings = []string{"GOGC=400"}
+
+// newPackageJob runs a package's tests in one process, as `go test` does.
+func (p *planner) newPackageJob(suite string, binary testBinary, arguments ...string) *job {
+	j := newGoJob(suite, binary, "", arguments...)
+	j.threadCount = min(1+int(p.times[j.name].cpuTime/cpuTimePerThread), p.getMaxThreadCount())
+	// Even a short package gets two threads, so that its goroutines run in parallel.
+	j.environment = []string{fmt.Sprint("GOMAXPROCS=", max(2, j.threadCount))}
+	return j
+}
+
+// planServerTest returns the jobs of one test that starts real servers.
+func (p *planner) planServerTest(suite string, binary testBinary, test string) []*job {
+	newJob := func(jobSuite, serverSuite string, arguments ...string) *job {
+		j := newGoJob(jobSuite, binary, test, append(arguments, "-test.run="+matchExactly(test))...)
+		j.isRealTime, j.environment = true, p.getServerEnvironment(serverSuite)
+		if binary.directory == "test/cluster" {
+			j.command, j.dependencies = append(j.command, "-release-binary="+filepath.Join(p.rootDirectory, releasePath)), []*job{p.buildRelease}
+		}
+		if suite == browserSuite {
+			j.dependencies = []*job{p.installPackages}
+		}
+		return j
+	}
+	jobs := []*job{newJob(suite, plainSuite)}
+	if pattern := raceServerTests[binary.directory]; pattern != nil && pattern.MatchString(test) {
+		jobs = append(jobs, newJob("race-servers", raceSuite))
+	}
+	if binary.directory == "test/promises" {
+		// An even seed runs 18 nodes.
+		jobs = append(jobs, newJob("18-nodes", plainSuite, "-seed=2"), newJob("lease", plainSuite, "-seed=2", "-server-flags=--coherence lease"))
+		powerLoss := newJob("power-loss", plainSuite, "-seed=3", "-power-loss")
+		powerLoss.command = slices.Concat([]string{"unshare", "--mount"}, powerLoss.command)
+		if !canRun("losetup", "--find") || !canRun("unshare", "--mount", "true") {
+			powerLoss.skipReason = "needs root and loop devices"
+		}
+		jobs = append(jobs, powerLoss)
+	}
+	return jobs
+}
+
+// planRaceTest returns a job for each recorded subtest, and one for all other subtests, so that outdated times lose none.
+//
+// With several threads, the race detector itself crashes on the timers of testing/synctest (golang/go#78156).
+// It finds races by happens-before order, so one thread suffices. With one thread, nothing runs during its sleep at exit.
+func (p *planner) planRaceTest(binary testBinary, test string) (jobs []*job) {
+	addJob := func(name, runPattern, skipPattern string) {
+		j := newGoJob(raceSuite, binary, name, "-test.run="+runPattern, "-test.skip="+skipPattern)
+		// Each connection between nodes would generate an ML-KEM key, in code of the standard library.
+		j.environment = append([]string{"GOMAXPROCS=1", noRaceExitDelay, "GODEBUG=tlsmlkem=0"}, garbageCollectorSettings...)
+		jobs = append(jobs, j)
+	}
+	remainderSkipPattern := skippedRaceCases
+	for _, subtest := range p.times.listSubtests(getJobName(raceSuite, binary, test)) {
+		pattern := matchExactly(test) + "/" + matchExactly(subtest)
+		addJob(test+"/"+subtest, pattern, skippedRaceCases)
+		remainderSkipPattern += "|" + pattern
+	}
+	addJob(test, matchExactly(test), remainderSkipPattern)
+	return jobs
+}
+
+func (p *planner) isSlow(binary testBinary, test string) bool {
+	name := getJobName(raceSuite, binary, test)
+	return p.times[name].cpuTime >= maxQuickRaceTime || len(p.times.listSubtests(name)) > 0
+}
+
+func newGoJob(suite string, binary testBinary, test string, arguments ...string) *job {
+	return &job{
+		name: getJobName(suite, binary, test), suite: getJobName(suite, binary, ""),
+		command:   append([]string{binary.path, "-test.v=test2json", "-test.paniconexit0", fmt.Sprint("-test.timeout=", testTimeout)}, arguments...),
+		directory: binary.directory, threadCount: 1, parseOutput: parseGoOutput,
+	}
+}
+
+func getJobName(suite string, binary testBinary, test string) string {
+	return strings.TrimSpace(suite + " " + binary.directory + " " + test)
+}
+
+// matchExactly returns one element of a pattern for -test.run or -test.skip.
+func matchExactly(names ...string) string {
+	var quoted []string
+	for _, name := range names {
+		quoted = append(quoted, regexp.QuoteMeta(name))
+	}
+	return "^(" + strings.Join(quoted, "|") + ")$"
+}

@@ -59,6 +59,7 @@ func NewHandler(config Config) http.Handler {
 	private.Handle("GET /v1/object", handleJSON(s.inspectObject))
 	private.Handle("POST /v1/decommission/{name}", handleJSON(s.decommissionNode))
 	private.Handle("DELETE /v1/decommission/{name}", handleJSON(s.cancelDecommission))
+	private.Handle("POST /v1/release-hold", handleJSON(s.releaseDeletionHold))
 	private.Handle("POST /v1/scrub", handleJSON(s.scrub))
 	private.Handle("POST /v1/recover", handleJSON(s.recoverShards))
 	private.Handle("GET /v1/keys", handleJSON(s.listKeys))

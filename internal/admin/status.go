@@ -25,6 +25,10 @@ type Status struct {
 	MapVersion           uint64        `json:"map_version"`
 	Nodes                []NodeStatus  `json:"nodes"`
 	Shards               []ShardStatus `json:"shards"`
+	// Incarnation is omitted before the first forced recovery.
+	Incarnation string `json:"incarnation,omitempty"`
+	// DeletionHold does not affect Healthy.
+	DeletionHold *DeletionHold `json:"deletion_hold,omitempty"`
 }
 
 // NodeStatus is one node of a Status.
@@ -71,6 +75,9 @@ type ShardStatus struct {
 func BuildStatus(reports *control.ReportsResponse) *Status {
 	snapshot := topology.NewSnapshot(reports.Map)
 	status := &Status{ClusterID: snapshot.ClusterId, MapVersion: snapshot.Version, Problems: []string{}}
+	if status.DeletionHold = buildDeletionHold(snapshot); snapshot.ClusterIncarnation != nil {
+		status.Incarnation = snapshot.ClusterIncarnation.Id.Format()
+	}
 	for _, node := range snapshot.Nodes {
 		status.addNode(node, reports.Heartbeats[node.Id])
 	}

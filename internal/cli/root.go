@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newFaultCommand(),
 		newKeyCommand(),
 		newRecoverCommand(),
+		newReleaseHoldCommand(),
 		newScrubCommand(),
 		newServerCommand(),
 		newStatusCommand(),

@@ -174,6 +174,7 @@ func openDisk(path string) (*disk.Disk, error) {
 }
 
 func (o *serverOptions) openDisks() (err error) {
+	o.config.Disks = nil
 	for _, path := range o.diskPaths {
 		opened, err := openDisk(path)
 		if err != nil {
@@ -202,6 +203,30 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 			return fmt.Errorf("--huge-pages: %w", err)
 		}
 	}
+	logOptions := &slog.HandlerOptions{Level: o.logLevel}
+	if o.config.Logger = slog.New(slog.NewTextHandler(log, logOptions)); o.logAsJSON {
+		o.config.Logger = slog.New(slog.NewJSONHandler(log, logOptions))
+	}
+	slog.SetDefault(o.config.Logger) // Libraries log through package log.
+	setTimerSlack(serverTimerSlack)
+	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
+
+	for startNode := node.Start; ; {
+		var server *node.Node
+		err := o.runNode(ctx, log, func(config node.Config) (_ *node.Node, err error) {
+			server, err = startNode(config)
+			return server, err
+		})
+		if !errors.Is(err, node.ErrRestartRequired) {
+			return err
+		}
+		o.config.Logger.Warn("restarting the node", "reason", err)
+		startNode = server.Restart
+	}
+}
+
+// runNode opens the listeners and the disks, and runs the result of startNode until that stops or ctx ends.
+func (o *serverOptions) runNode(ctx context.Context, log *logQueue, startNode func(node.Config) (*node.Node, error)) error {
 	adminListener, err := net.Listen("tcp", o.adminAddress)
 	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
@@ -215,24 +240,17 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	o.config.Registerer, o.config.Gatherer = registry, registry
-	logOptions := &slog.HandlerOptions{Level: o.logLevel}
-	if o.config.Logger = slog.New(slog.NewTextHandler(log, logOptions)); o.logAsJSON {
-		o.config.Logger = slog.New(slog.NewJSONHandler(log, logOptions))
-	}
-	slog.SetDefault(o.config.Logger) // Libraries log through package log.
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tyto_log_dropped_lines_total", Help: "Log lines that were lost because standard error was blocked or closed.",
 	}, func() float64 { return float64(log.droppedLines.Load()) }))
 	if o.config.MarkerDisk, err = openMarkerDisk(); err != nil && len(o.diskPaths) > 0 {
 		o.config.Logger.Warn("the journal keeps no marker, so every restart counts as a reboot; set RUNTIME_DIRECTORY to a directory on tmpfs", "error", err)
 	}
-	setTimerSlack(serverTimerSlack)
-	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 
 	// node.Start waits for a stalled disk for longer than a liveness probe does.
 	adminServer := admin.StartServer(adminListener, o.config.Descriptors.AdminConnections, registry)
 	defer adminServer.Close()
-	server, err := node.Start(o.config)
+	server, err := startNode(o.config)
 	if err != nil {
 		return err
 	}
@@ -247,7 +265,9 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 		// The request that has decommissioned this node may still await the controller's reply.
 		replyContext, cancel := context.WithTimeout(ctx, adminReplyTimeout)
 		defer cancel()
-		_ = adminServer.Shutdown(replyContext)
+		if !errors.Is(err, node.ErrRestartRequired) {
+			_ = adminServer.Shutdown(replyContext)
+		}
 	case <-ctx.Done():
 		o.config.Logger.Info("stopping")
 	}
@@ -264,6 +284,9 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	case err := <-stopped:
 		return err
 	case <-time.After(shutdownTimeout + closeTimeout):
+		if errors.Is(err, node.ErrRestartRequired) {
+			err = errors.New(err.Error()) // Only a new process can take the disks' locks.
+		}
 		return errors.Join(err, fmt.Errorf("the node has not stopped within %v: a disk may have stalled", shutdownTimeout+closeTimeout))
 	}
 }

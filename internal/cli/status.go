@@ -53,6 +53,9 @@ func printStatus(output io.Writer, status *admin.Status) error {
 	for _, warning := range status.Warnings {
 		fmt.Fprintf(table, "Warning: %s.\n", warning)
 	}
+	if status.DeletionHold != nil {
+		fmt.Fprintln(table, status.DeletionHold.Description)
+	}
 
 	printRedundancy(table, status.Redundancy)
 

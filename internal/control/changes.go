@@ -31,11 +31,12 @@ type mapChanges struct {
 	foreignHeartbeat *HeartbeatRequest
 	// supersededVersions has the LastVersion of each earlier membership that can no longer renew a KeyLease.
 	supersededVersions []uint64
+	hold               holdChanges
 }
 
 func (c mapChanges) isEmpty() bool {
 	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0 &&
-		c.fenceWatermark == 0 && c.epochAge == 0 && c.foreignHeartbeat == nil && len(c.supersededVersions) == 0
+		c.fenceWatermark == 0 && c.epochAge == 0 && c.foreignHeartbeat == nil && len(c.supersededVersions) == 0 && c.hold.isEmpty()
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
@@ -50,6 +51,7 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 	clusterMap.EarlierMemberships = slices.DeleteFunc(clusterMap.EarlierMemberships, func(membership *topology.Membership) bool {
 		return slices.Contains(c.supersededVersions, membership.LastVersion)
 	})
+	c.hold.apply(clusterMap)
 	for _, registration := range c.registrations {
 		// The node may have been removed since its heartbeat was checked.
 		if checkRegistration(clusterMap, registration) == nil {
@@ -90,6 +92,7 @@ func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
 			return newRefusal("the cluster has %d access keys, which is the limit", maxAccessKeys)
 		default:
 			clusterMap.AccessKeys = append(clusterMap.AccessKeys, key)
+			recordRevocation(clusterMap, key.Id, false)
 		}
 	case *ChangeRequest_RevokeAccessKey:
 		index := findKey(change.RevokeAccessKey)
@@ -97,12 +100,15 @@ func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
 			return newRefusal("access key %q does not exist", change.RevokeAccessKey)
 		}
 		clusterMap.AccessKeys = slices.Delete(clusterMap.AccessKeys, index, index+1)
+		recordRevocation(clusterMap, change.RevokeAccessKey, true)
 	case *ChangeRequest_DrainNode:
 		return setDraining(clusterMap, change.DrainNode, true)
 	case *ChangeRequest_UndrainNode:
 		return setDraining(clusterMap, change.UndrainNode, false)
 	case *ChangeRequest_RemoveNode:
 		return removeNode(clusterMap, change.RemoveNode)
+	case *ChangeRequest_ReleaseDeletionHold:
+		return releaseDeletionHold(clusterMap, change.ReleaseDeletionHold)
 	default:
 		return newRefusal("unknown change %T", change)
 	}

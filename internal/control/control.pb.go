@@ -431,6 +431,10 @@ type HeartbeatRequest struct {
 	BlockedShards []uint64 `protobuf:"varint,40,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
 	// The highest epoch below which a replica on the sender refuses all extents, or 0 if its build does not report it.
 	FenceWatermark uint32 `protobuf:"varint,47,opt,name=fence_watermark,json=fenceWatermark,proto3" json:"fence_watermark,omitempty"`
+	// The epoch of the DeletionHold in the sender's map, if no journal store of the sender needs that hold. Otherwise 0.
+	ResolvedHoldEpoch uint32 `protobuf:"varint,60,opt,name=resolved_hold_epoch,json=resolvedHoldEpoch,proto3" json:"resolved_hold_epoch,omitempty"`
+	// The stores without which a restart recovery on the sender has continued after a timeout.
+	TimedOutStores []uint64 `protobuf:"varint,61,rep,packed,name=timed_out_stores,json=timedOutStores,proto3" json:"timed_out_stores,omitempty"`
 	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -563,6 +567,20 @@ func (x *HeartbeatRequest) GetFenceWatermark() uint32 {
 		return x.FenceWatermark
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetResolvedHoldEpoch() uint32 {
+	if x != nil {
+		return x.ResolvedHoldEpoch
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetTimedOutStores() []uint64 {
+	if x != nil {
+		return x.TimedOutStores
+	}
+	return nil
 }
 
 func (x *HeartbeatRequest) GetAcceptsPages() bool {
@@ -917,6 +935,8 @@ type JoinRequest struct {
 	Seeds []string `protobuf:"bytes,2,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The operator gave no name, and the node has never been in a cluster.
 	IsNameDerived bool `protobuf:"varint,3,opt,name=is_name_derived,json=isNameDerived,proto3" json:"is_name_derived,omitempty"`
+	// Map.revoked_access_keys of the superseded incarnation that the sender leaves.
+	RevokedAccessKeys []string `protobuf:"bytes,20,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
 	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -972,6 +992,13 @@ func (x *JoinRequest) GetIsNameDerived() bool {
 		return x.IsNameDerived
 	}
 	return false
+}
+
+func (x *JoinRequest) GetRevokedAccessKeys() []string {
+	if x != nil {
+		return x.RevokedAccessKeys
+	}
+	return nil
 }
 
 func (x *JoinRequest) GetAcceptsPages() bool {
@@ -1399,6 +1426,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_DrainNode
 	//	*ChangeRequest_UndrainNode
 	//	*ChangeRequest_RemoveNode
+	//	*ChangeRequest_ReleaseDeletionHold
 	Change isChangeRequest_Change `protobuf_oneof:"change"`
 	// With revoke_access_key: the operator states that no removed node is running.
 	AssumesRemovedNodesStopped bool `protobuf:"varint,6,opt,name=assumes_removed_nodes_stopped,json=assumesRemovedNodesStopped,proto3" json:"assumes_removed_nodes_stopped,omitempty"`
@@ -1488,6 +1516,15 @@ func (x *ChangeRequest) GetRemoveNode() uint32 {
 	return 0
 }
 
+func (x *ChangeRequest) GetReleaseDeletionHold() uint32 {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_ReleaseDeletionHold); ok {
+			return x.ReleaseDeletionHold
+		}
+	}
+	return 0
+}
+
 func (x *ChangeRequest) GetAssumesRemovedNodesStopped() bool {
 	if x != nil {
 		return x.AssumesRemovedNodesStopped
@@ -1521,6 +1558,11 @@ type ChangeRequest_RemoveNode struct {
 	RemoveNode uint32 `protobuf:"varint,5,opt,name=remove_node,json=removeNode,proto3,oneof"`
 }
 
+type ChangeRequest_ReleaseDeletionHold struct {
+	// Ends the DeletionHold with this epoch.
+	ReleaseDeletionHold uint32 `protobuf:"varint,20,opt,name=release_deletion_hold,json=releaseDeletionHold,proto3,oneof"`
+}
+
 func (*ChangeRequest_AddAccessKey) isChangeRequest_Change() {}
 
 func (*ChangeRequest_RevokeAccessKey) isChangeRequest_Change() {}
@@ -1530,6 +1572,8 @@ func (*ChangeRequest_DrainNode) isChangeRequest_Change() {}
 func (*ChangeRequest_UndrainNode) isChangeRequest_Change() {}
 
 func (*ChangeRequest_RemoveNode) isChangeRequest_Change() {}
+
+func (*ChangeRequest_ReleaseDeletionHold) isChangeRequest_Change() {}
 
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1926,7 +1970,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\x82\x05\n" +
+	"isAddition\"\xdc\x05\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1944,7 +1988,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x13failed_journal_disk\x18\x18 \x01(\tR\x11failedJournalDisk\x12+\n" +
 	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12%\n" +
 	"\x0eblocked_shards\x18( \x03(\x04R\rblockedShards\x12'\n" +
-	"\x0ffence_watermark\x18/ \x01(\rR\x0efenceWatermark\x12#\n" +
+	"\x0ffence_watermark\x18/ \x01(\rR\x0efenceWatermark\x12.\n" +
+	"\x13resolved_hold_epoch\x18< \x01(\rR\x11resolvedHoldEpoch\x12(\n" +
+	"\x10timed_out_stores\x18= \x03(\x04R\x0etimedOutStores\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
@@ -1968,11 +2014,12 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"q\n" +
 	"\x0fMapPageResponse\x12&\n" +
 	"\x04page\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x04page\x126\n" +
-	"\bmanifest\x18\x02 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\"\xb0\x01\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\"\xe0\x01\n" +
 	"\vJoinRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x14\n" +
 	"\x05seeds\x18\x02 \x03(\tR\x05seeds\x12&\n" +
-	"\x0fis_name_derived\x18\x03 \x01(\bR\risNameDerived\x12#\n" +
+	"\x0fis_name_derived\x18\x03 \x01(\bR\risNameDerived\x12.\n" +
+	"\x13revoked_access_keys\x18\x14 \x03(\tR\x11revokedAccessKeys\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xb8\x01\n" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12$\n" +
@@ -2012,7 +2059,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb5\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x02\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
 	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
@@ -2020,7 +2067,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"drain_node\x18\x03 \x01(\rH\x00R\tdrainNode\x12#\n" +
 	"\fundrain_node\x18\x04 \x01(\rH\x00R\vundrainNode\x12!\n" +
 	"\vremove_node\x18\x05 \x01(\rH\x00R\n" +
-	"removeNode\x12A\n" +
+	"removeNode\x124\n" +
+	"\x15release_deletion_hold\x18\x14 \x01(\rH\x00R\x13releaseDeletionHold\x12A\n" +
 	"\x1dassumes_removed_nodes_stopped\x18\x06 \x01(\bR\x1aassumesRemovedNodesStoppedB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
@@ -2150,6 +2198,7 @@ func file_internal_control_control_proto_init() {
 		(*ChangeRequest_DrainNode)(nil),
 		(*ChangeRequest_UndrainNode)(nil),
 		(*ChangeRequest_RemoveNode)(nil),
+		(*ChangeRequest_ReleaseDeletionHold)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

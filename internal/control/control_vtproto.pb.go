@@ -154,6 +154,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.WallUnixMilliseconds = m.WallUnixMilliseconds
 	r.FailedJournalDisk = m.FailedJournalDisk
 	r.FenceWatermark = m.FenceWatermark
+	r.ResolvedHoldEpoch = m.ResolvedHoldEpoch
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
@@ -176,6 +177,11 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.BlockedShards = tmpContainer
+	}
+	if rhs := m.TimedOutStores; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TimedOutStores = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -344,6 +350,11 @@ func (m *JoinRequest) CloneVT() *JoinRequest {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Seeds = tmpContainer
+	}
+	if rhs := m.RevokedAccessKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedAccessKeys = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -560,6 +571,15 @@ func (m *ChangeRequest_RemoveNode) CloneVT() isChangeRequest_Change {
 	}
 	r := new(ChangeRequest_RemoveNode)
 	r.RemoveNode = m.RemoveNode
+	return r
+}
+
+func (m *ChangeRequest_ReleaseDeletionHold) CloneVT() isChangeRequest_Change {
+	if m == nil {
+		return (*ChangeRequest_ReleaseDeletionHold)(nil)
+	}
+	r := new(ChangeRequest_ReleaseDeletionHold)
+	r.ReleaseDeletionHold = m.ReleaseDeletionHold
 	return r
 }
 
@@ -956,6 +976,18 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.FenceWatermark != that.FenceWatermark {
 		return false
 	}
+	if this.ResolvedHoldEpoch != that.ResolvedHoldEpoch {
+		return false
+	}
+	if len(this.TimedOutStores) != len(that.TimedOutStores) {
+		return false
+	}
+	for i, vx := range this.TimedOutStores {
+		vy := that.TimedOutStores[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1162,6 +1194,15 @@ func (this *JoinRequest) EqualVT(that *JoinRequest) bool {
 	}
 	if this.IsNameDerived != that.IsNameDerived {
 		return false
+	}
+	if len(this.RevokedAccessKeys) != len(that.RevokedAccessKeys) {
+		return false
+	}
+	for i, vx := range this.RevokedAccessKeys {
+		vy := that.RevokedAccessKeys[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.AcceptsPages != that.AcceptsPages {
 		return false
@@ -1494,6 +1535,23 @@ func (this *ChangeRequest_RemoveNode) EqualVT(thatIface isChangeRequest_Change) 
 		return false
 	}
 	if this.RemoveNode != that.RemoveNode {
+		return false
+	}
+	return true
+}
+
+func (this *ChangeRequest_ReleaseDeletionHold) EqualVT(thatIface isChangeRequest_Change) bool {
+	that, ok := thatIface.(*ChangeRequest_ReleaseDeletionHold)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ReleaseDeletionHold != that.ReleaseDeletionHold {
 		return false
 	}
 	return true
@@ -2082,21 +2140,14 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FenceWatermark != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceWatermark))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xf8
-	}
-	if len(m.BlockedShards) > 0 {
+	if len(m.TimedOutStores) > 0 {
 		var pksize2 int
-		for _, num := range m.BlockedShards {
+		for _, num := range m.TimedOutStores {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.BlockedShards {
+		for _, num := range m.TimedOutStores {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2106,6 +2157,42 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.ResolvedHoldEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedHoldEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.FenceWatermark != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceWatermark))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.BlockedShards) > 0 {
+		var pksize4 int
+		for _, num := range m.BlockedShards {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.BlockedShards {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -2124,22 +2211,22 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf0
 	}
 	if len(m.UnreachableNodes) > 0 {
-		var pksize4 int
+		var pksize6 int
 		for _, num := range m.UnreachableNodes {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize4
-		j3 := i
+		i -= pksize6
+		j5 := i
 		for _, num := range m.UnreachableNodes {
 			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j3++
+				j5++
 			}
-			dAtA[j3] = uint8(num)
-			j3++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2179,22 +2266,22 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x82
 	}
 	if len(m.DivergedShards) > 0 {
-		var pksize6 int
+		var pksize8 int
 		for _, num := range m.DivergedShards {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize6
-		j5 := i
+		i -= pksize8
+		j7 := i
 		for _, num := range m.DivergedShards {
 			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j5++
+				j7++
 			}
-			dAtA[j5] = uint8(num)
-			j5++
+			dAtA[j7] = uint8(num)
+			j7++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x7a
 	}
@@ -2686,6 +2773,17 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if len(m.RevokedAccessKeys) > 0 {
+		for iNdEx := len(m.RevokedAccessKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedAccessKeys[iNdEx])
+			copy(dAtA[i:], m.RevokedAccessKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedAccessKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.IsNameDerived {
 		i--
@@ -3252,6 +3350,20 @@ func (m *ChangeRequest_RemoveNode) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemoveNode))
 	i--
 	dAtA[i] = 0x28
+	return len(dAtA) - i, nil
+}
+func (m *ChangeRequest_ReleaseDeletionHold) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeRequest_ReleaseDeletionHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseDeletionHold))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
 func (m *ChangeResponse) MarshalVT() (dAtA []byte, err error) {
@@ -3835,6 +3947,16 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.FenceWatermark != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceWatermark))
 	}
+	if m.ResolvedHoldEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResolvedHoldEpoch))
+	}
+	if len(m.TimedOutStores) > 0 {
+		l = 0
+		for _, e := range m.TimedOutStores {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4011,6 +4133,12 @@ func (m *JoinRequest) SizeVT() (n int) {
 	}
 	if m.IsNameDerived {
 		n += 2
+	}
+	if len(m.RevokedAccessKeys) > 0 {
+		for _, s := range m.RevokedAccessKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.AcceptsPages {
 		n += 3
@@ -4252,6 +4380,15 @@ func (m *ChangeRequest_RemoveNode) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.RemoveNode))
+	return n
+}
+func (m *ChangeRequest_ReleaseDeletionHold) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseDeletionHold))
 	return n
 }
 func (m *ChangeResponse) SizeVT() (n int) {
@@ -5913,6 +6050,101 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedHoldEpoch", wireType)
+			}
+			m.ResolvedHoldEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolvedHoldEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.TimedOutStores = append(m.TimedOutStores, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.TimedOutStores) == 0 {
+					m.TimedOutStores = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.TimedOutStores = append(m.TimedOutStores, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedOutStores", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6892,6 +7124,38 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNameDerived = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedAccessKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedAccessKeys = append(m.RevokedAccessKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
@@ -8171,6 +8435,26 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AssumesRemovedNodesStopped = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseDeletionHold", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_ReleaseDeletionHold{ReleaseDeletionHold: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10622,6 +10906,101 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedHoldEpoch", wireType)
+			}
+			m.ResolvedHoldEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResolvedHoldEpoch |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.TimedOutStores = append(m.TimedOutStores, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.TimedOutStores) == 0 {
+					m.TimedOutStores = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.TimedOutStores = append(m.TimedOutStores, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimedOutStores", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11610,6 +11989,42 @@ func (m *JoinRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsNameDerived = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedAccessKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RevokedAccessKeys = append(m.RevokedAccessKeys, stringValue)
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPages", wireType)
@@ -12933,6 +13348,26 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AssumesRemovedNodesStopped = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseDeletionHold", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Change = &ChangeRequest_ReleaseDeletionHold{ReleaseDeletionHold: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

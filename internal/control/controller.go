@@ -122,7 +122,8 @@ func (c *Controller) Run(ctx context.Context) {
 			}
 		}
 		c.mutex.Unlock()
-		if term != 0 && (checkedVersion != snapshot.Version || !changes.isEmpty()) {
+		hasNewIncarnation := c.config.View.GetIncarnation().Compare(snapshot.ClusterIncarnation) > 0
+		if term != 0 && (checkedVersion != snapshot.Version || !changes.isEmpty() || hasNewIncarnation) {
 			checkedVersion = snapshot.Version
 			if err := c.updateMap(ctx, changes.apply); err != nil && ctx.Err() == nil {
 				checkedVersion = 0
@@ -204,6 +205,9 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 		recordRootRebuild(changed, root)
 	} else if !isLostHistory {
 		c.config.KeyLease.recordLoad(term)
+	}
+	if adopted := view.GetIncarnation(); adopted.Compare(changed.ClusterIncarnation) > 0 {
+		publishIncarnation(changed, adopted)
 	}
 	if err := applyAndRecordMembership(changed, change); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
 		return err

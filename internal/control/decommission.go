@@ -43,5 +43,6 @@ func removeNode(clusterMap *topology.Map, id topology.NodeID) error {
 		return newRefusal("node %q has not been drained", node.Name)
 	}
 	clusterMap.Nodes = slices.DeleteFunc(clusterMap.Nodes, func(other *topology.Node) bool { return other == node })
+	resolveHeldNode(clusterMap, id)
 	return nil
 }

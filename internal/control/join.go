@@ -92,6 +92,12 @@ func (j *Joiner) handleJoin(ctx context.Context, _ rpc.Peer, request *JoinReques
 	if view == nil {
 		return nil, errors.New("the seed has not loaded its cluster's map yet")
 	}
+	if !view.IsIncarnationPublished() {
+		return nil, errors.New("a forced recovery has superseded the seed's map")
+	}
+	if err := client.repeatRevocations(ctx, request.RevokedAccessKeys); err != nil {
+		return nil, err
+	}
 	// The first members get the map without the controller, which cannot exist before they have it.
 	clusterMap := view.Snapshot().Map
 	if node := clusterMap.FindNodeByName(registration.GetName()); node != nil && node.StoreId != 0 &&

@@ -173,6 +173,7 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	clear(o.registrations)
 	o.foreignHeartbeat = nil
 	heartbeats := o.getHeartbeats(now)
+	changes.hold = collectHoldChanges(snapshot, heartbeats)
 	for _, shard := range FindLedShards(heartbeats) {
 		reported := shard.Report.Shard
 		if !reported.EqualVT(snapshot.FindShard(reported.StartKey)) && isNewerThanDirectory(snapshot.Shards, reported) {

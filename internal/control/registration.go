@@ -90,6 +90,9 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration) err
 		return newRefusal("node %q has protocol version %d, but the cluster has completed its upgrade to a later one: "+
 			"run a build with protocol version %d, because there is no downgrade", registration.Name, version, topology.ProtocolVersion)
 	}
+	if version := topology.FeatureClusterIncarnations.GetVersion(); clusterMap.ClusterIncarnation != nil && registration.ProtocolVersion < version {
+		return newRefusal("node %q has protocol version %d, but a forced recovery requires version %d", registration.Name, registration.ProtocolVersion, version)
+	}
 	if zones := topology.NewSnapshot(clusterMap).Zones; len(registration.Disks) > 0 &&
 		len(zones) >= topology.ZoneCount && !slices.Contains(zones, registration.Zone) {
 		return newRefusal("node %q has zone %q, but the zones of the cluster are %q", registration.Name, registration.Zone, zones)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -105,13 +106,27 @@ func (c *testCluster) waitUntil(check func() error) {
 	deadline := time.Now().Add(3 * time.Minute)
 	for err := check(); err != nil; err = check() {
 		require.True(c.t, time.Now().Before(deadline), "timeout: %v", err)
-		time.Sleep(500 * time.Millisecond)
+		c.runFor(500 * time.Millisecond)
+	}
+}
+
+// runFor is time.Sleep, but restarts the nodes that require it, as 'tyto server' does.
+func (c *testCluster) runFor(duration time.Duration) {
+	const interval = 250 * time.Millisecond
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(min(interval, time.Until(deadline))) {
+		for name, stopped := range c.nodes {
+			if errors.Is(stopped.Err(), ErrRestartRequired) {
+				restarted, err := stopped.Restart(stopped.config)
+				require.NoError(c.t, err, name)
+				c.nodes[name] = restarted
+			}
+		}
 	}
 }
 
 func (c *testCluster) waitUntilHealthy() (status *admin.Status) {
 	c.t.Helper()
-	time.Sleep(3 * time.Second)
+	c.runFor(3 * time.Second)
 	c.waitUntil(func() (err error) {
 		if status, err = admin.GetStatus(context.Background(), c.nodes["c3"]); err == nil && !status.Healthy {
 			err = fmt.Errorf("not healthy: %q", status.Problems)
@@ -161,7 +176,11 @@ func (c *testCluster) getClock(name string) *clock.Simulated {
 
 // getContentOrError returns the body of a small object, or the text of the error.
 func (c *testCluster) getContentOrError(name, bucket, key string) string {
-	output, err := c.getObjects(name).GetObject(c.t.Context(), object.GetInput{Bucket: bucket, Key: key})
+	objects, err := c.nodes[name].GetObjects()
+	if err != nil {
+		return "error: " + err.Error()
+	}
+	output, err := objects.GetObject(c.t.Context(), object.GetInput{Bucket: bucket, Key: key})
 	if err != nil {
 		return "error: " + err.Error()
 	}

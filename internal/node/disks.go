@@ -19,7 +19,9 @@ import (
 
 const (
 	labelFormatVersion = 1
-	lockFileName       = "lock"
+	// incarnationLabelFormatVersion makes the builds without cluster incarnations refuse a disk that has one.
+	incarnationLabelFormatVersion = 2
+	lockFileName                  = "lock"
 )
 
 // The label is stored twice, because a disk without a readable one cannot be used at all.
@@ -40,7 +42,9 @@ type nodeDisk struct {
 	*disk.Disk
 	// label.Label is empty for a disk that failed before its label was read.
 	label diskLabel
-	lock  io.Closer
+	// labelMutex serializes the writes of the label, and guards its FormatVersion once the node has joined.
+	labelMutex sync.Mutex
+	lock       io.Closer
 
 	usageCache usageCache
 }
@@ -71,7 +75,16 @@ func (d *nodeDisk) readLabel() error {
 	return err
 }
 
+func (d *nodeDisk) raiseLabelFormat() error {
+	d.labelMutex.Lock()
+	d.label.FormatVersion = incarnationLabelFormatVersion
+	d.labelMutex.Unlock()
+	return d.writeLabel()
+}
+
 func (d *nodeDisk) writeLabel() error {
+	d.labelMutex.Lock()
+	defer d.labelMutex.Unlock()
 	content, err := json.Marshal(d.label)
 	for _, name := range labelFileNames {
 		err = cmp.Or(err, d.WriteChecksummedFile(d.Join(name), append(content, '\n')))
@@ -149,8 +162,8 @@ func (n *Node) checkLabel(checked *nodeDisk) error {
 	n.identity.name = cmp.Or(n.identity.name, label.NodeName)
 	n.identity.clusterID = cmp.Or(n.identity.clusterID, label.ClusterID)
 	switch {
-	case label.FormatVersion != labelFormatVersion:
-		return fmt.Errorf("has format version %d: this build supports version %d", label.FormatVersion, labelFormatVersion)
+	case label.FormatVersion < labelFormatVersion || label.FormatVersion > incarnationLabelFormatVersion:
+		return fmt.Errorf("has format version %d: this build supports versions %d to %d", label.FormatVersion, labelFormatVersion, incarnationLabelFormatVersion)
 	case label.ClusterID == "":
 		// The node never joined, so its name and zone may still be corrected.
 	case label.ClusterID != n.identity.clusterID:
@@ -174,7 +187,7 @@ func (n *Node) writeLabels() {
 	n.runOnWorkingDisks(func(nodeDisk *nodeDisk) error {
 		isNew := nodeDisk.label.Label == ""
 		nodeDisk.label = diskLabel{
-			FormatVersion: labelFormatVersion, Label: cmp.Or(nodeDisk.label.Label, strings.ToLower(rand.Text())),
+			FormatVersion: max(nodeDisk.label.FormatVersion, labelFormatVersion), Label: cmp.Or(nodeDisk.label.Label, strings.ToLower(rand.Text())),
 			ClusterID: n.identity.clusterID, NodeName: n.identity.name, Zone: n.config.Zone,
 		}
 		err := nodeDisk.writeLabel()

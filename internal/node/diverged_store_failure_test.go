@@ -182,7 +182,7 @@ func TestNodeThatReturnsWithoutAStoreOfTheServingHistoryDeletesReplicas(t *testi
 		restarted := cluster.startNode(config)
 		cluster.waitUntilHealthy()
 		cluster.waitUntil(func() error {
-			if restarted.stores.HasUndecidedStore() {
+			if !restarted.stores.AreStoresResolved() {
 				return errors.New("the missing store is undecided")
 			}
 			return cluster.deleteUnlistedReplica()

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +49,7 @@ func (n *Node) loadMap() (*topology.Map, error) {
 		default:
 			n.recordSavedFormat(stored)
 			stored.FormatVersion = topology.MapFormatVersion
-			if stored = applySavedDelta(source, stored); stored.Version > newest.GetVersion() {
+			if stored = applySavedDelta(source, stored); stored.IsNewerThan(newest) {
 				newest = stored
 			}
 		}
@@ -64,7 +63,11 @@ func applySavedDelta(source *nodeDisk, base *topology.Map) *topology.Map {
 	if readMessageFile(source, mapDeltaFileName, delta) != nil {
 		return base
 	}
-	return cmp.Or(topology.ApplyDelta(base, delta), base)
+	// The delta of a superseded incarnation can name the version of base by chance.
+	if next := topology.ApplyDelta(base, delta); next.IsNewerThan(base) {
+		return next
+	}
+	return base
 }
 
 type fileMessage interface {
@@ -80,11 +83,16 @@ func readMessageFile(source *nodeDisk, name string, message fileMessage) error {
 	return message.UnmarshalVT(content)
 }
 
-func (n *Node) saveMapFile(target *nodeDisk, name string, message fileMessage) (isSaved bool) {
+func writeMessageFile(target *nodeDisk, name string, message fileMessage) error {
 	content, err := message.MarshalVT()
-	if err == nil {
-		err = target.WriteChecksummedFile(target.Join(name), content)
+	if err != nil {
+		return err
 	}
+	return target.WriteChecksummedFile(target.Join(name), content)
+}
+
+func (n *Node) saveMapFile(target *nodeDisk, name string, message fileMessage) (isSaved bool) {
+	err := writeMessageFile(target, name, message)
 	if err != nil {
 		n.logger.Warn("cannot save the cluster map", "disk", target.Path(), "error", err)
 	}

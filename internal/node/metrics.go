@@ -23,6 +23,9 @@ var (
 
 	closedDivergedMetric = prometheus.NewDesc("tyto_node_closed_diverged_replicas",
 		"Diverged replicas in this node's journal stores that are not open.", nil, nil)
+	heldNodesMetric = prometheus.NewDesc("tyto_node_deletion_hold_nodes",
+		"Nodes whose former journal stores keep the cluster from deleting older replicas.", nil, nil)
+	supersededMetric     = prometheus.NewDesc("tyto_node_superseded", "1 while a forced recovery has excluded this node, and it has not rejoined.", nil, nil)
 	crossZoneBytesMetric = prometheus.NewDesc("tyto_node_cross_zone_bytes_total",
 		"Bytes sent and received on the connections that this node opened to other zones.", nil, nil)
 	deviceBytesMetric = prometheus.NewDesc("tyto_node_device_written_bytes_total",
@@ -79,6 +82,12 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(metrics, knownShardsMetric, float64(len(c.view.Snapshot().Shards)))
 	sendGauge(metrics, ledShardsMetric, float64(len(reports)))
 	sendGauge(metrics, liveVotersMetric, float64(liveVoters))
+	sendGauge(metrics, heldNodesMetric, float64(len(c.view.Snapshot().DeletionHold.GetUnresolvedNodes())))
+	supersededValue := 0.0
+	if c.node.checkSuperseded() != nil {
+		supersededValue = 1
+	}
+	sendGauge(metrics, supersededMetric, supersededValue)
 	sendGauge(metrics, closedDivergedMetric, float64(len(c.node.stores.ListClosedDivergedShards())))
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
@@ -36,6 +37,7 @@ type Node struct {
 	dataDisks []*nodeDisk
 	transport *rpc.Transport
 	stores    *journalstore.Manager
+	keeper    *incarnation.Keeper
 	// hasCurrentFormat is true once a disk has a map whose format every older build refuses.
 	hasCurrentFormat atomic.Bool
 	// services is nil until the node has a map.
@@ -53,17 +55,19 @@ type Node struct {
 }
 
 // Start checks the configuration and the disks, and joins the cluster in the background.
-func Start(config Config) (*Node, error) {
-	n := &Node{config: config, incarnation: rand.Uint64(), identity: identity{name: config.Name}}
+func Start(config Config) (*Node, error) { return startWithInheritance(config, inheritance{}) }
+
+func startWithInheritance(config Config, inherited inheritance) (*Node, error) {
+	n := &Node{config: config, incarnation: rand.Uint64(), identity: identity{name: cmp.Or(config.Name, inherited.name)}}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
-	if err := n.start(); err != nil {
+	if err := n.start(inherited); err != nil {
 		n.Close()
 		return nil, err
 	}
 	return n, nil
 }
 
-func (n *Node) start() (err error) {
+func (n *Node) start(inherited inheritance) (err error) {
 	if err := n.config.applyDefaults(); err != nil {
 		return err
 	}
@@ -83,6 +87,7 @@ func (n *Node) start() (err error) {
 	if err != nil {
 		return err
 	}
+	savedMap = cmp.Or(savedMap, inherited.clusterMap)
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: n.config.Network, ListenAddress: n.config.ListenAddress, AdvertiseAddress: n.config.AdvertiseAddress,
 		Token: n.config.Token, MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
@@ -92,13 +97,19 @@ func (n *Node) start() (err error) {
 	}
 	n.identity.name = cmp.Or(n.identity.name, n.transport.Address())
 	n.identity.clusterID = cmp.Or(n.identity.clusterID, savedMap.GetClusterId())
-	n.updateTransportIdentity(savedMap)
 	n.writeLabels()
 	n.stores = journalstore.NewManager(n.buildStoreManagerConfig(), savedMap.FindNodeByName(n.identity.name))
 	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.incarnation, n.config.Join)
-	n.transport.SetCallerCheck(func(ctx context.Context, id topology.NodeID, address string) error {
+	checkCaller := func(ctx context.Context, id topology.NodeID, address string) error {
 		return joiner.CheckCaller(ctx, savedMap, id, address)
-	})
+	}
+	n.transport.SetCallerCheck(checkCaller)
+	state := n.loadIncarnationState(savedMap).Merge(inherited.state)
+	n.keeper = incarnation.NewKeeper(incarnation.Config{
+		Transport: n.transport, Logger: n.logger, Seeds: n.config.Join, HasDisks: len(n.disks) > 0, CheckPeer: checkCaller,
+	}, state)
+	n.saveIncarnationState(state)
+	n.setTransportIdentity(savedMap, state)
 	if n.config.Gatherer != nil {
 		n.config.Registerer.MustRegister(nodeCollector{n})
 	}
@@ -128,16 +139,27 @@ func (n *Node) startS3Server() {
 	}
 }
 
-func (n *Node) findAccessKey(id string) (*topology.AccessKey, error) {
+// getServices returns an error while the node must not serve.
+func (n *Node) getServices() (*services, error) {
 	if started := n.services.Load(); started != nil {
-		return started.keyLease.FindAccessKey(id)
+		return started, n.checkSuperseded()
 	}
 	return nil, errNotJoined
 }
 
-// updateTransportIdentity accepts a clusterMap that is nil or does not list the node.
-func (n *Node) updateTransportIdentity(clusterMap *topology.Map) {
-	n.transport.SetIdentity(rpc.Identity{ClusterID: n.identity.clusterID, NodeID: clusterMap.FindNodeByName(n.identity.name).GetId()})
+func (n *Node) findAccessKey(id string) (*topology.AccessKey, error) {
+	started, err := n.getServices()
+	if err != nil {
+		return nil, err
+	}
+	return started.keyLease.FindAccessKey(id)
+}
+
+// setTransportIdentity accepts a clusterMap that is nil or does not list the node.
+func (n *Node) setTransportIdentity(clusterMap *topology.Map, state *incarnation.State) {
+	n.transport.SetIdentity(rpc.Identity{
+		ClusterID: n.identity.clusterID, Incarnation: state.FormatIdentity(), NodeID: clusterMap.FindNodeByName(n.identity.name).GetId(),
+	})
 }
 
 // startTask runs task until the node closes. An error from task stops the node.
@@ -157,16 +179,15 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 		if clusterMap, err = n.joinCluster(joiner); err != nil {
 			return err
 		}
-		// The disks name the cluster before they hold any of its data, so they never enter another.
-		n.identity.clusterID = clusterMap.ClusterId
-		for _, target := range n.listWorkingDisks() {
-			n.saveMap(target, clusterMap)
-		}
-		n.writeLabels()
-		n.updateTransportIdentity(clusterMap)
+		n.enterCluster(clusterMap)
 	}
 	if len(n.disks) > 0 {
 		if err := n.checkDuplicate(joiner, clusterMap); err != nil {
+			return err
+		}
+	}
+	if n.checkSuperseded() != nil {
+		if clusterMap, err = n.tryRejoin(joiner, clusterMap); err != nil {
 			return err
 		}
 	}
@@ -174,12 +195,28 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 		return err
 	}
 	view := topology.NewView(clusterMap.FindNodeByName(n.identity.name).Id, clusterMap)
+	view.SetIncarnation(n.keeper.GetState().Current, n.checkSuperseded() != nil)
 	n.logger.Info("joined the cluster", "cluster", clusterMap.ClusterId, "name", n.identity.name, "node_id", view.SelfID())
 	started := n.startServices(view, joiner)
 	joiner.SetMembership(view, started.controlClient)
 	n.services.Store(started)
+	n.keeper.Start(incarnationMember{started}, view)
+	n.startTask(started.keepIncarnation)
 	joiner.InviteSeeds(n.ctx, started.keyLease)
 	return nil
+}
+
+// enterCluster takes the map with which the node has joined. The disks name the cluster before they hold any of its
+// data, so they never enter another.
+func (n *Node) enterCluster(clusterMap *topology.Map) {
+	n.identity.clusterID = clusterMap.ClusterId
+	for _, target := range n.listWorkingDisks() {
+		n.saveMap(target, clusterMap)
+	}
+	n.writeLabels()
+	state := n.keeper.EnterIncarnationOf(clusterMap)
+	n.saveIncarnationState(state)
+	n.setTransportIdentity(clusterMap, state)
 }
 
 // joinCluster changes a default name that another node has. The labels get the new name before any disk gets a map.
@@ -206,7 +243,7 @@ func (n *Node) checkDuplicate(joiner *control.Joiner, clusterMap *topology.Map) 
 	return cmp.Or(joiner.CheckDuplicate(n.ctx, caller, clusterMap, clusterMap.FindNodeByName(n.identity.name)), n.ctx.Err())
 }
 
-// Done is closed when the node has been closed, or has stopped because the cluster refused it.
+// Done is closed when the node has been closed, or has stopped because the cluster refused it or with ErrRestartRequired.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
 
 // Err returns why Done is closed.
@@ -255,10 +292,11 @@ func (n *Node) Close() {
 
 // GetObjects returns the node's gateway, without the HTTP layer.
 func (n *Node) GetObjects() (*object.Service, error) {
-	if started := n.services.Load(); started != nil {
-		return started.objects, nil
+	started, err := n.getServices()
+	if err != nil {
+		return nil, err
 	}
-	return nil, errNotJoined
+	return started.objects, nil
 }
 
 // GetStore returns the node's journal store, or nil while none is open.
@@ -266,18 +304,20 @@ func (n *Node) GetStore() *journal.Store { return n.stores.GetStore() }
 
 // GetControlClient implements admin.Backend.
 func (n *Node) GetControlClient() (*control.Client, error) {
-	if started := n.services.Load(); started != nil {
-		return started.controlClient, nil
+	started, err := n.getServices()
+	if err != nil {
+		return nil, err
 	}
-	return nil, errNotJoined
+	return started.controlClient, nil
 }
 
 // GetInspector implements admin.Backend.
 func (n *Node) GetInspector() (admin.Inspector, error) {
-	if started := n.services.Load(); started != nil {
-		return admin.Inspector{View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view)}, nil
+	started, err := n.getServices()
+	if err != nil {
+		return admin.Inspector{}, err
 	}
-	return admin.Inspector{}, errNotJoined
+	return admin.Inspector{View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view)}, nil
 }
 
 // GetRecoverer implements admin.Backend.
@@ -290,20 +330,21 @@ func (n *Node) GetRecoverer() (admin.Recoverer, error) {
 
 // GetRepairService implements admin.Backend.
 func (n *Node) GetRepairService() (*repair.Service, error) {
-	if started := n.services.Load(); started != nil {
-		return started.repair, nil
+	started, err := n.getServices()
+	if err != nil {
+		return nil, err
 	}
-	return nil, errNotJoined
+	return started.repair, nil
 }
 
 // CheckReady implements admin.Backend.
 func (n *Node) CheckReady() error {
-	started := n.services.Load()
+	started, err := n.getServices()
 	switch {
 	case n.isStopping.Load():
 		return errors.New("the node is stopping")
-	case started == nil:
-		return errNotJoined
+	case err != nil:
+		return err
 	default:
 		return cmp.Or(started.checkS3Descriptors(), started.checkReady())
 	}

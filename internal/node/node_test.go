@@ -159,7 +159,7 @@ func TestStartRefusesForeignDisksAndChangesNothing(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		own, other := cluster.stopNode("a2"), cluster.stopNode("a3")
 		newer := own.Disks[1].Clone()
-		require.NoError(t, (&nodeDisk{Disk: newer, label: diskLabel{FormatVersion: 2, Label: "x"}}).writeLabel())
+		require.NoError(t, (&nodeDisk{Disk: newer, label: diskLabel{FormatVersion: 3, Label: "x"}}).writeLabel())
 		for expected, change := range map[string]func(*Config){
 			`belongs to node "a3"`: func(config *Config) { config.Disks[1] = other.Disks[1] },
 			`belongs to zone "a"`:  func(config *Config) { config.Zone = "b" },

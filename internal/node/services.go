@@ -172,6 +172,9 @@ func (s *services) scrubJournal(ctx context.Context) error {
 func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
 	request.DivergedShards = s.node.stores.ListClosedDivergedShards()
+	if hold := s.view.Snapshot().DeletionHold; hold.IsUnresolved(s.view.SelfID()) && s.node.stores.AreStoresResolved() {
+		request.ResolvedHoldEpoch = hold.Epoch
+	}
 	request.FenceWatermark = s.metadataServer.GetFenceWatermark()
 	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
 	if device := s.node.config.JournalDisk; device != nil {

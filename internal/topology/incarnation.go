@@ -23,6 +23,11 @@ func (id *IncarnationID) Format() string {
 	return fmt.Sprintf("%d-%016x", id.Number, id.Nonce)
 }
 
+// Compare orders two incarnations, either of which may be nil, by their IDs.
+func (c *ClusterIncarnation) Compare(other *ClusterIncarnation) int {
+	return c.GetId().Compare(other.GetId())
+}
+
 // HasMember reports whether c, which may be nil, lists store. It omits the stores that were created in c.
 func (c *ClusterIncarnation) HasMember(store StoreID) bool {
 	return slices.Contains(c.GetMemberStores(), store)
@@ -38,9 +43,32 @@ func (m *Map) IsNewerThan(other *Map) bool {
 	return cmp.Or(m.GetClusterIncarnation().Compare(other.GetClusterIncarnation()), cmp.Compare(m.GetVersion(), other.GetVersion())) > 0
 }
 
+// IsUnresolved reports whether h, which may be nil, waits for the journal stores of node.
+func (h *DeletionHold) IsUnresolved(node NodeID) bool {
+	return slices.Contains(h.GetUnresolvedNodes(), node)
+}
+
+// IsIncarnationPublished reports whether the map is of the incarnation that the local node serves.
+func (v *View) IsIncarnationPublished() bool {
+	return !v.isSuperseded.Load() && v.Snapshot().ClusterIncarnation.Compare(v.GetIncarnation()) == 0
+}
+
+// IsDeletionHeld reports whether the local node must keep its replicas of the extents of epoch, because a journal
+// store on another node may reference them.
+func (v *View) IsDeletionHeld(epoch uint32) bool {
+	if !v.IsIncarnationPublished() {
+		return true
+	}
+	hold := v.Snapshot().DeletionHold
+	return epoch < hold.GetEpoch() || slices.Contains(hold.GetExcludedNodes(), v.self)
+}
+
 // GetIncarnation returns the incarnation that the local node has durably adopted, or nil for incarnation 0. The map
 // names it only once the controller has stored it. The result must not be modified.
 func (v *View) GetIncarnation() *ClusterIncarnation { return v.incarnation.Load() }
 
-// SetIncarnation sets the result of GetIncarnation.
-func (v *View) SetIncarnation(incarnation *ClusterIncarnation) { v.incarnation.Store(incarnation) }
+// SetIncarnation sets the result of GetIncarnation. isSuperseded is true if a higher incarnation has excluded the node.
+func (v *View) SetIncarnation(incarnation *ClusterIncarnation, isSuperseded bool) {
+	v.incarnation.Store(incarnation)
+	v.isSuperseded.Store(isSuperseded)
+}

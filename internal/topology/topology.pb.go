@@ -105,11 +105,13 @@ type Map struct {
 	// before protocol version 3.
 	RootRebuildIds []uint64 `protobuf:"fixed64,16,rep,packed,name=root_rebuild_ids,json=rootRebuildIds,proto3" json:"root_rebuild_ids,omitempty"`
 	// The incarnation of the controller that wrote this map. Unset before the first forced recovery.
-	ClusterIncarnation *IncarnationID `protobuf:"bytes,30,opt,name=cluster_incarnation,json=clusterIncarnation,proto3" json:"cluster_incarnation,omitempty"`
+	ClusterIncarnation *ClusterIncarnation `protobuf:"bytes,30,opt,name=cluster_incarnation,json=clusterIncarnation,proto3" json:"cluster_incarnation,omitempty"`
 	// Unset unless an absent journal store may hold acknowledged writes that the shards lack.
-	DeletionHold  *DeletionHold `protobuf:"bytes,31,opt,name=deletion_hold,json=deletionHold,proto3" json:"deletion_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeletionHold *DeletionHold `protobuf:"bytes,31,opt,name=deletion_hold,json=deletionHold,proto3" json:"deletion_hold,omitempty"`
+	// The IDs of the latest revoked access keys, oldest first. A node that a forced recovery has excluded passes them on.
+	RevokedAccessKeys []string `protobuf:"bytes,32,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -254,7 +256,7 @@ func (x *Map) GetRootRebuildIds() []uint64 {
 	return nil
 }
 
-func (x *Map) GetClusterIncarnation() *IncarnationID {
+func (x *Map) GetClusterIncarnation() *ClusterIncarnation {
 	if x != nil {
 		return x.ClusterIncarnation
 	}
@@ -264,6 +266,13 @@ func (x *Map) GetClusterIncarnation() *IncarnationID {
 func (x *Map) GetDeletionHold() *DeletionHold {
 	if x != nil {
 		return x.DeletionHold
+	}
+	return nil
+}
+
+func (x *Map) GetRevokedAccessKeys() []string {
+	if x != nil {
+		return x.RevokedAccessKeys
 	}
 	return nil
 }
@@ -394,7 +403,7 @@ func (x *ClusterIncarnation) GetMemberStores() []uint64 {
 // DeletionHold keeps the replicas that the records in excluded journal stores may reference.
 type DeletionHold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Every node keeps its replicas of the extents below this epoch.
+	// Every node keeps its replicas of the extents below this epoch. It rises whenever the hold gains a node.
 	Epoch uint32 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// These nodes keep all their replicas, because they may have served the excluded stores in any epoch. Sorted.
 	ExcludedNodes []uint32 `protobuf:"varint,2,rep,packed,name=excluded_nodes,json=excludedNodes,proto3" json:"excluded_nodes,omitempty"`
@@ -1212,7 +1221,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\xc6\x06\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\xfb\x06\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1234,9 +1243,10 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x0eversion_nonces\x18\r \x03(\x06R\rversionNonces\x122\n" +
 	"\x15epoch_age_nanoseconds\x18\x0e \x01(\x03R\x13epochAgeNanoseconds\x12J\n" +
 	"\x13earlier_memberships\x18\x0f \x03(\v2\x19.tyto.topology.MembershipR\x12earlierMemberships\x12(\n" +
-	"\x10root_rebuild_ids\x18\x10 \x03(\x06R\x0erootRebuildIds\x12M\n" +
-	"\x13cluster_incarnation\x18\x1e \x01(\v2\x1c.tyto.topology.IncarnationIDR\x12clusterIncarnation\x12@\n" +
-	"\rdeletion_hold\x18\x1f \x01(\v2\x1b.tyto.topology.DeletionHoldR\fdeletionHold\"s\n" +
+	"\x10root_rebuild_ids\x18\x10 \x03(\x06R\x0erootRebuildIds\x12R\n" +
+	"\x13cluster_incarnation\x18\x1e \x01(\v2!.tyto.topology.ClusterIncarnationR\x12clusterIncarnation\x12@\n" +
+	"\rdeletion_hold\x18\x1f \x01(\v2\x1b.tyto.topology.DeletionHoldR\fdeletionHold\x12.\n" +
+	"\x13revoked_access_keys\x18  \x03(\tR\x11revokedAccessKeys\"s\n" +
 	"\rIncarnationID\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x124\n" +
 	"\x16wall_unix_milliseconds\x18\x02 \x01(\x03R\x14wallUnixMilliseconds\x12\x14\n" +
@@ -1361,7 +1371,7 @@ var file_internal_topology_topology_proto_depIdxs = []int32{
 	12, // 2: tyto.topology.Map.access_keys:type_name -> tyto.topology.AccessKey
 	11, // 3: tyto.topology.Map.initial_shards:type_name -> tyto.topology.Shard
 	5,  // 4: tyto.topology.Map.earlier_memberships:type_name -> tyto.topology.Membership
-	2,  // 5: tyto.topology.Map.cluster_incarnation:type_name -> tyto.topology.IncarnationID
+	3,  // 5: tyto.topology.Map.cluster_incarnation:type_name -> tyto.topology.ClusterIncarnation
 	4,  // 6: tyto.topology.Map.deletion_hold:type_name -> tyto.topology.DeletionHold
 	2,  // 7: tyto.topology.ClusterIncarnation.id:type_name -> tyto.topology.IncarnationID
 	2,  // 8: tyto.topology.ClusterIncarnation.parent:type_name -> tyto.topology.IncarnationID

@@ -82,6 +82,11 @@ func (m *Map) CloneVT() *Map {
 		copy(tmpContainer, rhs)
 		r.RootRebuildIds = tmpContainer
 	}
+	if rhs := m.RevokedAccessKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevokedAccessKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -586,6 +591,15 @@ func (this *Map) EqualVT(that *Map) bool {
 	}
 	if !this.DeletionHold.EqualVT(that.DeletionHold) {
 		return false
+	}
+	if len(this.RevokedAccessKeys) != len(that.RevokedAccessKeys) {
+		return false
+	}
+	for i, vx := range this.RevokedAccessKeys {
+		vy := that.RevokedAccessKeys[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1128,6 +1142,17 @@ func (m *Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevokedAccessKeys) > 0 {
+		for iNdEx := len(m.RevokedAccessKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedAccessKeys[iNdEx])
+			copy(dAtA[i:], m.RevokedAccessKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedAccessKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if m.DeletionHold != nil {
 		size, err := m.DeletionHold.MarshalToSizedBufferVT(dAtA[:i])
@@ -2312,6 +2337,12 @@ func (m *Map) SizeVT() (n int) {
 		l = m.DeletionHold.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.RevokedAccessKeys) > 0 {
+		for _, s := range m.RevokedAccessKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3205,7 +3236,7 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.ClusterIncarnation == nil {
-				m.ClusterIncarnation = &IncarnationID{}
+				m.ClusterIncarnation = &ClusterIncarnation{}
 			}
 			if err := m.ClusterIncarnation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3246,6 +3277,38 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 			if err := m.DeletionHold.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedAccessKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedAccessKeys = append(m.RevokedAccessKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6458,7 +6521,7 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.ClusterIncarnation == nil {
-				m.ClusterIncarnation = &IncarnationID{}
+				m.ClusterIncarnation = &ClusterIncarnation{}
 			}
 			if err := m.ClusterIncarnation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -6499,6 +6562,42 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.DeletionHold.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedAccessKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RevokedAccessKeys = append(m.RevokedAccessKeys, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

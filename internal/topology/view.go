@@ -107,11 +107,12 @@ func (s *Snapshot) Replaced() <-chan struct{} { return s.replaced }
 // View is one node's latest knowledge of the cluster. It is safe for concurrent use, and reading
 // it takes no lock.
 type View struct {
-	self        NodeID
-	updateMutex sync.Mutex
-	snapshot    atomic.Pointer[Snapshot]
-	liveness    atomic.Pointer[Liveness]
-	incarnation atomic.Pointer[ClusterIncarnation]
+	self         NodeID
+	updateMutex  sync.Mutex
+	snapshot     atomic.Pointer[Snapshot]
+	liveness     atomic.Pointer[Liveness]
+	incarnation  atomic.Pointer[ClusterIncarnation]
+	isSuperseded atomic.Bool
 	// announcedAddresses is nil unless some addresses in the map are outdated.
 	announcedAddresses atomic.Pointer[map[NodeID]string]
 

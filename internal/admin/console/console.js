@@ -165,7 +165,7 @@ async function pollStatus() {
   try {
     const status = await fetchJSON("v1/status");
     document.getElementById("cluster").textContent = `cluster ${status.cluster_id}`;
-    renderHealth(...classifyHealth(status), status.problems);
+    renderHealth(...classifyHealth(status), [...(status.deletion_hold ? [status.deletion_hold.description] : []), ...status.problems]);
     renderRedundancy(status);
     renderZones(status);
     renderShards(status);

@@ -82,8 +82,10 @@ type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *State                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The ID under which an incarnation would list the sender. Its nonce is 0 if the sender has no journal store.
-	Store         uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
-	HasDisks      bool   `protobuf:"varint,3,opt,name=has_disks,json=hasDisks,proto3" json:"has_disks,omitempty"`
+	Store    uint64 `protobuf:"varint,2,opt,name=store,proto3" json:"store,omitempty"`
+	HasDisks bool   `protobuf:"varint,3,opt,name=has_disks,json=hasDisks,proto3" json:"has_disks,omitempty"`
+	// The sender's map is of its incarnation, and every shard has a leader.
+	IsServing     bool `protobuf:"varint,4,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,11 +141,20 @@ func (x *Report) GetHasDisks() bool {
 	return false
 }
 
+func (x *Report) GetIsServing() bool {
+	if x != nil {
+		return x.IsServing
+	}
+	return false
+}
+
 type AdoptRequest struct {
 	state       protoimpl.MessageState       `protogen:"open.v1"`
 	Incarnation *topology.ClusterIncarnation `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The receiver only checks the request, and refuses other incarnations for a short time.
 	IsReservation bool `protobuf:"varint,2,opt,name=is_reservation,json=isReservation,proto3" json:"is_reservation,omitempty"`
+	// The ID of the sending node.
+	Sender        uint32 `protobuf:"varint,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +203,13 @@ func (x *AdoptRequest) GetIsReservation() bool {
 	return false
 }
 
+func (x *AdoptRequest) GetSender() uint32 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
 var File_internal_control_incarnation_incarnation_proto protoreflect.FileDescriptor
 
 const file_internal_control_incarnation_incarnation_proto_rawDesc = "" +
@@ -199,14 +217,17 @@ const file_internal_control_incarnation_incarnation_proto_rawDesc = "" +
 	".internal/control/incarnation/incarnation.proto\x12\x10tyto.incarnation\x1a internal/topology/topology.proto\"\x8c\x01\n" +
 	"\x05State\x12;\n" +
 	"\acurrent\x18\x01 \x01(\v2!.tyto.topology.ClusterIncarnationR\acurrent\x12F\n" +
-	"\rsuperseded_by\x18\x02 \x01(\v2!.tyto.topology.ClusterIncarnationR\fsupersededBy\"j\n" +
+	"\rsuperseded_by\x18\x02 \x01(\v2!.tyto.topology.ClusterIncarnationR\fsupersededBy\"\x89\x01\n" +
 	"\x06Report\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.tyto.incarnation.StateR\x05state\x12\x14\n" +
 	"\x05store\x18\x02 \x01(\x04R\x05store\x12\x1b\n" +
-	"\thas_disks\x18\x03 \x01(\bR\bhasDisks\"z\n" +
+	"\thas_disks\x18\x03 \x01(\bR\bhasDisks\x12\x1d\n" +
+	"\n" +
+	"is_serving\x18\x04 \x01(\bR\tisServing\"\x92\x01\n" +
 	"\fAdoptRequest\x12C\n" +
 	"\vincarnation\x18\x01 \x01(\v2!.tyto.topology.ClusterIncarnationR\vincarnation\x12%\n" +
-	"\x0eis_reservation\x18\x02 \x01(\bR\risReservationB9Z7github.com/tyto-store/tyto/internal/control/incarnationb\x06proto3"
+	"\x0eis_reservation\x18\x02 \x01(\bR\risReservation\x12\x16\n" +
+	"\x06sender\x18\x03 \x01(\rR\x06senderB9Z7github.com/tyto-store/tyto/internal/control/incarnationb\x06proto3"
 
 var (
 	file_internal_control_incarnation_incarnation_proto_rawDescOnce sync.Once

@@ -62,6 +62,7 @@ func (m *Report) CloneVT() *Report {
 	r.State = m.State.CloneVT()
 	r.Store = m.Store
 	r.HasDisks = m.HasDisks
+	r.IsServing = m.IsServing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -79,6 +80,7 @@ func (m *AdoptRequest) CloneVT() *AdoptRequest {
 	}
 	r := new(AdoptRequest)
 	r.IsReservation = m.IsReservation
+	r.Sender = m.Sender
 	if rhs := m.Incarnation; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *topology.ClusterIncarnation
@@ -148,6 +150,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.HasDisks != that.HasDisks {
 		return false
 	}
+	if this.IsServing != that.IsServing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -174,6 +179,9 @@ func (this *AdoptRequest) EqualVT(that *AdoptRequest) bool {
 		return false
 	}
 	if this.IsReservation != that.IsReservation {
+		return false
+	}
+	if this.Sender != that.Sender {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -293,6 +301,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsServing {
+		i--
+		if m.IsServing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HasDisks {
 		i--
 		if m.HasDisks {
@@ -350,6 +368,11 @@ func (m *AdoptRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sender != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sender))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.IsReservation {
 		i--
@@ -432,6 +455,9 @@ func (m *Report) SizeVT() (n int) {
 	if m.HasDisks {
 		n += 2
 	}
+	if m.IsServing {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -454,6 +480,9 @@ func (m *AdoptRequest) SizeVT() (n int) {
 	}
 	if m.IsReservation {
 		n += 2
+	}
+	if m.Sender != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sender))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -702,6 +731,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDisks = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsServing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsServing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -817,6 +866,25 @@ func (m *AdoptRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReservation = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
+			}
+			m.Sender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sender |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1082,6 +1150,26 @@ func (m *Report) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDisks = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsServing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsServing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1197,6 +1285,25 @@ func (m *AdoptRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReservation = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sender", wireType)
+			}
+			m.Sender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sender |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

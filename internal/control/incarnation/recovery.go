@@ -36,6 +36,8 @@ const (
 var (
 	reportMethod = rpc.NewMethod[rpc.Empty, Report](0x0440, rpc.ClassJoin)
 	adoptMethod  = rpc.NewMethod[AdoptRequest, rpc.Empty](0x0441, rpc.ClassJoin)
+	// exchangeMethod lets each end learn the other's incarnation.
+	exchangeMethod = rpc.NewMethod[Report, Report](0x0442, rpc.ClassJoin)
 )
 
 // Response is one node's answer to Survey.
@@ -62,14 +64,6 @@ func Survey(ctx context.Context, transport *rpc.Transport, view *topology.View) 
 	}
 	calls.Wait()
 	return slices.DeleteFunc(responses, func(response Response) bool { return response.Node == nil })
-}
-
-// GetHighest returns the highest incarnation that s, which may be nil, knows.
-func (s *State) GetHighest() *topology.ClusterIncarnation {
-	if s.GetSupersededBy() != nil {
-		return s.SupersededBy
-	}
-	return s.GetCurrent()
 }
 
 // NewChild returns a child of the view's incarnation that is higher than every one in responses. Its members are
@@ -100,7 +94,7 @@ func Adopt(ctx context.Context, transport *rpc.Transport, view *topology.View, n
 	reservationContext, cancel := context.WithTimeout(ctx, adoptionTimeout)
 	defer cancel()
 	for _, store := range next.MemberStores {
-		if err := callMember(reservationContext, transport, view, store, &AdoptRequest{Incarnation: next, IsReservation: true}); err != nil {
+		if err := callMember(reservationContext, transport, view, store, &AdoptRequest{Sender: view.SelfID(), Incarnation: next, IsReservation: true}); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
 		}
 	}
@@ -109,7 +103,9 @@ func Adopt(ctx context.Context, transport *rpc.Transport, view *topology.View, n
 	errs := make([]error, len(next.MemberStores))
 	var calls sync.WaitGroup
 	for index, store := range next.MemberStores {
-		calls.Go(func() { errs[index] = callMember(ctx, transport, view, store, &AdoptRequest{Incarnation: next}) })
+		calls.Go(func() {
+			errs[index] = callMember(ctx, transport, view, store, &AdoptRequest{Sender: view.SelfID(), Incarnation: next})
+		})
 	}
 	calls.Wait()
 	return errors.Join(errs...)

@@ -17,6 +17,7 @@ import (
 	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -250,9 +251,10 @@ func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent
 		return errReferenced
 	}
 	// This follows the lookup, so that it covers the history from which the row was read.
-	if s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended() {
+	isHeld := s.config.View.IsDeletionHeld(id.Epoch()) && !failpoint.IsEnabled("delete-despite-hold")
+	if isHeld || s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended() {
 		response.IsDeferred = true
-		return fmt.Errorf("%w: a node that may have diverged deletes no replica", extent.ErrUnavailable)
+		return fmt.Errorf("%w: a diverged or excluded journal store may reference the replica", extent.ErrUnavailable)
 	}
 	err = target.backgroundQueue.run(ctx, func() error { return target.remove(id, request.DeletableLength) })
 	if err == nil {

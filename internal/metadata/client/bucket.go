@@ -33,6 +33,8 @@ type bucketCache struct {
 	// mutex serializes replacements of byName, an immutable map.
 	mutex  sync.Mutex
 	byName atomic.Pointer[map[string]cachedBucket]
+	// minRebuildCount is the lowest cachedBucket.rebuildCount that the cache and the writes accept.
+	minRebuildCount atomic.Int64
 }
 
 type cachedBucket struct {
@@ -62,6 +64,9 @@ func (c *bucketCache) getRebuildCount(bucket *metadata.Bucket) int {
 func (c *bucketCache) set(name string, bucket *metadata.Bucket, rebuildCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if rebuildCount < int(c.minRebuildCount.Load()) {
+		bucket = nil
+	}
 	if entry := c.findEntry(name); entry.bucket.EqualVT(bucket) && entry.rebuildCount >= rebuildCount {
 		return
 	}
@@ -87,6 +92,13 @@ func (c *Client) ForgetBuckets() {
 	c.buckets.mutex.Lock()
 	defer c.buckets.mutex.Unlock()
 	c.buckets.byName.Store(nil)
+}
+
+// InvalidateBuckets is ForgetBuckets for a new cluster incarnation, whose root shard may lack any bucket. It also
+// covers the buckets that requests in progress have read or are reading.
+func (c *Client) InvalidateBuckets() {
+	c.buckets.minRebuildCount.Store(c.rebuilds.count.Add(1))
+	c.ForgetBuckets()
 }
 
 // ForgetRoutes discards what the client has learned about shards and their leaders.

@@ -55,6 +55,8 @@ type write struct {
 	// bucket is nil unless the commands are a client's, in that bucket. bucketRebuildCount is as in cachedBucket.
 	bucket             *metadata.Bucket
 	bucketRebuildCount int
+	// minBucketRebuildCount is what bucketRebuildCount must reach before the next attempt.
+	minBucketRebuildCount int
 }
 
 // newWrite returns a write whose commandCount commands must all be sent.

@@ -32,7 +32,7 @@ var initialHistory = &shardHistory{}
 type rebuildRegistry struct {
 	mutex      sync.Mutex
 	numberByID map[uint64]int
-	// count is len(numberByID), for readers without the mutex.
+	// count is the highest number, for readers without the mutex. A new cluster incarnation also takes one.
 	count atomic.Int64
 }
 
@@ -69,6 +69,7 @@ func (c *Client) selectHistory(w *write, route *routing.Route) bool {
 	if history := getRouteState(route).history.Load(); history != nil && w.mayUseHistory(history.rebuilds) {
 		w.history = history
 	}
+	w.minBucketRebuildCount = max(w.history.minRebuildCount, int(c.buckets.minRebuildCount.Load()))
 	if w.needsBucketConfirmation() {
 		w.bucketRebuildCount = max(w.bucketRebuildCount, c.buckets.getRebuildCount(w.bucket))
 	}
@@ -78,7 +79,7 @@ func (c *Client) selectHistory(w *write, route *routing.Route) bool {
 // needsBucketConfirmation is true if the client read w.bucket before it knew of w.history. The root shard may have been
 // rebuilt too, and no shard refuses a bucket whose creation that has lost.
 func (w *write) needsBucketConfirmation() bool {
-	return w.bucket != nil && w.bucketRebuildCount < w.history.minRebuildCount
+	return w.bucket != nil && w.bucketRebuildCount < w.minBucketRebuildCount
 }
 
 // confirmBucket reads w.bucket again. If the root shard lacks it, the commands without a final status are refused.
@@ -88,7 +89,7 @@ func (c *Client) confirmBucket(ctx context.Context, w *write) error {
 	case err != nil && !errors.Is(err, metadata.ErrNoSuchBucket):
 		return err
 	case err == nil && current.Id == w.bucket.Id:
-		w.bucketRebuildCount = w.history.minRebuildCount
+		w.bucketRebuildCount = w.minBucketRebuildCount
 	case w.mayBeApplied:
 		return metadata.ErrBucketReplaced
 	default:

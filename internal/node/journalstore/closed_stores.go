@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -22,24 +24,59 @@ func (m *Manager) listUndecidedStores() map[uint64]divergedStore {
 	return stores
 }
 
-// compareClosedStores finds the divergence of a store that cannot report it, from its saved positions.
-func (m *Manager) compareClosedStores(ctx context.Context) {
-	for clock.Sleep(ctx, storeCheckInterval) {
-		stores, start := m.listUndecidedStores(), m.config.Clock.Now()
-		if len(stores) == 0 {
+// AreStoresResolved reports whether every store that the node has had is known to hold only entries of the serving history.
+func (m *Manager) AreStoresResolved() bool {
+	if len(m.listUndecidedStores()) > 0 || len(m.divergedStores.getAll()) > 0 {
+		return false
+	}
+	store := m.store.Load()
+	if store == nil {
+		return m.directory.Load() == nil
+	}
+	_, isConfirmed := store.CheckHistory()
+	return isConfirmed
+}
+
+// readExcludedStores replaces the saved positions of each excluded store with those of its log. A store that is
+// damaged counts as diverged.
+func (m *Manager) readExcludedStores() {
+	stores := m.listUndecidedStores()
+	for _, directory := range m.ListDirectories() {
+		if !stores[directory.Nonce].needsReading {
 			continue
 		}
+		positions, lineages, err := journal.ReadClosedStore(m.membership.BuildStoreConfig(m.getStoreID(directory), directory))
+		if err == nil {
+			m.divergedStores.setExactHistory(directory.Nonce, positions, lineages)
+		} else if !disk.IsShortage(err) {
+			m.config.Logger.Error("cannot read an excluded journal store", "path", directory.GetPath(), "error", err)
+			m.divergedStores.resolve(directory.Nonce, []topology.ShardID{topology.RootShardID})
+		}
+	}
+}
+
+// compareClosedStores finds the divergence of a store that cannot report it.
+func (m *Manager) compareClosedStores(ctx context.Context) {
+	for clock.Sleep(ctx, storeCheckInterval) {
+		if len(m.listUndecidedStores()) == 0 {
+			continue
+		}
+		m.readExcludedStores()
+		stores, start := m.listUndecidedStores(), m.config.Clock.Now()
 		survey := journal.SurveyCluster(ctx, m.config.Transport, m.view)
+		isHeld := m.view.Snapshot().DeletionHold.IsUnresolved(m.view.SelfID()) || !m.view.IsIncarnationPublished()
 		for nonce, store := range stores {
 			shards, isComplete := survey.ListDivergedShards(store.Positions, store.lineages)
 			if len(shards) > 0 {
 				m.config.Logger.Error("a closed journal store has diverged", "store_nonce", nonce, "shards", shards)
 			}
-			if len(shards) > 0 || survey.IsStoreReplaced(topology.MakeStoreID(m.view.SelfID(), nonce)) {
+			// If the cluster has continued without the store, only its log can show that it has no later entry.
+			isKnown := store.isExact || !store.needsReading && !isHeld || failpoint.IsEnabled("resolve-unread-store")
+			if len(shards) > 0 || isKnown && survey.IsStoreReplaced(topology.MakeStoreID(m.view.SelfID(), nonce)) {
 				m.divergedStores.resolve(nonce, shards)
 			}
 			// A shard can lack a leader because of the space that only a deletion frees.
-			if isComplete || m.isStoreOnFullDataDisk.Load() {
+			if !store.needsReading && isComplete || m.isStoreOnFullDataDisk.Load() {
 				m.divergedStores.setComparisonDeadline(nonce, start.Add(maxComparisonAge))
 			}
 		}

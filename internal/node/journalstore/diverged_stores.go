@@ -26,6 +26,10 @@ type divergedStore struct {
 	Positions journal.AppliedPositions `json:"positions,omitempty"`
 	// lineages accompanies Positions, and is saved in lineagesFileName.
 	lineages journal.Lineages
+	// isExact is true if Positions and lineages were read from the closed store. Saved ones lack its last second.
+	isExact bool
+	// needsReading is true until an excluded store has been read.
+	needsReading bool
 	// Until comparisonDeadline, Positions count as part of the serving history.
 	comparisonDeadline clock.Instant
 }
@@ -52,6 +56,33 @@ func (d *divergedStores) resolve(nonce uint64, shards []topology.ShardID) {
 	} else if len(store.Shards) == 0 {
 		delete(d.byNonce, nonce)
 	}
+}
+
+// addUnreadStore gives an excluded store an entry, which keeps it until it has been read and compared.
+func (d *divergedStores) addUnreadStore(directory *Directory) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	store := d.byNonce[directory.Nonce]
+	store.DiskLabel, store.needsReading = directory.Disk.Label, true
+	d.byNonce[directory.Nonce] = store
+}
+
+// setExactHistory records what was read from a closed store.
+func (d *divergedStores) setExactHistory(nonce uint64, positions journal.AppliedPositions, lineages journal.Lineages) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if store, found := d.byNonce[nonce]; found && len(store.Shards) == 0 {
+		d.byNonce[nonce] = divergedStore{DiskLabel: store.DiskLabel, Positions: positions, lineages: lineages, isExact: true}
+	}
+}
+
+// getEntriesWithoutPositions returns entries that change only when a store is added, removed or found to have diverged.
+func (d *divergedStores) getEntriesWithoutPositions() map[uint64]divergedStore {
+	stores := d.getEntries()
+	for nonce, store := range stores {
+		stores[nonce] = divergedStore{DiskLabel: store.DiskLabel, Shards: store.Shards}
+	}
+	return stores
 }
 
 func (d *divergedStores) setComparisonDeadline(nonce uint64, deadline clock.Instant) {
@@ -93,7 +124,7 @@ func (m *Manager) loadDivergedStores() *divergedStores {
 		}
 		lineages := m.loadLineages(source)
 		for nonce, store := range saved {
-			if len(stores[nonce].Shards) == 0 {
+			if len(stores[nonce].Shards) == 0 && (len(store.Shards) > 0 || len(store.Positions) > 0 || len(stores[nonce].Positions) == 0) {
 				store.lineages = lineages[nonce]
 				stores[nonce] = store
 			}
@@ -119,7 +150,7 @@ func (m *Manager) keepDivergedStoresSaved(ctx context.Context, target *Disk) {
 	}
 	savedLineages, hasWarned := m.loadLineages(target), false
 	for isRunning := true; isRunning && target.Err() == nil; isRunning = clock.Sleep(ctx, storeCheckInterval) {
-		stores := m.divergedStores.getAll()
+		stores := m.divergedStores.getEntriesWithoutPositions()
 		if disks := m.listWorkingDisks(); slices.Index(disks, target) == len(disks)-1 {
 			stores = m.divergedStores.getEntries() // Positions change with every write, and a store prefers the first disk.
 		}

@@ -58,6 +58,9 @@ type Manager struct {
 	// isStoreOnFullDataDisk is true if the store last failed for lack of space that a deletion of replicas can free.
 	isStoreOnFullDataDisk atomic.Bool
 	divergedStores        *divergedStores
+	// incarnation is that of every store that the manager opens. openingMutex orders its changes with the openings.
+	incarnation  atomic.Pointer[topology.ClusterIncarnation]
+	openingMutex sync.Mutex
 }
 
 // NewManager selects the store to open. self is the node's entry in its saved map, or nil.
@@ -71,6 +74,15 @@ func NewManager(config Config, self *topology.Node) *Manager {
 // SetMembership must precede Run, and the methods that compare the stores with the cluster.
 func (m *Manager) SetMembership(membership Membership) {
 	m.membership, m.view = membership, membership.View
+	m.incarnation.Store(m.view.GetIncarnation())
+	if directory := m.directory.Load(); directory != nil && m.isExcluded(directory) {
+		m.directory.Store(nil)
+	}
+	for _, directory := range m.ListDirectories() {
+		if m.isExcluded(directory) {
+			m.divergedStores.addUnreadStore(directory)
+		}
+	}
 	checkStoresMethod.Handle(m.config.Transport, m.handleCheckStores)
 }
 
@@ -93,9 +105,6 @@ func (m *Manager) GetDirectory() *Directory { return m.directory.Load() }
 
 // SelectNewStore creates a store, which Run opens next.
 func (m *Manager) SelectNewStore() { m.directory.Store(m.createDirectory(nil)) }
-
-// HasUndecidedStore reports whether a closed store is neither known to have diverged nor replaced.
-func (m *Manager) HasUndecidedStore() bool { return len(m.listUndecidedStores()) > 0 }
 
 // GetRegisteredNonce returns the nonce of the store that the cluster map should list, or 0.
 func (m *Manager) GetRegisteredNonce() uint64 {

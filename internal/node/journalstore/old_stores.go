@@ -39,7 +39,7 @@ func (m *Manager) selectNeededStore(ctx context.Context) bool {
 			return lost.HasVoter(m.getStoreID(directory)) && len(lost.Survivors) >= minSurvivorCount
 		})
 	}
-	for _, directory := range m.ListDirectories() {
+	for _, directory := range m.listUsableDirectories() {
 		if directory.Nonce == current.Nonce || failpoint.IsEnabled("abandon-needed-store") {
 			continue
 		}

@@ -42,6 +42,11 @@ func (m *Manager) keepStoreOpen(ctx context.Context) {
 			continue
 		}
 		err := m.runStore(ctx, directory)
+		if errors.Is(err, errExcluded) {
+			m.divergedStores.addUnreadStore(directory)
+			m.directory.Store(nil)
+			continue
+		}
 		if err == nil || ctx.Err() != nil {
 			continue
 		}
@@ -76,7 +81,7 @@ func (m *Manager) replaceStore(ctx context.Context, damagedNonces map[uint64]boo
 	if damaged != nil {
 		damagedNonces[damaged.Nonce] = true
 	}
-	for _, directory := range m.ListDirectories() {
+	for _, directory := range m.listUsableDirectories() {
 		if !damagedNonces[directory.Nonce] && (damaged == nil || directory.Sequence > damaged.Sequence) {
 			m.directory.Store(directory) // The node had returned from this store to the damaged one.
 			return
@@ -108,21 +113,11 @@ func (m *Manager) runStore(ctx context.Context, directory *Directory) error {
 		return err
 	}
 	m.removeMovedCopies(directory)
-	storeID := m.getStoreID(directory)
-	store, err := journal.Open(m.membership.BuildStoreConfig(storeID, directory))
+	store, err := m.openStore(directory)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	initialShards := slices.DeleteFunc(slices.Clone(m.view.Snapshot().InitialShards), func(shard *topology.Shard) bool {
-		return !slices.Contains(shard.Voters, storeID)
-	})
-	if len(initialShards) > 0 {
-		if err := store.Bootstrap(initialShards); err != nil {
-			return err
-		}
-	}
-	m.setStore(store)
 	defer m.setStore(nil)
 	// lineages starts empty: after a restore of the store's disk, the saved states may belong to a discarded history.
 	var lineages journal.Lineages
@@ -150,4 +145,28 @@ func (m *Manager) runStore(ctx context.Context, directory *Directory) error {
 			}
 		}
 	}
+}
+
+// openStore makes the store in directory the open one, unless it is excluded.
+func (m *Manager) openStore(directory *Directory) (*journal.Store, error) {
+	m.openingMutex.Lock()
+	defer m.openingMutex.Unlock()
+	if err := m.admitStore(directory, m.incarnation.Load()); err != nil {
+		return nil, err
+	}
+	storeID := m.getStoreID(directory)
+	store, err := journal.Open(m.membership.BuildStoreConfig(storeID, directory))
+	if err != nil {
+		return nil, err
+	}
+	initialShards := slices.DeleteFunc(slices.Clone(m.view.Snapshot().InitialShards), func(shard *topology.Shard) bool {
+		return !slices.Contains(shard.Voters, storeID)
+	})
+	if len(initialShards) > 0 {
+		if err := store.Bootstrap(initialShards); err != nil {
+			return nil, errors.Join(err, store.Close())
+		}
+	}
+	m.setStore(store)
+	return store, nil
 }

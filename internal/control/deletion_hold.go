@@ -1,0 +1,91 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// publishIncarnation makes clusterMap the first map of next. The nodes that next excludes may have later maps of its parent.
+func publishIncarnation(clusterMap *topology.Map, next *topology.ClusterIncarnation) {
+	supersedeLostMaps(clusterMap, clusterMap.Version, clusterMap.Epoch)
+	clusterMap.ClusterIncarnation = next
+	var excludedNodes []topology.NodeID
+	for _, node := range clusterMap.Nodes {
+		isMember := slices.ContainsFunc(next.MemberStores, func(store topology.StoreID) bool { return topology.GetStoreNode(store) == node.Id })
+		if len(node.Disks) > 0 && !isMember {
+			excludedNodes = append(excludedNodes, node.Id)
+		}
+	}
+	holdDeletions(clusterMap, excludedNodes, clusterMap.Epoch)
+}
+
+// holdDeletions adds nodes to the hold of clusterMap, and extends that to the extents below epoch.
+func holdDeletions(clusterMap *topology.Map, nodes []topology.NodeID, epoch uint32) {
+	if len(nodes) == 0 {
+		return
+	}
+	addNodes := func(listed []topology.NodeID) []topology.NodeID {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, nodes))))
+	}
+	previous := clusterMap.DeletionHold
+	clusterMap.DeletionHold = &topology.DeletionHold{
+		Epoch: max(epoch, previous.GetEpoch()+1), ExcludedNodes: addNodes(previous.GetExcludedNodes()), UnresolvedNodes: addNodes(previous.GetUnresolvedNodes()),
+	}
+}
+
+// resolveHeldNode removes node from the hold of clusterMap, which ends with its last node.
+func resolveHeldNode(clusterMap *topology.Map, node topology.NodeID) {
+	if hold := clusterMap.DeletionHold; hold != nil {
+		hold.UnresolvedNodes = slices.DeleteFunc(hold.UnresolvedNodes, func(other topology.NodeID) bool { return other == node })
+		if len(hold.UnresolvedNodes) == 0 {
+			clusterMap.DeletionHold = nil
+		}
+	}
+}
+
+// releaseDeletionHold refuses to end another hold than the one that the operator has seen.
+func releaseDeletionHold(clusterMap *topology.Map, epoch uint32) error {
+	if hold := clusterMap.DeletionHold; hold != nil && hold.Epoch != epoch {
+		return newRefusal("the deletion hold has changed: check 'tyto status' and repeat the command")
+	}
+	clusterMap.DeletionHold = nil
+	return nil
+}
+
+// holdChanges are the updates of the hold that follow from heartbeats.
+type holdChanges struct {
+	// resolvedNodes have answered the hold of resolvedEpoch.
+	resolvedNodes []topology.NodeID
+	resolvedEpoch uint32
+	// timedOutNodes may have entries that a restart recovery has continued without.
+	timedOutNodes []topology.NodeID
+}
+
+func collectHoldChanges(snapshot *topology.Snapshot, heartbeats map[topology.NodeID]*HeartbeatRequest) holdChanges {
+	hold := snapshot.DeletionHold
+	changes := holdChanges{resolvedEpoch: hold.GetEpoch()}
+	for node, heartbeat := range heartbeats {
+		if hold.IsUnresolved(node) && heartbeat.ResolvedHoldEpoch == hold.Epoch {
+			changes.resolvedNodes = append(changes.resolvedNodes, node)
+		}
+		for _, store := range heartbeat.TimedOutStores {
+			if absent := topology.GetStoreNode(store); heartbeats[absent] == nil && snapshot.FindNode(absent) != nil && !hold.IsUnresolved(absent) {
+				changes.timedOutNodes = append(changes.timedOutNodes, absent)
+			}
+		}
+	}
+	return changes
+}
+
+func (c holdChanges) isEmpty() bool { return len(c.resolvedNodes) == 0 && len(c.timedOutNodes) == 0 }
+
+func (c holdChanges) apply(clusterMap *topology.Map) {
+	if clusterMap.DeletionHold.GetEpoch() == c.resolvedEpoch {
+		for _, node := range c.resolvedNodes {
+			resolveHeldNode(clusterMap, node)
+		}
+	}
+	// The entries that the shards have lost may include the start of the next epoch.
+	holdDeletions(clusterMap, c.timedOutNodes, clusterMap.Epoch+2)
+}

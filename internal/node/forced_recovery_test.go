@@ -1,0 +1,426 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/control/incarnation"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/node/journalstore"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// tryForcedRecovery is 'tyto recover --confirm --accept-data-loss' on the named node.
+func (c *testCluster) tryForcedRecovery(ctx context.Context, name string) error {
+	transport, view := c.nodes[name].transport, c.getView(name)
+	var stores []topology.StoreID
+	for _, response := range journal.SurveyNodes(ctx, transport, view, view.Snapshot().Nodes) {
+		if response != nil {
+			stores = append(stores, response.Store)
+		}
+	}
+	if err := incarnation.Adopt(ctx, transport, view, incarnation.NewChild(view, incarnation.Survey(ctx, transport, view), stores, time.Now())); err != nil {
+		return err
+	}
+	time.Sleep(journal.LostShardDelay + time.Second)
+	var failure error
+	for _, outcome := range journal.RebuildLostShards(ctx, transport, view, func(journal.LostShard) bool { return true }) {
+		failure = errors.Join(failure, outcome.Err)
+	}
+	return errors.Join(failure, ctx.Err())
+}
+
+// forceRecovery waits until the shards of the named node count as lost, and rebuilds them.
+func (c *testCluster) forceRecovery(name string) {
+	c.runFor(2 * journal.LostShardDelay)
+	require.NoError(c.t, c.tryForcedRecovery(c.t.Context(), name))
+}
+
+func (c *testCluster) isolate(group []string) { c.network.Partition(group, c.listOtherNodes(group...)) }
+
+// buildChildIncarnation returns a child of the incarnation of group[0] whose members are the open stores of group.
+func (c *testCluster) buildChildIncarnation(group []string) *topology.ClusterIncarnation {
+	var stores []topology.StoreID
+	for _, name := range group {
+		stores = append(stores, c.nodes[name].GetStore().ID())
+	}
+	return incarnation.NewChild(c.getView(group[0]), nil, stores, time.Now())
+}
+
+// recoveryScenario has the object "key" in the bucket "bucket", whose content names the history that wrote it last.
+type recoveryScenario struct {
+	*testCluster
+	// keptReplicas are those of the versions of "key" that only an excluded store references.
+	keptReplicas map[extent.Replica]bool
+}
+
+// padContent makes an object too large for its record.
+func padContent(content string) string { return fmt.Sprintf("%-20000s", content) }
+
+// write stores content in an extent of its own, and returns the replicas of that extent on the running nodes.
+func (s *recoveryScenario) write(name, content string) map[extent.Replica]bool {
+	s.waitUntil(func() error {
+		if _, err := s.nodes[name].GetObjects(); err != nil {
+			return err
+		}
+		return s.putObject(name, "bucket", "key", padContent(content))
+	})
+	started := s.nodes[name].services.Load()
+	record, err := started.metadataClient.ReadObject(s.t.Context(), "bucket", "key")
+	require.NoError(s.t, err)
+	parts, err := started.metadataClient.ReadParts(s.t.Context(), "bucket", "key", record, 0, record.Size)
+	require.NoError(s.t, err)
+	id := extent.ID(parts[0].Segments[0].ExtentId)
+	started.extentWriter.RotateExtents()
+	s.runFor(2 * time.Second)
+	replicas := s.listReplicas()
+	maps.DeleteFunc(replicas, func(replica extent.Replica, _ bool) bool { return replica.Extent != id })
+	require.NotEmpty(s.t, replicas)
+	return replicas
+}
+
+// writeToLoser is write for a history that a forced recovery will exclude.
+func (s *recoveryScenario) writeToLoser(name string) {
+	maps.Copy(s.keptReplicas, s.write(name, "loser"))
+}
+
+func (s *recoveryScenario) listReplicas() map[extent.Replica]bool {
+	replicas := map[extent.Replica]bool{}
+	for _, running := range s.nodes {
+		if started := running.services.Load(); started != nil {
+			listed, _ := started.extentStore.ListReplicas(s.t.Context())
+			for _, replica := range listed {
+				replicas[replica] = true
+			}
+		}
+	}
+	return replicas
+}
+
+// reclaimSpace lets the scrub of every running node, and two passes of compaction, delete what they can.
+func (s *recoveryScenario) reclaimSpace(name string) {
+	for range 2 {
+		_, err := s.nodes[name].services.Load().repair.Scrub(s.t.Context(), s.getView(name).Snapshot().Nodes)
+		require.NoError(s.t, err)
+		s.runFor(11 * time.Second)
+	}
+}
+
+// waitForOneHistory returns the status once every node serves expected in one incarnation, and every store has been judged.
+func (s *recoveryScenario) waitForOneHistory(expected string) (status *admin.Status) {
+	s.waitUntil(func() (err error) {
+		for name, running := range s.nodes {
+			if err := running.CheckReady(); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+			if actual := strings.TrimSpace(s.getContentOrError(name, "bucket", "key")); actual != expected {
+				return fmt.Errorf("%s returned %q, expected %q", name, actual, expected)
+			}
+			if s.getView(name).GetIncarnation().Compare(s.getView("c3").GetIncarnation()) != 0 {
+				return fmt.Errorf("%s and c3 are in different incarnations", name)
+			}
+		}
+		if status, err = admin.GetStatus(s.t.Context(), s.nodes["c3"]); err != nil {
+			return err
+		}
+		if status.DeletionHold != nil && !slices.Equal(status.DeletionHold.Nodes, listDivergedNodes(status)) {
+			return fmt.Errorf("the hold waits for %v, and %v have diverged", status.DeletionHold.Nodes, listDivergedNodes(status))
+		}
+		return nil
+	})
+	return status
+}
+
+func listDivergedNodes(status *admin.Status) (names []string) {
+	for _, node := range status.Nodes {
+		if len(node.DivergedShards) > 0 {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// requireNoService fails if one of names acknowledges or answers a request, also after a restart without any contact.
+func (s *recoveryScenario) requireNoService(names []string) {
+	s.runFor(5 * time.Second)
+	s.isolate(names)
+	s.startNodes(s.stopNodes(names))
+	s.runFor(10 * time.Second)
+	for _, name := range names {
+		require.ErrorContains(s.t, s.nodes[name].CheckReady(), "has excluded this node", name)
+		require.Contains(s.t, s.getContentOrError(name, "bucket", "key"), "has excluded this node", name)
+		_, err := s.nodes[name].findAccessKey("any")
+		require.Error(s.t, err, name)
+	}
+	s.network.Heal()
+}
+
+// recoverTwoGroups stops the other nodes and returns them. The second group has the higher incarnation. The groups stay partitioned.
+func (s *recoveryScenario) recoverTwoGroups() (others []Config) {
+	others = s.stopNodes(s.listOtherNodes(slices.Concat(firstGroup, secondGroup)...))
+	s.network.Partition(firstGroup, secondGroup)
+	s.forceRecovery("a1")
+	s.forceRecovery("c3")
+	return others
+}
+
+var fourSurvivors, fiveOthers = []string{"a3", "b3", "c2", "c3"}, []string{"a1", "a2", "b1", "b2", "c1"}
+
+// Every scenario must end with the history that wrote "winner", and with the bytes of each write to a loser intact.
+func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		run func(*recoveryScenario)
+		// diverged are the nodes whose excluded stores have entries that the winner lacks.
+		diverged []string
+	}{
+		"AbsentNodesReturn": {run: func(s *recoveryScenario) {
+			absent := s.stopNodes(fiveOthers)
+			s.forceRecovery("c3")
+			s.write("c3", "winner")
+			s.startNodes(absent)
+		}},
+		"OneZoneSurvives": {run: func(s *recoveryScenario) {
+			s.write("c3", "winner")
+			absent := s.stopNodes(slices.Concat(zoneA, zoneB))
+			s.forceRecovery("c3")
+			s.startNodes(absent)
+		}},
+		"ExcludedMajorityKeepsServing": {diverged: fiveOthers, run: func(s *recoveryScenario) {
+			s.addGateway("g1")
+			s.addGateway("g2")
+			s.isolate(append([]string{"g1"}, fourSurvivors...))
+			s.forceRecovery("g1")
+			s.write("g1", "winner")
+			s.writeToLoser("g2")
+			s.network.Heal()
+		}},
+		"MembersHoldTheBytesOfALostWrite": {diverged: fiveOthers, run: func(s *recoveryScenario) {
+			backups := s.stopNodes(fourSurvivors)
+			s.startNodes(backups)
+			s.waitUntilHealthy()
+			s.writeToLoser("c3")
+			survivors, absent := s.stopNodes(fourSurvivors), s.stopNodes(fiveOthers)
+			for index := range survivors {
+				survivors[index].JournalDisk = backups[index].JournalDisk
+			}
+			s.startNodes(survivors)
+			s.forceRecovery("c3")
+			s.write("c3", "winner")
+			s.reclaimSpace("c3")
+			s.startNodes(absent)
+		}},
+		"CompetingRecoveries": {diverged: firstGroup, run: func(s *recoveryScenario) {
+			splitKey := s.getSplitKey()
+			others := s.recoverTwoGroups()
+			// Both histories create a bucket of one name, and the loser has the higher generations and map version.
+			for _, name := range []string{"a1", "c3"} {
+				s.waitUntil(func() error { return s.getObjects(name).CreateBucket(s.t.Context(), "both") })
+				s.waitUntil(func() error { return s.putObject(name, "both", "key", name) })
+			}
+			s.splitShardOn(firstGroup, splitKey, 1000)
+			s.writeToLoser("a1")
+			s.write("c3", "winner")
+			s.network.Heal()
+			s.startNodes(others)
+			s.waitForOneHistory("winner")
+			require.Equal(s.t, "c3", s.getContentOrError("a1", "both", "key"))
+			require.NoError(s.t, s.putObject("a1", "both", "key", "new"))
+			require.Equal(s.t, "new", s.getContentOrError("c3", "both", "key"))
+		}},
+		"RepeatedRecoveries": {diverged: []string{"a2", "a3", "b2", "b3", "c2", "c3"}, run: func(s *recoveryScenario) {
+			absent := s.stopNodes(fiveOthers)
+			s.forceRecovery("c3")
+			s.startNodes(absent[:4]) // c1 misses both recoveries.
+			s.waitForVoterCount(8)
+			s.isolate([]string{"a1", "b1"})
+			s.forceRecovery("a1")
+			s.writeToLoser("c3")
+			s.network.Heal()
+			s.startNodes(absent[4:])
+			s.startNode(s.newConfig("a4"))
+			s.write("a4", "winner")
+		}},
+		"WinnerIsDownAndReturns": {diverged: firstGroup, run: func(s *recoveryScenario) {
+			others := s.recoverTwoGroups()
+			s.writeToLoser("a1")
+			s.write("c3", "winner")
+			winners := s.stopNodes(secondGroup[:2])
+			s.runFor(5 * time.Second)
+			s.network.Heal()
+			s.requireNoService(firstGroup)
+			s.startNodes(slices.Concat(winners, others))
+		}},
+		"SupersededSideIsKept": {diverged: secondGroup, run: func(s *recoveryScenario) {
+			others := s.recoverTwoGroups()
+			s.write("a1", "winner")
+			s.writeToLoser("c3")
+			others = append(others, s.stopNodes(secondGroup[:2])...)
+			s.runFor(5 * time.Second)
+			s.network.Heal()
+			s.runFor(5 * time.Second)
+			require.Error(s.t, s.nodes["a1"].checkSuperseded())
+			others = append(others, s.stopNode("c3"))
+			s.forceRecovery("a1")
+			s.startNodes(others)
+		}},
+		"CrashDuringTheAdoption": {run: func(s *recoveryScenario) {
+			absent := s.stopNodes(fiveOthers)
+			s.runFor(5 * time.Second)
+			require.NoError(s.t, s.nodes["c3"].stores.Adopt(s.buildChildIncarnation(fourSurvivors)))
+			s.startNodes(s.stopNodes(fourSurvivors))
+			s.runFor(3 * time.Second)
+			for _, name := range fourSurvivors {
+				require.EqualValues(s.t, 1, s.getView(name).GetIncarnation().GetId().GetNumber(), name)
+			}
+			s.forceRecovery("a3")
+			s.write("c3", "winner")
+			s.startNodes(absent)
+		}},
+		"CrashDuringTheRebuilds": {run: func(s *recoveryScenario) {
+			absent := s.stopNodes(fiveOthers)
+			s.runFor(2 * journal.LostShardDelay)
+			s.interruptForcedRecovery("c3")
+			s.startNodes(s.stopNodes(fourSurvivors))
+			s.startNodes(absent)
+			s.runFor(2 * journal.LostShardDelay)
+			if len(journal.FindLostShards(s.t.Context(), s.nodes["c3"].transport, s.getView("c3"))) > 0 {
+				require.NoError(s.t, s.tryForcedRecovery(s.t.Context(), "c3"))
+			}
+			s.write("c3", "winner")
+		}},
+		"ConcurrentCommands": {run: func(s *recoveryScenario) {
+			absent := s.stopNodes(fiveOthers)
+			s.network.Partition([]string{"a3"}, []string{"c3"})
+			s.runFor(2 * journal.LostShardDelay)
+			errs := make([]error, 2)
+			var commands sync.WaitGroup
+			for index, name := range []string{"a3", "c3"} {
+				commands.Go(func() { errs[index] = s.tryForcedRecovery(s.t.Context(), name) })
+			}
+			commands.Wait()
+			require.Len(s.t, slices.DeleteFunc(errs, func(err error) bool { return err == nil }), 1, errs)
+			s.network.Heal()
+			s.startNodes(absent)
+			s.write("b3", "winner")
+		}},
+		"MemberIsRolledBackToBeforeTheAdoption": {run: func(s *recoveryScenario) {
+			absent := s.stopNodes(fiveOthers)
+			s.runFor(5 * time.Second)
+			backup := s.stopNodes([]string{"a3"})
+			s.startNodes(backup)
+			s.forceRecovery("c3")
+			s.write("c3", "winner")
+			expectedStore := s.nodes["a3"].GetStore().ID()
+			s.stopNode("a3")
+			s.startNodes(slices.Concat(backup, absent))
+			s.waitForOneHistory("winner")
+			require.Equal(s.t, expectedStore, s.nodes["a3"].GetStore().ID())
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				s := &recoveryScenario{testCluster: cluster, keptReplicas: map[extent.Replica]bool{}}
+				require.NoError(t, s.getObjects("c3").CreateBucket(t.Context(), "bucket"))
+				s.write("c3", "initial")
+				test.run(s)
+				require.Equal(t, test.diverged, listDivergedNodes(s.waitForOneHistory("winner")))
+				if len(test.diverged) > 0 {
+					s.reclaimSpace("c3")
+					require.Subset(t, s.listReplicas(), s.keptReplicas)
+					s.startNodes(setExcludedStoresAside(t, s.stopNodes(test.diverged)))
+				}
+				s.waitUntilHealthy()
+				require.Nil(t, s.waitForOneHistory("winner").DeletionHold)
+				s.waitUntil(s.checkOneStorePerNode)
+			})
+		})
+	}
+}
+
+func (c *testCluster) waitForVoterCount(expected int) {
+	c.waitUntil(func() error {
+		for _, shard := range c.getView("c3").Snapshot().Shards {
+			if len(shard.Voters) != expected {
+				return fmt.Errorf("shard %d has %d voters, expected %d", shard.Id, len(shard.Voters), expected)
+			}
+		}
+		return nil
+	})
+}
+
+func (s *recoveryScenario) checkOneStorePerNode() error {
+	for name, running := range s.nodes {
+		if count := len(running.stores.ListDirectories()); count != min(1, len(running.disks)) {
+			return fmt.Errorf("%s has %d journal stores", name, count)
+		}
+	}
+	return nil
+}
+
+// setExcludedStoresAside renames all but the newest store of each stopped node.
+func setExcludedStoresAside(t *testing.T, configs []Config) []Config {
+	for _, config := range configs {
+		device := config.JournalDisk
+		names, err := device.FS().List(device.Path())
+		require.NoError(t, err)
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, journalstore.DirectoryPrefix) })
+		slices.Sort(names)
+		for _, name := range names[:len(names)-1] {
+			require.NoError(t, device.FS().Rename(device.Join(name), device.Join("diverged-"+name)))
+		}
+	}
+	return configs
+}
+
+// interruptForcedRecovery cancels the command as soon as it has rebuilt a shard.
+func (c *testCluster) interruptForcedRecovery(name string) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	defer cancel()
+	store := c.nodes[name].GetStore()
+	isRebuilt := func(replica *journal.Replica) bool {
+		return replica.Shard().GetGeneration() > journal.RebuildGenerationStep
+	}
+	go func() {
+		for !slices.ContainsFunc(store.Replicas(), isRebuilt) && clock.Sleep(ctx, time.Millisecond) {
+		}
+		cancel()
+	}()
+	c.network.SetDefaultConditions(rpc.Conditions{Delay: 2 * time.Millisecond})
+	defer c.network.SetDefaultConditions(rpc.Conditions{})
+	require.Error(c.t, c.tryForcedRecovery(ctx, name))
+}
+
+func (s *recoveryScenario) getSplitKey() []byte {
+	bucket, err := s.nodes["c3"].services.Load().metadataClient.GetBucket(s.t.Context(), "bucket")
+	require.NoError(s.t, err)
+	return keys.EncodeObject(bucket.Id, "k")
+}
+
+// splitShardOn splits the shard of splitKey in the history that group serves.
+func (c *testCluster) splitShardOn(group []string, splitKey []byte, newShardID topology.ShardID) {
+	c.waitUntil(func() error {
+		for _, name := range group {
+			for _, replica := range c.nodes[name].GetStore().Replicas() {
+				if replica.LeaderTerm() != 0 && replica.Shard().Contains(splitKey) {
+					return replica.Split(c.t.Context(), splitKey, newShardID)
+				}
+			}
+		}
+		return fmt.Errorf("no node of %v leads the shard of key %q", group, splitKey)
+	})
+}

@@ -130,7 +130,7 @@ func (s *recoveryScenario) waitForOneHistory(expected string) (status *admin.Sta
 			if actual := strings.TrimSpace(s.getContentOrError(name, "bucket", "key")); actual != expected {
 				return fmt.Errorf("%s returned %q, expected %q", name, actual, expected)
 			}
-			if s.getView(name).GetIncarnation().Compare(s.getView("c3").GetIncarnation()) != 0 {
+			if !running.keeper.GetState().EqualVT(s.nodes["c3"].keeper.GetState()) {
 				return fmt.Errorf("%s and c3 are in different incarnations", name)
 			}
 		}

@@ -59,7 +59,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	var livenessVersion uint64
 	// lastContact is when the node sent its last accepted heartbeat, or 0.
 	var lastContact clock.Instant
-	isInContact := true
+	isInContact, timeouts := true, heldTimeouts{}
 	for previousMap := a.config.View.Snapshot().Map; ; {
 		request := a.describeNode()
 		baseMap := a.config.View.Snapshot().Map
@@ -75,6 +75,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		if store := a.config.GetStore(); store != nil {
 			request.DivergedShards = append(request.DivergedShards, store.ListDivergedShards()...)
 			request.BlockedShards = store.ListBlockedShards(baseMap.Shards)
+			request.TimedOutStores = timeouts.listUnheldStores(store.GetTimedOutStores(), baseMap)
 		}
 		request.WallUnixMilliseconds = a.config.Clock.Wall().UnixMilli()
 		requested := a.config.Clock.Now()

@@ -70,7 +70,7 @@ func collectHoldChanges(snapshot *topology.Snapshot, heartbeats map[topology.Nod
 			changes.resolvedNodes = append(changes.resolvedNodes, node)
 		}
 		for _, store := range heartbeat.TimedOutStores {
-			if absent := topology.GetStoreNode(store); heartbeats[absent] == nil && snapshot.FindNode(absent) != nil && !hold.IsUnresolved(absent) {
+			if absent := topology.GetStoreNode(store); snapshot.FindNode(absent) != nil && !hold.IsUnresolved(absent) {
 				changes.timedOutNodes = append(changes.timedOutNodes, absent)
 			}
 		}
@@ -86,6 +86,10 @@ func (c holdChanges) apply(clusterMap *topology.Map) {
 			resolveHeldNode(clusterMap, node)
 		}
 	}
+	// A node may have been removed since the heartbeat.
+	c.timedOutNodes = slices.DeleteFunc(slices.Clone(c.timedOutNodes), func(id topology.NodeID) bool {
+		return !slices.ContainsFunc(clusterMap.Nodes, func(node *topology.Node) bool { return node.Id == id })
+	})
 	// The entries that the shards have lost may include the start of the next epoch.
 	holdDeletions(clusterMap, c.timedOutNodes, clusterMap.Epoch+2)
 }

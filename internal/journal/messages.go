@@ -91,7 +91,8 @@ func (s *Store) getAddress(store topology.StoreID) string {
 }
 
 func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty, error)) {
-	if envelope.ToStore != s.ID() {
+	// The stores of superseded nodes elect no leader, whose entries would make them count as diverged.
+	if envelope.ToStore != s.ID() || s.config.View.IsSuperseded() {
 		return
 	}
 	s.update(func() {

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -242,12 +242,19 @@ func removeDivergedStoresFiles(t *testing.T, config Config) {
 	}
 }
 
-func TestKnownIssueNodeWithoutItsDivergedStoreAndSavedPositionsDeletesReplicas(t *testing.T) {
+func TestHoldKeepsTheReplicasOfATimedOutVoterThatReturnsWithoutItsStoreAndPositions(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		config := cluster.rebuildWithoutZoneB()[0]
-		config.JournalDisk = disk.NewMemory()
-		removeDivergedStoresFiles(t, config)
-		cluster.startNode(config)
-		knownissue.ExpectFailure(t, cluster.checkNoDeletionFor(15*time.Second))
+		configs := cluster.timeOutZoneB()
+		configs[0].JournalDisk, configs[0].Disks[1] = disk.NewMemory(), disk.NewMemory()
+		cluster.startNodes(append(setJournalStoresAside(t, configs[1:]), configs[0]))
+		require.NoError(t, cluster.checkNoDeletionFor(15*time.Second))
+		status, err := admin.GetStatus(t.Context(), cluster.nodes["a1"])
+		require.NoError(t, err)
+		require.Equal(t, []string{"b1"}, status.DeletionHold.Nodes)
+
+		release := &control.ChangeRequest_ReleaseDeletionHold{ReleaseDeletionHold: status.DeletionHold.Epoch}
+		cluster.changeMap("a1", &control.ChangeRequest{Change: release})
+		cluster.runFor(5 * time.Second)
+		require.NoError(t, cluster.deleteUnlistedReplica())
 	})
 }

@@ -73,8 +73,11 @@ func (c *testCluster) divergeZoneBByRebuild() {
 	c.requireDivergedZoneB(holders)
 }
 
-// divergeZoneBByTimeout reboots zones a and c with the recovery of protocol version 2, which outwaits a zone.
-func (c *testCluster) divergeZoneBByTimeout() {
+func (c *testCluster) divergeZoneBByTimeout() { c.requireDivergedZoneB(c.timeOutZoneB()) }
+
+// timeOutZoneB reboots zones a and c with a recovery that times out a whole zone. It returns the stopped nodes of
+// zone b, which have a write that the serving history lacks.
+func (c *testCluster) timeOutZoneB() []Config {
 	holders, others := c.commitOnlyOnZoneB()
 	for index := range others {
 		others[index].MarkerDisk, others[index].Tune = nil, func(componentConfig any) {
@@ -85,7 +88,7 @@ func (c *testCluster) divergeZoneBByTimeout() {
 	}
 	c.startNodes(others)
 	time.Sleep(30 * time.Second)
-	c.requireDivergedZoneB(holders)
+	return holders
 }
 
 func (c *testCluster) requireDivergedZoneB(disksOfB []Config) {

@@ -67,7 +67,10 @@ func (v *View) IsDeletionHeld(epoch uint32) bool {
 // names it only once the controller has stored it. The result must not be modified.
 func (v *View) GetIncarnation() *ClusterIncarnation { return v.incarnation.Load() }
 
-// SetIncarnation sets the result of GetIncarnation. isSuperseded is true if a higher incarnation has excluded the node.
+// IsSuperseded reports whether a higher incarnation has excluded the local node.
+func (v *View) IsSuperseded() bool { return v.isSuperseded.Load() }
+
+// SetIncarnation sets the results of GetIncarnation and IsSuperseded.
 func (v *View) SetIncarnation(incarnation *ClusterIncarnation, isSuperseded bool) {
 	v.incarnation.Store(incarnation)
 	v.isSuperseded.Store(isSuperseded)

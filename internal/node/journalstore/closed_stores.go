@@ -2,6 +2,7 @@ package journalstore
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"time"
 
@@ -68,7 +69,7 @@ func (m *Manager) compareClosedStores(ctx context.Context) {
 		for nonce, store := range stores {
 			shards, isComplete := survey.ListDivergedShards(store.Positions, store.lineages)
 			if len(shards) > 0 {
-				m.config.Logger.Error("a closed journal store has diverged", "store_nonce", nonce, "shards", shards)
+				m.config.Logger.Error("a closed journal store has diverged", "directory", fmt.Sprintf(DirectoryPrefix+"*-%x", nonce), "shards", shards)
 			}
 			// If the cluster has continued without the store, only its log can show that it has no later entry.
 			isKnown := store.isExact || !store.needsReading && !isHeld || failpoint.IsEnabled("resolve-unread-store")

@@ -164,7 +164,7 @@ func TestStartRefusesForeignDisksAndChangesNothing(t *testing.T) {
 			`belongs to node "a3"`: func(config *Config) { config.Disks[1] = other.Disks[1] },
 			`belongs to zone "a"`:  func(config *Config) { config.Zone = "b" },
 			"it is a copy":         func(config *Config) { config.Disks[1] = own.Disks[0].Clone() },
-			"format version 2":     func(config *Config) { config.Disks[1] = newer },
+			"format version 3":     func(config *Config) { config.Disks[1] = newer },
 		} {
 			config, empty := own, disk.NewMemory()
 			config.Disks = append(slices.Clone(own.Disks), empty)

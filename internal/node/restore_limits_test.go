@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -68,6 +69,14 @@ func (c *testCluster) putAroundSplitKey() []byte {
 // that "below" is readable, and that "key" stays unavailable while no operator accepts the loss.
 func (c *testCluster) rollBackRangeChange(changeRange func()) {
 	snapshots := c.stopNodes(nineNodes)
+	// Compaction would delete the extent that the restored records reference, since the data disks are not restored.
+	for index := range snapshots {
+		snapshots[index].Tune = func(componentConfig any) {
+			if config, isCompaction := componentConfig.(*compaction.Config); isCompaction {
+				config.Interval = time.Hour
+			}
+		}
+	}
 	c.startNodes(snapshots)
 	c.waitUntilHealthy()
 	changeRange()

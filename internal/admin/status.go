@@ -206,7 +206,8 @@ func (s *Status) addNode(node *topology.Node, heartbeat *control.HeartbeatReques
 	nodeStatus := NodeStatus{
 		Name: node.Name, Zone: node.Zone, Address: node.Address,
 		Up: heartbeat != nil, Draining: node.Draining, HasJournal: node.StoreId != 0, Disks: []DiskStatus{},
-		DivergedShards: heartbeat.GetDivergedShards(), FailedJournalDisk: heartbeat.GetFailedJournalDisk(), ProtocolVersion: node.ProtocolVersion,
+		DivergedShards:    slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetExcludedDivergedShards()),
+		FailedJournalDisk: heartbeat.GetFailedJournalDisk(), ProtocolVersion: node.ProtocolVersion,
 	}
 	if len(nodeStatus.DivergedShards) > 0 {
 		s.addProblem("node %s has diverged: it holds committed writes that shards %v have lost (see \"Diverged replicas\" in docs/operations.md)",

@@ -435,6 +435,8 @@ type HeartbeatRequest struct {
 	ResolvedHoldEpoch uint32 `protobuf:"varint,60,opt,name=resolved_hold_epoch,json=resolvedHoldEpoch,proto3" json:"resolved_hold_epoch,omitempty"`
 	// The stores without which a restart recovery on the sender has continued after a timeout.
 	TimedOutStores []uint64 `protobuf:"varint,61,rep,packed,name=timed_out_stores,json=timedOutStores,proto3" json:"timed_out_stores,omitempty"`
+	// Like diverged_shards, for the stores that a forced recovery has excluded. The sender can hold voters of these shards.
+	ExcludedDivergedShards []uint64 `protobuf:"varint,62,rep,packed,name=excluded_diverged_shards,json=excludedDivergedShards,proto3" json:"excluded_diverged_shards,omitempty"`
 	// Always set, because release 0.3 sends no MapOffer otherwise.
 	AcceptsPages  bool `protobuf:"varint,30,opt,name=accepts_pages,json=acceptsPages,proto3" json:"accepts_pages,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -579,6 +581,13 @@ func (x *HeartbeatRequest) GetResolvedHoldEpoch() uint32 {
 func (x *HeartbeatRequest) GetTimedOutStores() []uint64 {
 	if x != nil {
 		return x.TimedOutStores
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetExcludedDivergedShards() []uint64 {
+	if x != nil {
+		return x.ExcludedDivergedShards
 	}
 	return nil
 }
@@ -1970,7 +1979,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xdc\x05\n" +
+	"isAddition\"\x96\x06\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1990,7 +1999,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0eblocked_shards\x18( \x03(\x04R\rblockedShards\x12'\n" +
 	"\x0ffence_watermark\x18/ \x01(\rR\x0efenceWatermark\x12.\n" +
 	"\x13resolved_hold_epoch\x18< \x01(\rR\x11resolvedHoldEpoch\x12(\n" +
-	"\x10timed_out_stores\x18= \x03(\x04R\x0etimedOutStores\x12#\n" +
+	"\x10timed_out_stores\x18= \x03(\x04R\x0etimedOutStores\x128\n" +
+	"\x18excluded_diverged_shards\x18> \x03(\x04R\x16excludedDivergedShards\x12#\n" +
 	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\x86\x01\n" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +

@@ -10,27 +10,32 @@ import (
 func publishIncarnation(clusterMap *topology.Map, next *topology.ClusterIncarnation) {
 	supersedeLostMaps(clusterMap, clusterMap.Version, clusterMap.Epoch)
 	clusterMap.ClusterIncarnation = next
-	var excludedNodes []topology.NodeID
+	// A member can have a closed store, which is excluded too.
+	var storageNodes, excludedNodes []topology.NodeID
 	for _, node := range clusterMap.Nodes {
-		isMember := slices.ContainsFunc(next.MemberStores, func(store topology.StoreID) bool { return topology.GetStoreNode(store) == node.Id })
-		if len(node.Disks) > 0 && !isMember {
+		if len(node.Disks) == 0 {
+			continue
+		}
+		storageNodes = append(storageNodes, node.Id)
+		if !slices.ContainsFunc(next.MemberStores, func(store topology.StoreID) bool { return topology.GetStoreNode(store) == node.Id }) {
 			excludedNodes = append(excludedNodes, node.Id)
 		}
 	}
-	holdDeletions(clusterMap, excludedNodes, clusterMap.Epoch)
+	holdDeletions(clusterMap, clusterMap.Epoch, storageNodes, excludedNodes)
 }
 
-// holdDeletions adds nodes to the hold of clusterMap, and extends that to the extents below epoch.
-func holdDeletions(clusterMap *topology.Map, nodes []topology.NodeID, epoch uint32) {
-	if len(nodes) == 0 {
+// holdDeletions extends the hold of clusterMap to the extents below epoch, and adds the nodes to its lists.
+func holdDeletions(clusterMap *topology.Map, epoch uint32, unresolvedNodes, excludedNodes []topology.NodeID) {
+	if len(unresolvedNodes) == 0 {
 		return
 	}
-	addNodes := func(listed []topology.NodeID) []topology.NodeID {
-		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, nodes))))
+	mergeNodes := func(listed, added []topology.NodeID) []topology.NodeID {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(listed, added))))
 	}
 	previous := clusterMap.DeletionHold
 	clusterMap.DeletionHold = &topology.DeletionHold{
-		Epoch: max(epoch, previous.GetEpoch()+1), ExcludedNodes: addNodes(previous.GetExcludedNodes()), UnresolvedNodes: addNodes(previous.GetUnresolvedNodes()),
+		Epoch:           max(epoch, previous.GetEpoch()+1),
+		UnresolvedNodes: mergeNodes(previous.GetUnresolvedNodes(), unresolvedNodes), ExcludedNodes: mergeNodes(previous.GetExcludedNodes(), excludedNodes),
 	}
 }
 
@@ -91,5 +96,5 @@ func (c holdChanges) apply(clusterMap *topology.Map) {
 		return !slices.ContainsFunc(clusterMap.Nodes, func(node *topology.Node) bool { return node.Id == id })
 	})
 	// The entries that the shards have lost may include the start of the next epoch.
-	holdDeletions(clusterMap, c.timedOutNodes, clusterMap.Epoch+2)
+	holdDeletions(clusterMap, clusterMap.Epoch+2, c.timedOutNodes, nil)
 }

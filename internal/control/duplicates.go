@@ -161,6 +161,35 @@ func (c *Controller) probeRegistered(ctx context.Context, node *topology.Node, r
 	return response.Incarnation == registration.Incarnation, nil
 }
 
+// CheckIncarnationPeer is CheckCaller for a peer whose cluster incarnation can stop this node. It also refuses a
+// duplicate that knows the seeds, since the controller could no longer stop that.
+func (j *Joiner) CheckIncarnationPeer(ctx context.Context, savedMap *topology.Map, id topology.NodeID, address string) error {
+	if err := j.CheckCaller(ctx, savedMap, id, address); err != nil {
+		return err
+	}
+	j.mutex.Lock()
+	if j.view != nil {
+		savedMap = j.view.Snapshot().Map
+	}
+	j.mutex.Unlock()
+	index := slices.IndexFunc(savedMap.GetNodes(), func(node *topology.Node) bool { return node.Id == id && node.Address != address })
+	if index < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callerProbeTimeout)
+	defer cancel()
+	listed := savedMap.Nodes[index]
+	original, err := probeMethod.CallNode(ctx, j.transport, id, listed.Address, &ProbeRequest{})
+	if err != nil {
+		return nil
+	}
+	// Two addresses can lead to one process.
+	if peer, _ := probeMethod.Call(ctx, j.transport, address, &ProbeRequest{}); peer.GetIncarnation() != original.Incarnation {
+		return newDuplicateRefusal(listed.Name, listed.Address)
+	}
+	return nil
+}
+
 // CheckCaller refuses a caller from a restored copy of the cluster, whose map lists this node if it was not copied too.
 // Such a caller fails checkCallerSeeds, or has the ID of a node that runs at another address and does not know this node's seeds.
 // Any other duplicate may connect, so that the controller can stop it. savedMap, which may be nil, applies until SetMembership.

@@ -99,7 +99,8 @@ func checkRegistration(clusterMap *topology.Map, registration *Registration) err
 	}
 	node := clusterMap.FindNodeByName(registration.Name)
 	if id := registration.NodeId; id != 0 && id <= clusterMap.LastNodeId && id != node.GetId() {
-		return newRefusal("node %q was decommissioned, or 'tyto recover' lost its entry: empty its disks to add it as a new node", registration.Name)
+		return newRefusal("node %q was decommissioned, or 'tyto recover' lost its entry: "+
+			"once 'tyto scrub' reports no lost data, empty its disks to add it as a new node", registration.Name)
 	}
 	if node == nil {
 		return nil

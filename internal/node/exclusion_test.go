@@ -38,16 +38,36 @@ func (c *testCluster) waitForHoldOf(expected ...string) {
 }
 
 func TestForcedRecoveryOfARestoredCopyDoesNotSupersedeTheOriginal(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+	t.Parallel()
+	for name, recoverCopy := range map[string]func(*testCluster){
 		// The copy's map still lists the original c3.
-		cluster.adoptChildIncarnation(cluster.startIsolatedCopy([]string{"copy-a1", "copy-b1", "copy-c1"}))
-		cluster.network.Heal()
-		time.Sleep(10 * time.Second)
-		for _, name := range nineNodes {
-			require.Nil(t, cluster.nodes[name].keeper.GetState().GetHighest(), name)
-			require.NoError(t, cluster.nodes[name].CheckReady(), name)
-		}
-	})
+		"OwnSeeds": func(c *testCluster) {
+			c.adoptChildIncarnation(c.startIsolatedCopy([]string{"copy-a1", "copy-b1", "copy-c1"}))
+		},
+		"SeedsOfTheOriginal": func(c *testCluster) {
+			configs := c.stopNodes([]string{"a2"})
+			c.startNodes(configs)
+			configs[0].ListenAddress, configs[0].MarkerDisk = "copy-a2", disk.NewMemory()
+			c.network.Partition([]string{"copy-a2"}, nineNodes)
+			c.startNodes(configs)
+			time.Sleep(10 * time.Second)
+			require.NoError(c.t, c.nodes["copy-a2"].stores.Adopt(c.buildChildIncarnation([]string{"copy-a2"})))
+			c.startNodes(c.stopNodes([]string{"copy-a2"}))
+			time.Sleep(10 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+				recoverCopy(cluster)
+				cluster.network.Heal()
+				time.Sleep(10 * time.Second)
+				for _, name := range nineNodes {
+					require.Nil(t, cluster.nodes[name].keeper.GetState().GetHighest(), name)
+					require.NoError(t, cluster.nodes[name].CheckReady(), name)
+				}
+			})
+		})
+	}
 }
 
 func TestKeyThatTheExcludedSideHasRevokedStaysRevoked(t *testing.T) {
@@ -77,12 +97,13 @@ func TestHoldLastsUntilEveryExcludedStoreIsResolved(t *testing.T) {
 		// The saved positions of a1 show no later entry, but its absent store may have one. That of a2 is damaged.
 		journalDisk := absent[0].JournalDisk
 		absent[0].JournalDisk = disk.NewMemory()
-		damageStoreLogs(t, absent[1].JournalDisk)
+		_, err := absent[1].JournalDisk.Corrupt(absent[1].JournalDisk.Join(listStoreNames(t, absent[1].JournalDisk)[0]), corruptionStride, 1)
+		require.NoError(t, err)
 		cluster.startNodes(absent)
 		cluster.waitForHoldOf("a1", "a2")
 		cluster.runFor(10 * time.Second)
 		require.Equal(t, []string{"a2"}, cluster.waitForDivergedNodes("c3"))
-		cluster.startNodes(setExcludedStoresAside(t, cluster.stopNodes([]string{"a2"})))
+		cluster.setExcludedStoresAside([]string{"a2"})
 		cluster.waitForHoldOf("a1")
 		require.Error(t, cluster.deleteUnlistedReplica())
 
@@ -92,15 +113,4 @@ func TestHoldLastsUntilEveryExcludedStoreIsResolved(t *testing.T) {
 		cluster.waitForHoldOf()
 		cluster.waitUntil(cluster.deleteUnlistedReplica)
 	})
-}
-
-func damageStoreLogs(t *testing.T, device *disk.Disk) {
-	names, err := device.FS().List(device.Path())
-	require.NoError(t, err)
-	for _, name := range names {
-		if isDataDirectory(name) {
-			_, err := device.Corrupt(device.Join(name), corruptionStride, 1)
-			require.NoError(t, err)
-		}
-	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control/incarnation"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -278,6 +279,32 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 			s.forceRecovery("a1")
 			s.startNodes(others)
 		}},
+		"MistakenRecoveryIsUndoneAfterTheRejoin": {diverged: nineNodes, run: func(s *recoveryScenario) {
+			s.isolate([]string{"c3"})
+			s.forceRecovery("c3")
+			s.write("a1", "winner")
+			s.network.Heal()
+			s.waitForVoterCount(len(nineNodes))
+			s.writeToLoser("c3")
+			configs := s.stopNodes(nineNodes)
+			for _, config := range configs[:8] {
+				oldest := listStoreNames(s.t, config.JournalDisk)[0]
+				require.NoError(s.t, config.JournalDisk.WriteFileAtomic(config.JournalDisk.Join(oldest, "keep"), nil))
+			}
+			s.startNodes(configs[:8])
+			s.forceRecovery("a1")
+			s.startNodes(configs[8:])
+		}},
+		"AbandonedRecoveriesReturn": {diverged: []string{"a1"}, run: func(s *recoveryScenario) {
+			s.isolate([]string{"a1"})
+			s.forceRecovery("a1")
+			s.adoptChildIncarnation([]string{"a1"})
+			absent := s.stopNodes(fiveOthers)
+			s.network.Heal()
+			s.forceRecovery("c3")
+			s.write("c3", "winner")
+			s.startNodes(absent)
+		}},
 		"CrashDuringTheAdoption": {run: func(s *recoveryScenario) {
 			absent := s.stopNodes(fiveOthers)
 			s.runFor(5 * time.Second)
@@ -318,12 +345,13 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 			s.startNodes(absent)
 			s.write("b3", "winner")
 		}},
-		"MemberIsRolledBackToBeforeTheAdoption": {run: func(s *recoveryScenario) {
+		"MemberIsRolledBackToBeforeTwoAdoptions": {run: func(s *recoveryScenario) {
 			absent := s.stopNodes(fiveOthers)
 			s.runFor(5 * time.Second)
 			backup := s.stopNodes([]string{"a3"})
 			s.startNodes(backup)
 			s.forceRecovery("c3")
+			s.adoptChildIncarnation(fourSurvivors)
 			s.write("c3", "winner")
 			expectedStore := s.nodes["a3"].GetStore().ID()
 			s.stopNode("a3")
@@ -340,9 +368,10 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 				test.run(s)
 				require.Equal(t, test.diverged, listDivergedNodes(s.waitForOneHistory("winner")))
 				if len(test.diverged) > 0 {
+					s.waitForVoterCount(len(nineNodes))
 					s.reclaimSpace("c3")
 					require.Subset(t, s.listReplicas(), s.keptReplicas)
-					s.startNodes(setExcludedStoresAside(t, s.stopNodes(test.diverged)))
+					s.setExcludedStoresAside(test.diverged)
 				}
 				s.waitUntilHealthy()
 				require.Nil(t, s.waitForOneHistory("winner").DeletionHold)
@@ -372,19 +401,31 @@ func (s *recoveryScenario) checkOneStorePerNode() error {
 	return nil
 }
 
-// setExcludedStoresAside renames all but the newest store of each stopped node.
-func setExcludedStoresAside(t *testing.T, configs []Config) []Config {
-	for _, config := range configs {
+// listStoreNames returns the oldest store first.
+func listStoreNames(t *testing.T, device *disk.Disk) []string {
+	names, err := device.FS().List(device.Path())
+	require.NoError(t, err)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, journalstore.DirectoryPrefix) })
+}
+
+// setExcludedStoresAside restarts the named nodes with each store but the open one renamed.
+func (c *testCluster) setExcludedStoresAside(names []string) {
+	var openStores []string
+	for _, name := range names {
+		c.waitUntil(func() error { return c.nodes[name].services.Load().scrubJournal(c.t.Context()) })
+		openStores = append(openStores, c.nodes[name].stores.GetDirectory().GetName())
+	}
+	configs := c.stopNodes(names)
+	for index, config := range configs {
 		device := config.JournalDisk
-		names, err := device.FS().List(device.Path())
-		require.NoError(t, err)
-		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, journalstore.DirectoryPrefix) })
-		slices.Sort(names)
-		for _, name := range names[:len(names)-1] {
-			require.NoError(t, device.FS().Rename(device.Join(name), device.Join("diverged-"+name)))
+		for _, name := range listStoreNames(c.t, device) {
+			if name != openStores[index] {
+				require.NoError(c.t, device.FS().Rename(device.Join(name), device.Join("diverged-"+name)))
+			}
 		}
 	}
-	return configs
+	c.startNodes(configs)
 }
 
 // interruptForcedRecovery cancels the command as soon as it has rebuilt a shard.

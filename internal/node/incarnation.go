@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -66,7 +68,7 @@ func (n *Node) saveIncarnationState(state *incarnation.State) {
 func (n *Node) checkSuperseded() error {
 	if winner := n.keeper.GetState().SupersededBy; winner != nil {
 		return fmt.Errorf("a forced recovery (incarnation %s) has excluded this node, which rejoins once every shard of that incarnation "+
-			"has a leader (see docs/recovery.md)", winner.Id.Format())
+			"has a leader; to keep this side instead, stop that one and run 'tyto recover' here (see docs/recovery.md)", winner.Id.Format())
 	}
 	return nil
 }
@@ -91,14 +93,18 @@ func (n *Node) tryRejoin(joiner *control.Joiner, oldMap *topology.Map) (*topolog
 		return oldMap, nil
 	}
 	n.logger.Warn("rejoining the cluster after a forced recovery", "incarnation", clusterMap.ClusterIncarnation.Id.Format())
+	n.stores.SaveLastMap(oldMap)
 	n.enterCluster(clusterMap)
 	return clusterMap, nil
 }
 
 // keepIncarnation returns ErrRestartRequired when the node can rejoin.
 func (s *services) keepIncarnation(ctx context.Context) error {
-	if s.node.keeper.Run(ctx) {
-		return ErrRestartRequired
+	for s.node.keeper.Run(ctx) {
+		if !s.node.stores.HasKeptStore() {
+			return ErrRestartRequired
+		}
+		clock.Sleep(ctx, time.Second)
 	}
 	return nil
 }
@@ -121,14 +127,19 @@ func (m incarnationMember) AdoptStore(next *topology.ClusterIncarnation) error {
 }
 
 func (m incarnationMember) ApplyState(state *incarnation.State) {
-	n, wasSuperseded := m.node, m.node.keeper.GetState().SupersededBy != nil
-	n.saveIncarnationState(state)
-	m.view.SetIncarnation(state.Current, state.SupersededBy != nil)
+	n, isSuperseded := m.node, state.SupersededBy != nil
+	// An adoption takes effect once it is saved. A superseded node stops at once, since a disk may stall.
+	if isSuperseded {
+		defer n.saveIncarnationState(state)
+		if !m.view.IsSuperseded() {
+			n.cancel(ErrRestartRequired)
+		}
+	} else {
+		n.saveIncarnationState(state)
+	}
+	m.view.SetIncarnation(state.Current, isSuperseded)
 	n.setTransportIdentity(m.view.Snapshot().Map, state)
 	m.metadataClient.InvalidateBuckets()
-	if state.SupersededBy != nil && !wasSuperseded {
-		n.cancel(ErrRestartRequired)
-	}
 }
 
 func (m incarnationMember) GetHeartbeatCount() uint64 { return m.agent.GetHeartbeatCount() }

@@ -88,7 +88,8 @@ func (c healthCollector) Collect(metrics chan<- prometheus.Metric) {
 		supersededValue = 1
 	}
 	sendGauge(metrics, supersededMetric, supersededValue)
-	sendGauge(metrics, closedDivergedMetric, float64(len(c.node.stores.ListClosedDivergedShards())))
+	closedShards, excludedShards := c.node.stores.ListClosedDivergedShards()
+	sendGauge(metrics, closedDivergedMetric, float64(len(closedShards)+len(excludedShards)))
 }
 
 // costCollector exports the bytes that a node sends across zones and to its devices.

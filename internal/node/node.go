@@ -100,13 +100,22 @@ func (n *Node) start(inherited inheritance) (err error) {
 	n.writeLabels()
 	n.stores = journalstore.NewManager(n.buildStoreManagerConfig(), savedMap.FindNodeByName(n.identity.name))
 	joiner := control.NewJoiner(n.transport, n.identity.name, n.identity.clusterID, n.incarnation, n.config.Join)
-	checkCaller := func(ctx context.Context, id topology.NodeID, address string) error {
-		return joiner.CheckCaller(ctx, savedMap, id, address)
-	}
-	n.transport.SetCallerCheck(checkCaller)
 	state := n.loadIncarnationState(savedMap).Merge(inherited.state)
+	kept, err := n.stores.SelectKeptStore(state.GetHighest())
+	if err != nil {
+		return err
+	}
+	if kept != nil {
+		savedMap, state = cmp.Or(kept.LastMap, savedMap), &incarnation.State{Current: kept.Incarnation, SupersededBy: state.GetHighest()}
+	}
+	n.transport.SetCallerCheck(func(ctx context.Context, id topology.NodeID, address string) error {
+		return joiner.CheckCaller(ctx, savedMap, id, address)
+	})
 	n.keeper = incarnation.NewKeeper(incarnation.Config{
-		Transport: n.transport, Logger: n.logger, Seeds: n.config.Join, HasDisks: len(n.disks) > 0, CheckPeer: checkCaller,
+		Transport: n.transport, Logger: n.logger, Seeds: n.config.Join, HasDisks: len(n.disks) > 0,
+		CheckPeer: func(ctx context.Context, id topology.NodeID, address string) error {
+			return joiner.CheckIncarnationPeer(ctx, savedMap, id, address)
+		},
 	}, state)
 	n.saveIncarnationState(state)
 	n.setTransportIdentity(savedMap, state)
@@ -186,7 +195,7 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 			return err
 		}
 	}
-	if n.checkSuperseded() != nil {
+	if n.checkSuperseded() != nil && !n.stores.HasKeptStore() {
 		if clusterMap, err = n.tryRejoin(joiner, clusterMap); err != nil {
 			return err
 		}

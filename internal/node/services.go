@@ -171,7 +171,7 @@ func (s *services) scrubJournal(ctx context.Context) error {
 
 func (s *services) describeNode() *control.HeartbeatRequest {
 	request := &control.HeartbeatRequest{Registration: s.node.buildRegistration(), OldestEpoch: s.extentWriter.OldestEpoch()}
-	request.DivergedShards = s.node.stores.ListClosedDivergedShards()
+	request.DivergedShards, request.ExcludedDivergedShards = s.node.stores.ListClosedDivergedShards()
 	if hold := s.view.Snapshot().DeletionHold; hold.IsUnresolved(s.view.SelfID()) && s.node.stores.AreStoresResolved() {
 		request.ResolvedHoldEpoch = hold.Epoch
 	}

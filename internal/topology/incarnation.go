@@ -9,8 +9,8 @@ import (
 // Compare orders two IDs, either of which may be nil. Of two incarnations that meet, the higher one continues.
 func (id *IncarnationID) Compare(other *IncarnationID) int {
 	return cmp.Or(
-		cmp.Compare(id.GetNumber(), other.GetNumber()),
 		cmp.Compare(id.GetWallUnixMilliseconds(), other.GetWallUnixMilliseconds()),
+		cmp.Compare(id.GetNumber(), other.GetNumber()),
 		cmp.Compare(id.GetNonce(), other.GetNonce()),
 	)
 }
@@ -33,9 +33,11 @@ func (c *ClusterIncarnation) HasMember(store StoreID) bool {
 	return slices.Contains(c.GetMemberStores(), store)
 }
 
-// Admits reports whether store, whose incarnation is current, may pass into c.
+// Admits reports whether store, whose incarnation is current, may pass into c. A member that is in an earlier
+// ancestor than the parent has been rolled back, which restart recovery covers.
 func (c *ClusterIncarnation) Admits(store StoreID, current *IncarnationID) bool {
-	return c.HasMember(store) && c.Parent.Compare(current) == 0
+	isCurrent := func(ancestor *IncarnationID) bool { return ancestor.Compare(current) == 0 }
+	return c.HasMember(store) && (current == nil || isCurrent(c.Parent) || slices.ContainsFunc(c.EarlierAncestors, isCurrent))
 }
 
 // IsNewerThan orders maps by incarnation, and then by version. Either map may be nil.
@@ -47,6 +49,9 @@ func (m *Map) IsNewerThan(other *Map) bool {
 func (h *DeletionHold) IsUnresolved(node NodeID) bool {
 	return slices.Contains(h.GetUnresolvedNodes(), node)
 }
+
+// Covers reports whether h, which may be nil, keeps the replicas of the extents of epoch on every node.
+func (h *DeletionHold) Covers(epoch uint32) bool { return epoch < h.GetEpoch() }
 
 // IsIncarnationPublished reports whether the map is of the incarnation that the local node serves.
 func (v *View) IsIncarnationPublished() bool {
@@ -60,7 +65,7 @@ func (v *View) IsDeletionHeld(epoch uint32) bool {
 		return true
 	}
 	hold := v.Snapshot().DeletionHold
-	return epoch < hold.GetEpoch() || slices.Contains(hold.GetExcludedNodes(), v.self)
+	return hold.Covers(epoch) || slices.Contains(hold.GetExcludedNodes(), v.self)
 }
 
 // GetIncarnation returns the incarnation that the local node has durably adopted, or nil for incarnation 0. The map

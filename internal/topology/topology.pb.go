@@ -277,12 +277,14 @@ func (x *Map) GetRevokedAccessKeys() []string {
 	return nil
 }
 
-// IncarnationID identifies a cluster incarnation. The fields order IDs in this sequence. An unset ID is incarnation 0.
+// IncarnationID identifies a cluster incarnation. An unset ID is incarnation 0.
 type IncarnationID struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	Number               uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	WallUnixMilliseconds int64                  `protobuf:"varint,2,opt,name=wall_unix_milliseconds,json=wallUnixMilliseconds,proto3" json:"wall_unix_milliseconds,omitempty"`
-	Nonce                uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exceeds the number of every incarnation that the recovery knew.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The time of the recovery, raised above that of every incarnation that it knew. It orders IDs, before the other fields.
+	WallUnixMilliseconds int64  `protobuf:"varint,2,opt,name=wall_unix_milliseconds,json=wallUnixMilliseconds,proto3" json:"wall_unix_milliseconds,omitempty"`
+	Nonce                uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -344,9 +346,11 @@ type ClusterIncarnation struct {
 	Id     *IncarnationID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Parent *IncarnationID         `protobuf:"bytes,2,opt,name=parent,proto3" json:"parent,omitempty"`
 	// The sorted IDs of the stores that pass from the parent to this incarnation. A gateway is listed with store nonce 0.
-	MemberStores  []uint64 `protobuf:"varint,3,rep,packed,name=member_stores,json=memberStores,proto3" json:"member_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MemberStores []uint64 `protobuf:"varint,3,rep,packed,name=member_stores,json=memberStores,proto3" json:"member_stores,omitempty"`
+	// The ancestors of the parent, without incarnation 0.
+	EarlierAncestors []*IncarnationID `protobuf:"bytes,4,rep,name=earlier_ancestors,json=earlierAncestors,proto3" json:"earlier_ancestors,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterIncarnation) Reset() {
@@ -396,6 +400,13 @@ func (x *ClusterIncarnation) GetParent() *IncarnationID {
 func (x *ClusterIncarnation) GetMemberStores() []uint64 {
 	if x != nil {
 		return x.MemberStores
+	}
+	return nil
+}
+
+func (x *ClusterIncarnation) GetEarlierAncestors() []*IncarnationID {
+	if x != nil {
+		return x.EarlierAncestors
 	}
 	return nil
 }
@@ -1250,11 +1261,12 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\rIncarnationID\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x124\n" +
 	"\x16wall_unix_milliseconds\x18\x02 \x01(\x03R\x14wallUnixMilliseconds\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x9d\x01\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xe8\x01\n" +
 	"\x12ClusterIncarnation\x12,\n" +
 	"\x02id\x18\x01 \x01(\v2\x1c.tyto.topology.IncarnationIDR\x02id\x124\n" +
 	"\x06parent\x18\x02 \x01(\v2\x1c.tyto.topology.IncarnationIDR\x06parent\x12#\n" +
-	"\rmember_stores\x18\x03 \x03(\x04R\fmemberStores\"v\n" +
+	"\rmember_stores\x18\x03 \x03(\x04R\fmemberStores\x12I\n" +
+	"\x11earlier_ancestors\x18\x04 \x03(\v2\x1c.tyto.topology.IncarnationIDR\x10earlierAncestors\"v\n" +
 	"\fDeletionHold\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12%\n" +
 	"\x0eexcluded_nodes\x18\x02 \x03(\rR\rexcludedNodes\x12)\n" +
@@ -1375,19 +1387,20 @@ var file_internal_topology_topology_proto_depIdxs = []int32{
 	4,  // 6: tyto.topology.Map.deletion_hold:type_name -> tyto.topology.DeletionHold
 	2,  // 7: tyto.topology.ClusterIncarnation.id:type_name -> tyto.topology.IncarnationID
 	2,  // 8: tyto.topology.ClusterIncarnation.parent:type_name -> tyto.topology.IncarnationID
-	6,  // 9: tyto.topology.Membership.zones:type_name -> tyto.topology.ZoneMembership
-	1,  // 10: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
-	1,  // 11: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
-	10, // 12: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
-	0,  // 13: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
-	13, // 14: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
-	15, // 15: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
-	16, // 16: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 9: tyto.topology.ClusterIncarnation.earlier_ancestors:type_name -> tyto.topology.IncarnationID
+	6,  // 10: tyto.topology.Membership.zones:type_name -> tyto.topology.ZoneMembership
+	1,  // 11: tyto.topology.MapDelta.changes:type_name -> tyto.topology.Map
+	1,  // 12: tyto.topology.MapManifest.header:type_name -> tyto.topology.Map
+	10, // 13: tyto.topology.Node.disks:type_name -> tyto.topology.Disk
+	0,  // 14: tyto.topology.Disk.state:type_name -> tyto.topology.DiskState
+	13, // 15: tyto.topology.AccessKey.grants:type_name -> tyto.topology.Grant
+	15, // 16: tyto.topology.Liveness.down_milliseconds:type_name -> tyto.topology.Liveness.DownMillisecondsEntry
+	16, // 17: tyto.topology.Liveness.leaders:type_name -> tyto.topology.Liveness.LeadersEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_topology_topology_proto_init() }

@@ -129,6 +129,13 @@ func (m *ClusterIncarnation) CloneVT() *ClusterIncarnation {
 		copy(tmpContainer, rhs)
 		r.MemberStores = tmpContainer
 	}
+	if rhs := m.EarlierAncestors; rhs != nil {
+		tmpContainer := make([]*IncarnationID, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EarlierAncestors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -655,6 +662,23 @@ func (this *ClusterIncarnation) EqualVT(that *ClusterIncarnation) bool {
 		vy := that.MemberStores[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.EarlierAncestors) != len(that.EarlierAncestors) {
+		return false
+	}
+	for i, vx := range this.EarlierAncestors {
+		vy := that.EarlierAncestors[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &IncarnationID{}
+			}
+			if q == nil {
+				q = &IncarnationID{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1386,6 +1410,18 @@ func (m *ClusterIncarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EarlierAncestors) > 0 {
+		for iNdEx := len(m.EarlierAncestors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EarlierAncestors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.MemberStores) > 0 {
 		var pksize2 int
@@ -2386,6 +2422,12 @@ func (m *ClusterIncarnation) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.EarlierAncestors) > 0 {
+		for _, e := range m.EarlierAncestors {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3608,6 +3650,40 @@ func (m *ClusterIncarnation) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberStores", wireType)
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierAncestors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierAncestors = append(m.EarlierAncestors, &IncarnationID{})
+			if err := m.EarlierAncestors[len(m.EarlierAncestors)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6897,6 +6973,40 @@ func (m *ClusterIncarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MemberStores", wireType)
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierAncestors", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlierAncestors = append(m.EarlierAncestors, &IncarnationID{})
+			if err := m.EarlierAncestors[len(m.EarlierAncestors)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,9 +32,9 @@ func (k *Keeper) handleExchange(ctx context.Context, peer rpc.Peer, request *Rep
 	return k.buildReport()
 }
 
-// learnFromReport ignores gateways. One that keeps running during a restore of older backups would supersede them all.
+// learnFromReport ignores a gateway that does not serve. One that outlasts a restore of older backups would supersede them all.
 func (k *Keeper) learnFromReport(node Node, report *Report) {
-	if report.HasDisks {
+	if report.HasDisks || report.IsServing {
 		k.learnIncarnation(node, report.GetState().GetHighest())
 	}
 }

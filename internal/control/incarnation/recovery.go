@@ -4,7 +4,7 @@
 //
 //  1. Nodes of different incarnations exchange only messages of rpc.ClassJoin.
 //  2. A shard is rebuilt from a minority only after Adopt has returned nil.
-//  3. A store passes into an incarnation only if that lists it and the store is in its parent. Any other is excluded.
+//  3. A store passes into an incarnation only if that lists it and the store is in one of its ancestors. Any other is excluded.
 //  4. A node that learns of a higher incarnation that does not admit it records that durably, and serves
 //     nothing from its own incarnation again.
 //  5. No replica that an excluded store may reference is deleted until that store is resolved.
@@ -70,18 +70,23 @@ func Survey(ctx context.Context, transport *rpc.Transport, view *topology.View) 
 // stores, and the gateways of responses that are in the view's incarnation.
 func NewChild(view *topology.View, responses []Response, stores []topology.StoreID, now time.Time) *topology.ClusterIncarnation {
 	parent, members := view.GetIncarnation().GetId(), slices.Clone(stores)
-	number := parent.GetNumber()
+	id := &topology.IncarnationID{Number: 1, WallUnixMilliseconds: now.UnixMilli(), Nonce: rand.Uint64()}
+	raiseAbove := func(known *topology.IncarnationID) {
+		id.Number, id.WallUnixMilliseconds = max(id.Number, known.GetNumber()+1), max(id.WallUnixMilliseconds, known.GetWallUnixMilliseconds()+1)
+	}
+	raiseAbove(parent)
 	for _, response := range responses {
-		number = max(number, response.GetState().GetHighest().GetId().GetNumber())
+		raiseAbove(response.GetState().GetHighest().GetId())
 		if response.Report != nil && !response.HasDisks && response.GetState().GetCurrent().GetId().Compare(parent) == 0 {
 			members = append(members, response.Store)
 		}
 	}
 	slices.Sort(members)
-	return &topology.ClusterIncarnation{
-		Id:     &topology.IncarnationID{Number: number + 1, WallUnixMilliseconds: now.UnixMilli(), Nonce: rand.Uint64()},
-		Parent: parent, MemberStores: slices.Compact(members),
+	child := &topology.ClusterIncarnation{Id: id, Parent: parent, MemberStores: slices.Compact(members)}
+	if grandparent := view.GetIncarnation().GetParent(); grandparent != nil {
+		child.EarlierAncestors = append(slices.Clone(view.GetIncarnation().EarlierAncestors), grandparent)
 	}
+	return child
 }
 
 // Adopt returns nil once every member has durably adopted next, which must list the local node. After an error

@@ -26,6 +26,8 @@ type divergedStore struct {
 	Positions journal.AppliedPositions `json:"positions,omitempty"`
 	// lineages accompanies Positions, and is saved in lineagesFileName.
 	lineages journal.Lineages
+	// IsExcluded is true if a forced recovery has excluded the store.
+	IsExcluded bool `json:"is_excluded,omitempty"`
 	// isExact is true if Positions and lineages were read from the closed store. Saved ones lack its last second.
 	isExact bool
 	// needsReading is true until an excluded store has been read.
@@ -52,10 +54,16 @@ func (d *divergedStores) resolve(nonce uint64, shards []topology.ShardID) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if store := d.byNonce[nonce]; len(shards) > 0 {
-		d.byNonce[nonce] = divergedStore{DiskLabel: store.DiskLabel, Shards: shards}
+		d.byNonce[nonce] = divergedStore{DiskLabel: store.DiskLabel, Shards: shards, IsExcluded: store.IsExcluded}
 	} else if len(store.Shards) == 0 {
 		delete(d.byNonce, nonce)
 	}
+}
+
+func (d *divergedStores) remove(nonce uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.byNonce, nonce)
 }
 
 // addUnreadStore gives an excluded store an entry, which keeps it until it has been read and compared.
@@ -63,7 +71,7 @@ func (d *divergedStores) addUnreadStore(directory *Directory) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	store := d.byNonce[directory.Nonce]
-	store.DiskLabel, store.needsReading = directory.Disk.Label, true
+	store.DiskLabel, store.IsExcluded, store.needsReading = directory.Disk.Label, true, true
 	d.byNonce[directory.Nonce] = store
 }
 
@@ -72,7 +80,7 @@ func (d *divergedStores) setExactHistory(nonce uint64, positions journal.Applied
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if store, found := d.byNonce[nonce]; found && len(store.Shards) == 0 {
-		d.byNonce[nonce] = divergedStore{DiskLabel: store.DiskLabel, Positions: positions, lineages: lineages, isExact: true}
+		d.byNonce[nonce] = divergedStore{DiskLabel: store.DiskLabel, Positions: positions, lineages: lineages, IsExcluded: true, isExact: true}
 	}
 }
 
@@ -80,7 +88,7 @@ func (d *divergedStores) setExactHistory(nonce uint64, positions journal.Applied
 func (d *divergedStores) getEntriesWithoutPositions() map[uint64]divergedStore {
 	stores := d.getEntries()
 	for nonce, store := range stores {
-		stores[nonce] = divergedStore{DiskLabel: store.DiskLabel, Shards: store.Shards}
+		stores[nonce] = divergedStore{DiskLabel: store.DiskLabel, Shards: store.Shards, IsExcluded: store.IsExcluded}
 	}
 	return stores
 }
@@ -170,15 +178,18 @@ func (m *Manager) keepDivergedStoresSaved(ctx context.Context, target *Disk) {
 	}
 }
 
-// ListClosedDivergedShards returns the diverged shards of the stores that are not open.
-func (m *Manager) ListClosedDivergedShards() (shards []topology.ShardID) {
+// ListClosedDivergedShards returns the diverged shards of the stores that are not open: of those that the node may
+// open again, and of the excluded ones.
+func (m *Manager) ListClosedDivergedShards() (closedShards, excludedShards []topology.ShardID) {
 	open := m.store.Load()
 	for nonce, store := range m.divergedStores.getAll() {
-		if open == nil || open.ID() != topology.MakeStoreID(m.view.SelfID(), nonce) {
-			shards = append(shards, store.Shards...)
+		if store.IsExcluded {
+			excludedShards = append(excludedShards, store.Shards...)
+		} else if open == nil || open.ID() != topology.MakeStoreID(m.view.SelfID(), nonce) {
+			closedShards = append(closedShards, store.Shards...)
 		}
 	}
-	return shards
+	return closedShards, excludedShards
 }
 
 // IsDeletionSuspended reports whether a store of the node may hold records that the serving history lacks. A closed

@@ -12,27 +12,38 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// incarnationFileName holds the topology.ClusterIncarnation of a store. It is in the store's directory, so that a
-// rollback of the store also rolls it back. A store without it is in incarnation 0.
 const incarnationFileName = "incarnation"
 
+// incarnationFileNames each hold the topology.ClusterIncarnation of a store. They are in the store's directory, so that a
+// rollback of the store also rolls them back. A store without them is in incarnation 0.
+var incarnationFileNames = []string{incarnationFileName, incarnationFileName + ".copy"}
+
+func (d *Directory) getFilePath(name string) string { return d.Disk.Join(d.GetName(), name) }
+
 func (d *Directory) readIncarnation() (*topology.ClusterIncarnation, error) {
-	content, err := d.Disk.ReadChecksummedFile(d.Disk.Join(d.GetName(), incarnationFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	var failure error
+	for _, name := range incarnationFileNames {
+		content, err := d.Disk.ReadChecksummedFile(d.getFilePath(name))
+		if err == nil {
+			incarnation := &topology.ClusterIncarnation{}
+			return incarnation, incarnation.UnmarshalVT(content)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failure = err
+		}
 	}
-	incarnation := &topology.ClusterIncarnation{}
-	return incarnation, incarnation.UnmarshalVT(content)
+	return nil, failure
 }
 
 func (d *Directory) writeIncarnation(incarnation *topology.ClusterIncarnation) error {
 	content, err := incarnation.MarshalVT()
-	if err != nil {
-		return err
+	// The file that is read first is written last, so it changes only if the call succeeds.
+	for _, name := range slices.Backward(incarnationFileNames) {
+		if err == nil {
+			err = d.Disk.WriteChecksummedFile(d.getFilePath(name), content)
+		}
 	}
-	return d.Disk.WriteChecksummedFile(d.Disk.Join(d.GetName(), incarnationFileName), content)
+	return err
 }
 
 // GetHighestIncarnation returns the highest incarnation that a store of the node has adopted.
@@ -57,15 +68,27 @@ func (m *Manager) Adopt(next *topology.ClusterIncarnation) error {
 		return err
 	}
 	m.incarnation.Store(next)
+	m.addExcludedStores()
+	if err := directory.Disk.FS().Remove(directory.getFilePath(keepFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		m.config.Logger.Warn("cannot delete the request to keep a journal store", "path", directory.GetPath(), "error", err)
+	}
 	return nil
+}
+
+func (m *Manager) addExcludedStores() {
+	for _, directory := range m.ListDirectories() {
+		if m.isExcluded(directory) {
+			m.divergedStores.addUnreadStore(directory)
+		}
+	}
 }
 
 var errExcluded = errors.New("a forced recovery has excluded the journal store")
 
 // checkAdmission returns nil if directory is in incarnation or may pass into it. An empty directory has no history to
-// exclude. A store whose file is damaged may have any, and is excluded.
+// exclude. A store whose files are damaged may have any, and is excluded.
 func (m *Manager) checkAdmission(directory *Directory, incarnation *topology.ClusterIncarnation) (isMember bool, err error) {
-	if incarnation == nil {
+	if incarnation == nil && !m.hasKeptStore {
 		return true, nil
 	}
 	stored, err := directory.readIncarnation()
@@ -89,7 +112,7 @@ func (m *Manager) checkAdmission(directory *Directory, incarnation *topology.Clu
 // admitStore returns nil once directory is durably in incarnation.
 func (m *Manager) admitStore(directory *Directory, incarnation *topology.ClusterIncarnation) error {
 	isMember, err := m.checkAdmission(directory, incarnation)
-	if err != nil || isMember {
+	if err != nil || isMember || incarnation == nil {
 		return err
 	}
 	return directory.writeIncarnation(incarnation)

@@ -61,6 +61,8 @@ type Manager struct {
 	// incarnation is that of every store that the manager opens. openingMutex orders its changes with the openings.
 	incarnation  atomic.Pointer[topology.ClusterIncarnation]
 	openingMutex sync.Mutex
+	// hasKeptStore is true if SelectKeptStore has selected one, so that other stores may be in higher incarnations.
+	hasKeptStore bool
 }
 
 // NewManager selects the store to open. self is the node's entry in its saved map, or nil.
@@ -78,11 +80,7 @@ func (m *Manager) SetMembership(membership Membership) {
 	if directory := m.directory.Load(); directory != nil && m.isExcluded(directory) {
 		m.directory.Store(nil)
 	}
-	for _, directory := range m.ListDirectories() {
-		if m.isExcluded(directory) {
-			m.divergedStores.addUnreadStore(directory)
-		}
-	}
+	m.addExcludedStores()
 	checkStoresMethod.Handle(m.config.Transport, m.handleCheckStores)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -14,11 +15,18 @@ const storeCheckTimeout = 2 * time.Second
 
 var checkStoresMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](0x0801, rpc.ClassControl)
 
+// listUsableDivergedStores omits the excluded stores, from which no shard is rebuilt.
+func (m *Manager) listUsableDivergedStores() map[uint64]divergedStore {
+	stores := m.divergedStores.getAll()
+	maps.DeleteFunc(stores, func(_ uint64, store divergedStore) bool { return store.IsExcluded })
+	return stores
+}
+
 // handleCheckStores returns an error if the node has a diverged store that is closed, or that selectNeededStore could
 // close. A shard that is rebuilt from a closed store does not supersede the serving history.
 func (m *Manager) handleCheckStores(context.Context, rpc.Peer, *rpc.Empty) (*rpc.Empty, error) {
-	diverged, directories := m.divergedStores.getAll(), m.ListDirectories()
-	if len(diverged) == 0 || len(directories) == 1 && len(m.ListClosedDivergedShards()) == 0 {
+	diverged, directories := m.listUsableDivergedStores(), m.listUsableDirectories()
+	if closedShards, _ := m.ListClosedDivergedShards(); len(diverged) == 0 || len(directories) == 1 && len(closedShards) == 0 {
 		return &rpc.Empty{}, nil
 	}
 	var divergedPaths, otherPaths []string
@@ -41,7 +49,7 @@ func (m *Manager) handleCheckStores(context.Context, rpc.Peer, *rpc.Empty) (*rpc
 // CheckDivergedStores returns an error if this node has diverged, which means that a rebuild through it is to keep the
 // returning history, and a reachable node fails handleCheckStores.
 func (m *Manager) CheckDivergedStores(ctx context.Context) error {
-	if len(m.divergedStores.getAll()) == 0 {
+	if len(m.listUsableDivergedStores()) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)

@@ -22,5 +22,5 @@ its node is now reported as diverged, and gets no voter of those shards until th
 
 ## What remains
 
-Without a saved position of a diverged entry, the node still deletes (`TestKnownIssueNodeWithoutItsDivergedStoreAndSavedPositionsDeletesReplicas`).
+Without a saved position of a diverged entry, the node still deleted, until the [deletion hold](../decisions/forced-recovery-by-exclusion.md).
 The file lags by up to 2 s, is on one disk, and `b42705b` does not write it. Closing the lag would take a sync of a second disk before each acknowledgment.

@@ -32,6 +32,16 @@ groups:
         expr: tyto_journal_diverged_replicas > 0 or tyto_node_closed_diverged_replicas > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} holds committed writes that {{ $value }} shards have lost."}
+      - alert: TytoNodeSuperseded
+        expr: tyto_node_superseded == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "A forced recovery has excluded {{ $labels.instance }}, which has not rejoined."}
+      - alert: TytoDeletionHeld
+        expr: max by (job) (tyto_node_deletion_hold_nodes) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Deleted objects free no space until the journal stores of {{ $value }} nodes are resolved. See tyto status."}
       - alert: TytoDiskFailed
         expr: tyto_node_disk_failed == 1
         labels: {severity: warning}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
 )
@@ -43,7 +44,7 @@ type nodeDisk struct {
 	// label.Label is empty for a disk that failed before its label was read.
 	label diskLabel
 	// labelMutex serializes the writes of the label, and guards its FormatVersion once the node has joined.
-	labelMutex sync.Mutex
+	labelMutex clock.IOMutex
 	lock       io.Closer
 
 	usageCache usageCache

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -48,7 +48,7 @@ type Keeper struct {
 	// hasController is true if the controller accepted a heartbeat during the last round of Run.
 	hasController atomic.Bool
 
-	mutex sync.Mutex
+	mutex clock.IOMutex
 	// Until reservationDeadline, only reserved can be reserved again.
 	reserved            *topology.IncarnationID
 	reservationDeadline time.Time

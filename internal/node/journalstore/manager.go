@@ -60,7 +60,7 @@ type Manager struct {
 	divergedStores        *divergedStores
 	// incarnation is that of every store that the manager opens. openingMutex orders its changes with the openings.
 	incarnation  atomic.Pointer[topology.ClusterIncarnation]
-	openingMutex sync.Mutex
+	openingMutex clock.IOMutex
 	// hasKeptStore is true if SelectKeptStore has selected one, so that other stores may be in higher incarnations.
 	hasKeptStore bool
 }

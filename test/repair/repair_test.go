@@ -69,18 +69,9 @@ func waitForFiveCopies(t *testing.T, cluster *clustertest.Cluster) {
 	for _, result := range scrub(t, cluster) {
 		require.Zero(t, result.Failed+result.Repaired, "%+v", result)
 	}
-	clustertest.WaitUntil(t, func() error {
-		copyCounts := make(map[string]int)
-		for path := range readReplicas(cluster, devcluster.AllNodes) {
-			copyCounts[filepath.Base(path)]++
-		}
-		for name, count := range copyCounts {
-			if count < 5 {
-				return fmt.Errorf("extent %s has %d files", name, count)
-			}
-		}
-		return nil
-	})
+	clustertest.WaitUntil(t, func() error { return checkFileCounts(readReplicas(cluster, devcluster.AllNodes)) })
+	// An acknowledged batch that had been cut off in every file would make the cluster unhealthy.
+	cluster.WaitUntilHealthy()
 }
 
 func TestZoneAndTwoDisksFailAtOnce(t *testing.T) {

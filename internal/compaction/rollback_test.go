@@ -252,30 +252,6 @@ func TestKnownIssueSourceOfALostMoveIsDeletedIfItsOwnerIsDamagedEverywhere(t *te
 	}
 }
 
-// version2Metadata answers a liveness query as a leader on protocol version 2 does, without relocations.
-type version2Metadata struct{ Metadata }
-
-func (m version2Metadata) FenceAndFindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error) {
-	isLive, err := m.Metadata.FenceAndFindLiveFrames(ctx, id, frames)
-	for _, frame := range frames {
-		frame.Relocation = nil
-	}
-	return isLive, err
-}
-
-func TestKnownIssueSourceOfALostMoveIsDeletedDuringUpgrade(t *testing.T) {
-	t.Parallel()
-	runInCluster(t, func(_ *testing.T, f *fixture) {
-		row, service := f.writeScannedSourceOfALostMove(0), f.newReclaimer()
-		for index := range f.extents.Nodes { // This replaces the worker of each node.
-			config := f.getConfig(index)
-			config.Metadata = version2Metadata{config.Metadata}
-			NewService(config)
-		}
-		f.expectDeletedSource(service, row)
-	})
-}
-
 func TestMovedFrameIsUndecidedWhileItsDestinationStallsAndLiveOnceThatHasFailed(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {

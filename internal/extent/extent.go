@@ -106,6 +106,9 @@ type Replica struct {
 // grow when one of UnexaminedDisks returns.
 func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.Stopped }
 
+// IsRestored reports whether repair has created the row in place of a lost one.
+func (r *Row) IsRestored() bool { return len(r.WriteDisks) == 0 }
+
 // HasOutdatedScan reports whether ReferenceEnd is from a scan that began at another journal.HashRebuilds than rebuildHash.
 // A seal that requested no scan, as in protocol version 2, counts as one from before the first rebuild.
 func (r *Row) HasOutdatedScan(rebuildHash uint64) bool {

@@ -35,7 +35,7 @@ func (c *Client) RequestPins(ctx context.Context, request *PinsRequest) (*PinsRe
 	defer cancel()
 	response, err := PinsMethod.Call(ctx, c.transport, c.view.GetAddress(request.Node), request)
 	if errors.Is(err, rpc.ErrNoHandler) {
-		return &PinsResponse{}, nil // The node is starting, or has protocol version 1.
+		return &PinsResponse{}, nil // The node is starting, and has no download yet.
 	}
 	return response, err
 }

@@ -113,6 +113,29 @@ func (l *lengthChecker) checkRows(ctx context.Context, rows []*extent.Row) {
 		l.due[disk] = q.err == nil
 	}
 	l.checkOpenRows(ctx, rows)
+	l.checkRestoredRows(ctx, rows)
+}
+
+// checkRestoredRows lists the replicas, in the table and in rows, of the rows that were restored while none was reachable.
+// Otherwise those would count as lost from the return of a node until its orphan check reaches the file.
+func (l *lengthChecker) checkRestoredRows(ctx context.Context, rows []*extent.Row) {
+	for disk, q := range l.queryLengths(ctx, rows, func(row *extent.Row) []topology.DiskID {
+		if !row.IsRestored() || row.Length > 0 || row.IsUnreferenced() {
+			return nil
+		}
+		return filterDisks(slices.Collect(maps.Keys(l.due)), func(disk topology.DiskID) bool { return l.due[disk] && !slices.Contains(row.Disks, disk) })
+	}) {
+		for index := 0; index < len(q.rows) && q.err == nil; index++ {
+			if row := q.rows[index]; q.lengths[index] > 0 {
+				var current *extent.Row
+				if current, q.err = l.service.getRow(ctx, extent.ID(row.Id)); q.err == nil {
+					q.err = l.service.listReplica(ctx, current, extent.Replica{Extent: extent.ID(row.Id), Disk: disk}, true, 0)
+				}
+				row.UnexaminedDisks = append(row.UnexaminedDisks, disk)
+			}
+		}
+		l.due[disk] = q.err == nil
+	}
 }
 
 // checkOpenRows compares restarted disks with the write replicas of open extents, whose rows have no length. A disk

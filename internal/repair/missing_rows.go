@@ -15,24 +15,11 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-const (
-	// referencedExtentsVersion is the protocol version from which a leader answers Table.ListReferencedExtents.
-	referencedExtentsVersion = 3
-	maxConcurrentRowLookups  = 16
-)
+const maxConcurrentRowLookups = 16
 
-// canListReferences reports whether every node that can lead a shard has referencedExtentsVersion. The query adds no
-// journal command, so neither a gateway nor a pending upgrade matters.
-func canListReferences(snapshot *topology.Snapshot) bool {
-	return !slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool {
-		return len(node.Disks) > 0 && node.ProtocolVersion < referencedExtentsVersion
-	})
-}
-
-// shouldScanRecords reports whether a scrub of nodes covers the whole cluster, and all leaders can list their references.
+// shouldScanRecords reports whether a scrub of nodes covers the whole cluster.
 func (s *Service) shouldScanRecords(nodes []*topology.Node) bool {
-	snapshot := s.config.View.Snapshot()
-	return canListReferences(snapshot) && !slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool {
+	return !slices.ContainsFunc(s.config.View.Snapshot().Nodes, func(node *topology.Node) bool {
 		return len(node.Disks) > 0 && !slices.ContainsFunc(nodes, func(selected *topology.Node) bool { return selected.Id == node.Id })
 	})
 }

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -104,17 +102,11 @@ func TestRestoredRowIsUnrecoverableOnlyIfNoNodeIsExpectedToReturn(t *testing.T) 
 	})
 }
 
-func TestKnownIssueRestoredRowIsUnrecoverableUntilAReturnedNodeListsItsReplica(t *testing.T) {
+func TestRestoredRowGetsTheReplicasOfReturnedNodesAtOnce(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		object, stopped := f.restoreRowWhileReplicasAreDown()
 		f.restart(stopped...)
-		var violation error
-		if count := f.getSummary().UnrecoverableCount; count > 0 {
-			violation = fmt.Errorf("%d extents count as unrecoverable, although their replicas are intact", count)
-		}
-		knownissue.ExpectFailure(t, violation)
-		f.advance(passInterval + 10*time.Second)
 		require.Zero(t, f.getSummary().UnrecoverableCount)
 		f.leader.RequireReadable(object)
 	})

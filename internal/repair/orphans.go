@@ -288,7 +288,7 @@ func (s *Service) listReplica(ctx context.Context, row *extent.Row, replica exte
 			verifiedPrefix{length: minLength}.record(row)
 		}
 		if hasLiveTail {
-			row.UnexaminedDisks = append(row.UnexaminedDisks, replica.Disk)
+			row.UnexaminedDisks = appendMissingDisks(row.UnexaminedDisks, []topology.DiskID{replica.Disk})
 		}
 	})
 	if err == nil {

@@ -42,7 +42,7 @@ func isFirstExtentShard(shard *topology.Shard) bool {
 }
 
 func (r *recordChecker) hasUncheckedRebuild(snapshot *topology.Snapshot) bool {
-	return canListReferences(snapshot) && journal.HashRebuilds(snapshot.Shards) != r.checkedHash.Load()
+	return journal.HashRebuilds(snapshot.Shards) != r.checkedHash.Load()
 }
 
 func (r *recordChecker) checkContinuously(ctx context.Context) {
@@ -55,9 +55,6 @@ func (r *recordChecker) checkContinuously(ctx context.Context) {
 // advanceCheck returns the delay until its next call.
 func (r *recordChecker) advanceCheck(ctx context.Context) time.Duration {
 	snapshot := r.config.View.Snapshot()
-	if !canListReferences(snapshot) {
-		return scanInterval
-	}
 	hash, isLeader := journal.HashRebuilds(snapshot.Shards), slices.ContainsFunc(r.config.GetLedShards(), isFirstExtentShard)
 	if hash != r.checkedHash.Load() &&
 		(hash == *loadProgress[uint64](r.config.Store, checkedRebuildsName) || !isLeader && r.isCheckedByLeader(ctx, snapshot, hash)) {

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,17 +11,11 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func (f *fixture) raiseGeneration(step uint64) {
-	f.UpdateMap(func(snapshot *topology.Snapshot) {
-		snapshot.Shards[0].Generation += step
-		for _, node := range snapshot.Nodes {
-			node.ProtocolVersion = topology.ProtocolVersion
-		}
-	})
+	f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Shards[0].Generation += step })
 }
 
 // newIdleLeader replaces the service of node by one that leads the table, reads pages, and runs no background work.
@@ -85,55 +78,14 @@ func TestRestartIsUncheckedOnlyIfNoNodeHasKeptRunning(t *testing.T) {
 	}
 }
 
-func TestRestartIsUncheckedWhileTheMapHasAnOlderProtocolVersion(t *testing.T) {
-	t.Parallel()
-	runFixture(t, func(t *testing.T, f *fixture) {
-		f.UpdateMap(func(snapshot *topology.Snapshot) {
-			for _, node := range snapshot.Nodes {
-				node.ProtocolVersion = referencedExtentsVersion - 1
-			}
-		})
-		require.True(t, f.newIdleLeader(f.leader).coordinator.scanShards(t.Context()).summaries[testShardID].HasUncheckedRestart)
-	})
-}
-
-func TestOnlyAStorageNodeWithAnOlderProtocolVersionPreventsTheRecordCheck(t *testing.T) {
-	t.Parallel()
-	for _, isGateway := range []bool{true, false} {
-		runFixture(t, func(t *testing.T, f *fixture) {
-			service := f.newIdleLeader(f.leader, extentPage{})
-			f.raiseGeneration(journal.RebuildGenerationStep)
-			f.UpdateMap(func(snapshot *topology.Snapshot) {
-				if isGateway {
-					snapshot.Nodes = append(snapshot.Nodes, &topology.Node{Id: 100, Name: "gateway", Zone: "a"})
-				}
-				snapshot.Nodes[len(snapshot.Nodes)-1].ProtocolVersion = referencedExtentsVersion - 1
-			})
-			require.Equal(t, isGateway, service.shouldScanRecords(f.leader.View.Snapshot().Nodes))
-			require.Equal(t, isGateway, f.reportsUncheckedRebuild(service))
-			service.records.advanceCheck(t.Context())
-			require.Equal(t, isGateway, service.records.hasFinishedPass.Load())
-		})
-	}
-}
-
-func TestKnownIssueStoppedNodeOfTheLastReleasePreventsTheRecordCheck(t *testing.T) {
+func TestStoppedNodeOfAnOldReleaseDoesNotPreventTheRecordCheck(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		stopped := f.Nodes[5]
 		f.kill(stopped)
 		service := f.newIdleLeader(f.leader, extentPage{})
-		f.raiseGeneration(1)
-		finishesPass := func(version uint32) bool {
-			f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.FindNode(stopped.View.SelfID()).ProtocolVersion = version })
-			service.records.advanceCheck(t.Context())
-			return service.records.hasFinishedPass.Load()
-		}
-		var violation error
-		if !finishesPass(referencedExtentsVersion - 1) {
-			violation = errors.New("the records are not checked, although every running node can list their references")
-		}
-		knownissue.ExpectFailure(t, violation)
-		require.True(t, finishesPass(referencedExtentsVersion))
+		f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.FindNode(stopped.View.SelfID()).ProtocolVersion = 2 })
+		service.records.advanceCheck(t.Context())
+		require.True(t, service.records.hasFinishedPass.Load())
 	})
 }

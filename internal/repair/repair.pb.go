@@ -7,11 +7,12 @@
 package repair
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -280,8 +281,7 @@ type IncarnationResponse struct {
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The journal.HashRebuilds with which the records were last compared with the extent table, as far as the node knows.
 	CheckedRebuildHash uint64 `protobuf:"fixed64,2,opt,name=checked_rebuild_hash,json=checkedRebuildHash,proto3" json:"checked_rebuild_hash,omitempty"`
-	// The node knows of no such comparison since all storage nodes last restarted. Protocol version 2 omits it,
-	// so a rolling upgrade counts as no restart.
+	// The node knows of no such comparison since all storage nodes last restarted.
 	HasUncheckedRestart bool `protobuf:"varint,3,opt,name=has_unchecked_restart,json=hasUncheckedRestart,proto3" json:"has_unchecked_restart,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -10,7 +10,6 @@ import (
 
 // hasUncheckedRestart reports whether the records have not been compared with the extents since all storage nodes
 // restarted. Such a restart can be a restore, after which a journal can reference bytes that the data disks lack.
-// It ignores the protocol versions, which in a restored map can be older than those of the running nodes.
 func (r *recordChecker) hasUncheckedRestart() bool {
 	return !r.isRestartChecked.Load()
 }

@@ -11,9 +11,6 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// referenceScanVersion is the protocol version from which a leader serves a reference scan.
-const referenceScanVersion = 2
-
 // mayReturn reports whether disk is reachable or is expected to become so: it has not failed, and its node has
 // not been removed and is not being decommissioned while down.
 func (p *planner) mayReturn(id topology.DiskID) bool {
@@ -36,9 +33,9 @@ func (p *planner) awaitsUnexaminedDisks(row *extent.Row) bool {
 }
 
 // awaitsUnlistedDisks reports whether row was restored, and so lists only the disks that answered then, while another
-// disk is unreachable and expected to return. Only a restored row has no write disks.
+// disk is unreachable and expected to return.
 func (p *planner) awaitsUnlistedDisks(row *extent.Row) bool {
-	if len(row.WriteDisks) > 0 {
+	if !row.IsRestored() {
 		return false
 	}
 	for disk := range p.disks {
@@ -64,9 +61,9 @@ func (p *planner) awaitsFence(row *extent.Row) bool {
 }
 
 // discardOutdatedScan replaces a scan result that precedes a rebuild by the request for a new scan, in memory only.
-// It reports whether it changed row. A row that was never scanned stays as it is until mayRequestScan is true.
-func discardOutdatedScan(row *extent.Row, rebuildHash uint64, mayRequestScan bool) bool {
-	isOutdated := row.HasOutdatedScan(rebuildHash) && (mayRequestScan || row.ReferenceEnd != nil)
+// It reports whether it changed row.
+func discardOutdatedScan(row *extent.Row, rebuildHash uint64) bool {
+	isOutdated := row.HasOutdatedScan(rebuildHash)
 	if isOutdated {
 		row.ReferenceEnd, row.NeedsReferenceScan = nil, true
 	}

@@ -94,9 +94,9 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 		page = page[:0]
 		watchdog.Reset(scanTimeout)
 	}
-	rebuildHash, mayRequestScan := s.coordinator.config.getRebuildHash(), s.plan.snapshot.HasProtocolVersion(referenceScanVersion)
+	rebuildHash := s.coordinator.config.getRebuildHash()
 	err := s.coordinator.config.Table.ScanExtents(ctx, shard, func(row *extent.Row) error {
-		if discardOutdatedScan(row, rebuildHash, mayRequestScan) {
+		if discardOutdatedScan(row, rebuildHash) {
 			summary.HasUncheckedRebuild = true
 		}
 		if page = append(page, row); len(page) == pageSize {
@@ -150,8 +150,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		s.mustProbeWriters && !row.HasFinalLength() && !s.writers.isResponding(ctx, row) {
 		summary.UnconfirmedCount++
 	}
-	// A scan that only the state of the disks calls for must not block the upgrade that makes it possible.
-	isScanPending := needsReferenceScan && row.ReferenceEnd == nil && (row.NeedsReferenceScan || s.plan.snapshot.HasProtocolVersion(referenceScanVersion))
+	isScanPending := needsReferenceScan && row.ReferenceEnd == nil
 	if s.plan.awaitsFence(row) || isScanPending ||
 		!row.HasFinalLength() && (len(row.ExaminedDisks) > 0 || writer != writerAlive || hasLostCopy(s.plan.snapshot, row)) {
 		summary.UnsealedCount++

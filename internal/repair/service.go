@@ -238,7 +238,7 @@ func (s *Service) getRow(ctx context.Context, id extent.ID) (*extent.Row, error)
 	defer cancel()
 	row, err := s.config.Table.GetExtent(ctx, id)
 	if err == nil {
-		discardOutdatedScan(row, s.config.getRebuildHash(), s.config.View.Snapshot().HasProtocolVersion(referenceScanVersion))
+		discardOutdatedScan(row, s.config.getRebuildHash())
 	}
 	return row, err
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -114,19 +113,5 @@ func TestSectorThatStaysUnreadableDoesNotBlockTheExaminationOfALateReplica(t *te
 		f.WaitUntil(time.Minute, func() bool { return !slices.Contains(f.GetRow(id).Disks, disks[3]) })
 		f.waitUntilRepaired(5*time.Second, id, content)
 		f.leader.RequireReadable(last)
-	})
-}
-
-// The request is the one with which b42705b starts a seal. After STATUS_DISK_FAILED, it repeats that request.
-func TestKnownIssueSealOfTheLastReleaseWaitsOnASectorThatStaysUnreadable(t *testing.T) {
-	t.Parallel()
-	runFixture(t, func(t *testing.T, f *fixture) {
-		_, id, disks, content := f.writeTwoBatches()
-		f.stops[f.leader]()
-		f.makePermanentlyUnreadable(id, disks[0])
-		request := &extent.RestoreRequest{Disk: disks[0], ExtentId: uint64(id), Length: uint64(len(content)), Sources: disks[:4]}
-		_, err := f.leader.Client.Restore(t.Context(), request, func(extent.RestoreStep) {})
-		knownissue.ExpectFailure(t, err)
-		require.True(t, extent.HasStatus(err, extent.Status_STATUS_DISK_FAILED), "error: %v", err)
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// extentLease is the time after allocation for which appends count. It saves a writer that was suspended
-	// from appending bytes whose commit the shards would refuse. Only a leader of protocol version 1 relies on it.
+	// from appending bytes whose commit the shards would refuse.
 	extentLease = 5 * time.Minute
 	// releaseTimeout is how long a retired extent waits for its commits before it publishes its length
 	// and stays open for them.

@@ -122,6 +122,7 @@ linters:
             - github.com/tyto-store/tyto/internal/metadata/client
             - github.com/tyto-store/tyto/internal/metadata/keys
             - github.com/tyto-store/tyto/internal/metadata/routing
+            - github.com/tyto-store/tyto/internal/repair/
         journal-store:
           list-mode: lax
           files: ["**/internal/node/journalstore/**", "!$test"]

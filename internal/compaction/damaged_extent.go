@@ -29,7 +29,7 @@ func (s *Service) lacksIntactReplica(row *extent.Row) bool {
 func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) error {
 	id, disks := extent.ID(row.Id), s.extents.SortByDistance(s.config.View.SelfID(), s.listReachableDisks(row))
 	var damageEnd uint64
-	var readError error
+	var readError, guardError error
 	err := batchFrames(func(visit func(*extent.Frame) error) (err error) {
 		damageEnd, err = s.extents.ScanOwners(ctx, id, disks, 0, row.Length, visit)
 		return err
@@ -46,10 +46,17 @@ func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) er
 				readError = cmp.Or(readError, fmt.Errorf("read key %q of bucket %d: %w", frame.Owner.Key, frame.Owner.BucketID, err))
 			}
 		}
+		if guardError == nil {
+			guardError = s.guard.CheckFrames(ctx, slices.DeleteFunc(frames, func(frame *extent.Frame) bool { return slices.Contains(liveFrames, frame) }))
+		}
 		return s.evacuateFrames(ctx, id, intactFrames)
 	})
-	if err = cmp.Or(err, readError); err != nil || damageEnd == 0 || row.IsUnreferenced() {
+	if err = cmp.Or(err, readError, guardError); err != nil || damageEnd == 0 {
 		return err
+	}
+	if row.IsUnreferenced() {
+		// The scan compares locations only, so it misses the source of a lost move.
+		return s.guard.CheckUnknownOwner(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()

@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,13 +43,19 @@ func (s *Service) runEvacuation(ctx context.Context, row *extent.Row) error {
 	return s.evacuateExtent(ctx, row)
 }
 
-// evacuateExtent returns nil once no record references the extent and none can come to.
+// evacuateExtent returns nil once no record references the extent, none can come to, and s.guard allows its deletion.
+// It moves the live frames in any case.
 func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
+	var guardError error
 	err := batchFrames(
 		func(visit func(*extent.Frame) error) error { return s.extents.ScanFrames(ctx, row, visit) },
 		func(frames []*extent.Frame) error {
 			s.metrics.scannedBytes.Add(float64(countPayloadBytes(frames)))
-			return s.evacuateFrames(ctx, extent.ID(row.Id), frames)
+			err := s.evacuateFrames(ctx, extent.ID(row.Id), frames)
+			if err == nil && guardError == nil {
+				guardError = s.guard.CheckFrames(ctx, frames)
+			}
+			return err
 		})
 	if errors.Is(err, extent.ErrCorrupt) || errors.Is(err, extent.ErrUnavailable) && s.lacksIntactReplica(row) {
 		if damageError := s.evacuateDamagedExtent(ctx, row); damageError != nil {
@@ -56,7 +63,7 @@ func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
 		}
 		return nil
 	}
-	return err
+	return cmp.Or(err, guardError)
 }
 
 // batchFrames passes the frames that scan visits to process, in batches of bounded size.
@@ -105,6 +112,7 @@ func (s *Service) fenceAndListLiveFrames(ctx context.Context, id extent.ID, fram
 	return liveFrames, nil
 }
 
+// evacuateFrames sets the Relocation of the frames that it moves.
 func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) error {
 	liveFrames, err := s.fenceAndListLiveFrames(ctx, id, frames)
 	if err != nil || len(liveFrames) == 0 {
@@ -123,6 +131,9 @@ func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*ex
 			s.config.Writer.RotateExtents() // The disks may lack the shard's fence, and would accept the next copy too.
 		}
 		return fmt.Errorf("move %d frames: %w", len(liveFrames), err)
+	}
+	for index, frame := range liveFrames {
+		frame.Relocation = written.Segments[index]
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -36,6 +37,7 @@ type fixture struct {
 	records *interceptedMetadata
 	// stopCompaction is idempotent.
 	stopCompaction func()
+	lossState      atomic.Value
 	// expected holds the content of each live key.
 	expected map[string][]byte
 }
@@ -100,6 +102,7 @@ func runInCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
 	metadatatest.RunInModes(t, func(t *testing.T, mode coherence.Mode) {
 		splits := metadata.InitialSplitKeys()
 		f := &fixture{t: t, expected: make(map[string][]byte)}
+		f.lossState.Store(references.LossNone)
 		f.shards = metadatatest.Start(t, metadatatest.Config{SplitKeys: [][]byte{splits[0], splits[2]}, Coherence: mode})
 		f.extents, f.gateway = extenttest.Start(t), f.shards.AddGateway()
 		f.records = &interceptedMetadata{Client: f.shards.AddGateway().Client, table: f.extents.Table}
@@ -124,6 +127,7 @@ func (f *fixture) getConfig(index int) Config {
 		GetStore: func() *journal.Store { return f.shards.Nodes[index].Store },
 		Interval: testInterval,
 
+		GetLossState:     func(context.Context) references.LossState { return f.lossState.Load().(references.LossState) },
 		ReadCommittedMap: func(context.Context) (*topology.Map, error) { return node.View.Snapshot().Map, nil },
 	}
 }

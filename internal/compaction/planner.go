@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -43,6 +44,7 @@ var (
 func (s *Service) runPass() {
 	startTime, isComplete, hasUnreadableExtent := time.Now(), true, false
 	var deferred []candidate
+	isUnchecked := s.config.GetLossState(s.ctx) == references.LossUnchecked
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
 		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
 			if s.hasUnreadableBytes(row) {
@@ -50,7 +52,8 @@ func (s *Service) runPass() {
 				s.hasUnreadableExtent.Store(true) // A pass can take many minutes.
 			}
 			next, err := s.examineExtent(shard.Id, row)
-			if next == nil {
+			// The worker would refuse the deletion, so only the repair of a lost move is worth an evacuation.
+			if next == nil || isUnchecked && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
 				return err
 			}
 			if s.fitsShare(*next, s.getCapacity(disk.GetReserve)) {

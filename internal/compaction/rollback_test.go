@@ -2,7 +2,6 @@ package compaction
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,8 +11,8 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -225,19 +224,7 @@ func TestReplicasThatAnEvacuationCouldNotReadAreLeftToTheOrphanCheck(t *testing.
 	}
 }
 
-// expectDeletedSource expects that service deletes the only copy of a moved frame without copying it.
-func (f *fixture) expectDeletedSource(service *Service, row *extent.Row) {
-	reclaimError := service.reclaimExtent(candidate{row: row}, func() {})
-	object, err := f.gateway.GetObject(f.t.Context(), bucketName, "moved")
-	require.NoError(f.t, err)
-	var violation error
-	if f.countReplicas(extent.ID(row.Id))+f.countReplicas(extent.ID(object.Parts[0].Segments[0].ExtentId)) == 0 {
-		violation = errors.Join(fmt.Errorf("extent %v had the only copy of a moved frame, and is deleted", extent.ID(row.Id)), reclaimError)
-	}
-	knownissue.ExpectFailure(f.t, violation)
-}
-
-func TestKnownIssueSourceOfALostMoveIsDeletedIfItsOwnerIsDamagedEverywhere(t *testing.T) {
+func TestSourceOfALostMoveIsKeptIfItsOwnerIsDamagedEverywhere(t *testing.T) {
 	t.Parallel()
 	for name, unitOffset := range map[string]int64{"header": 20, "key": 5054} {
 		t.Run(name, func(t *testing.T) {
@@ -246,7 +233,12 @@ func TestKnownIssueSourceOfALostMoveIsDeletedIfItsOwnerIsDamagedEverywhere(t *te
 				for _, disk := range row.Disks {
 					require.NoError(f.t, f.extents.GetDisk(disk).FlipBits(f.extents.GetPath(disk, extent.ID(row.Id)), unitOffset))
 				}
-				f.expectDeletedSource(f.newReclaimer(), row)
+				service := f.newReclaimer()
+				for _, state := range []references.LossState{references.LossUnchecked, references.LossPossible} {
+					f.lossState.Store(state)
+					require.ErrorContains(f.t, service.reclaimExtent(candidate{row: row}, func() {}), references.ErrRetained.Error())
+					require.Equal(f.t, 5, f.countReplicas(extent.ID(row.Id)))
+				}
 			})
 		})
 	}

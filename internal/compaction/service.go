@@ -28,6 +28,7 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -57,8 +58,8 @@ const (
 
 // Metadata is the part of *metadataclient.Client that compaction uses.
 type Metadata interface {
+	references.KeyTable
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
-	GetExtent(ctx context.Context, id extent.ID) (*extent.Row, error)
 	GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sample, error)
 	UpdateExtent(ctx context.Context, id extent.ID, update func(*extent.Row) (*extent.Row, error)) error
 	FindLiveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) ([]bool, error)
@@ -83,6 +84,8 @@ type Config struct {
 	GetStore func() *journal.Store
 	// ReadCommittedMap returns a map that includes every change committed before the call, which View may lack.
 	ReadCommittedMap func(context.Context) (*topology.Map, error)
+	// GetLossState is that of the node's repair.Service.
+	GetLossState func(context.Context) references.LossState
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -96,6 +99,7 @@ type Service struct {
 	config  Config
 	extents *extent.Client
 	pins    *pinPoller
+	guard   *references.DeletionGuard
 	garbage garbageTable
 	metrics metrics
 	// hasUnreadableExtent means that the current or the last complete pass has found a row that hasUnreadableBytes.
@@ -149,6 +153,7 @@ func NewService(config Config) *Service {
 			expiredUploads: newCounter("expired_uploads", "Multipart uploads aborted for inactivity or a deleted bucket."),
 		},
 	}
+	service.guard = &references.DeletionGuard{Table: config.Metadata, Client: service.extents, GetLossState: config.GetLossState}
 	service.pins = newPinPoller(config.View, service.extents)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tyto_compaction_pinned_extents", Help: "Evacuated extents whose deletion waits for a download or for a node's answer.",

@@ -49,6 +49,16 @@ func (c *Client) MarkLostRelocations(ctx context.Context, getRow func(context.Co
 	return errors.Join(err, ctx.Err())
 }
 
+// HasReferencedBytes reports whether the disks confirm the length of an extent that a record references, as MarkLostRelocations
+// requires. It assumes so while the length is not final.
+func (c *Client) HasReferencedBytes(ctx context.Context, row *Row) bool {
+	if !row.HasFinalLength() {
+		return true
+	}
+	confirmedLength, _ := c.confirmLength(ctx, row, row.Length)
+	return confirmedLength >= max(1, row.Length, row.GetReferenceEnd())
+}
+
 func (f *Frame) getRelocationEnd() uint64 {
 	return f.Relocation.Offset + uint64(GetFrameSize(int(f.Length), len(f.Owner.Key)))
 }

@@ -102,7 +102,7 @@ func (s *services) startStorage() {
 	if len(n.disks) > 0 {
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
-			Throttle: throttle, GetStore: n.GetStore, Logger: logger, Registerer: registerer,
+			Throttle: throttle, GetLossState: s.repair.GetLossState, GetStore: n.GetStore, Logger: logger, Registerer: registerer,
 			ReadCommittedMap: func(ctx context.Context) (*topology.Map, error) {
 				return control.ReadCommittedMap(ctx, s.metadataClient, view)
 			},

@@ -227,6 +227,9 @@ func (c *coordinator) finishTask(id extent.ID, err error) {
 }
 
 func (c *coordinator) serveSummary(ctx context.Context, _ rpc.Peer, request *SummaryRequest) (*SummaryResponse, error) {
+	if request.AcceptsLastScan {
+		return (&SummaryResponse{Shards: c.GetLedSummaries()}).CloneVT(), nil
+	}
 	c.mutex.Lock()
 	done := c.nextScan
 	c.mustCheckLengths = c.mustCheckLengths || request.CheckLengths

@@ -18,6 +18,10 @@ func (scannedTable) ListReferencedExtents(context.Context, []byte) ([]uint64, []
 	return nil, nil, nil
 }
 
+func (scannedTable) ListExtentsOfKey(context.Context, uint64, string) ([]uint64, error) {
+	return nil, nil
+}
+
 type extentPage struct {
 	startKey, resumeKey string
 	ids                 []uint64

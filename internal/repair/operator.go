@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -33,6 +34,22 @@ func (s *Service) GetSummary(ctx context.Context, getLeader func(topology.ShardI
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
 	defer cancel()
 	return s.collectSummaries(ctx, getLeader, &SummaryRequest{})
+}
+
+// GetLossState reports whether records may reference bytes that the disks lack, by the leaders' last scans.
+func (s *Service) GetLossState(ctx context.Context) references.LossState {
+	snapshot := s.config.View.Snapshot()
+	if s.records.hasUncheckedRestart() || s.records.hasUncheckedRebuild(snapshot) {
+		return references.LossUnchecked
+	}
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	summary, err := s.collectSummaries(ctx, s.config.View.GetLeaderHint, &SummaryRequest{AcceptsLastScan: true})
+	// A scan that still reports an unchecked rebuild or restart may precede the rows that the check has restored.
+	if err != nil || summary.UnreadableCount > 0 || summary.UncheckedDiskCount > 0 || summary.HasUncheckedRebuild || summary.HasUncheckedRestart {
+		return references.LossPossible
+	}
+	return references.LossNone
 }
 
 func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.ShardID) topology.NodeID, request *SummaryRequest) (*Summary, error) {
@@ -92,6 +109,7 @@ func (s *Summary) add(other *Summary) {
 	s.UnsealedCount += other.UnsealedCount
 	s.UnconfirmedCount += other.UnconfirmedCount
 	s.UnrecoverableCount += other.UnrecoverableCount
+	s.UnreadableCount += other.UnreadableCount
 	s.HasUncheckedRebuild = s.HasUncheckedRebuild || other.HasUncheckedRebuild
 	s.HasUncheckedRestart = s.HasUncheckedRestart || other.HasUncheckedRestart
 	s.BytesPerSecond += other.BytesPerSecond

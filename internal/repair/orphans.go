@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -65,7 +67,7 @@ func (o *orphanChecker) checkReplicas(ctx context.Context, limiter *rate.Limiter
 	absent := maps.Clone(o.checkedTails)
 	replicas, unlistedDiskCount := o.config.Store.ListReplicas(ctx)
 	report.FailedCount += unlistedDiskCount
-	o.references.retainReplicas(replicas)
+	o.scanner.retainReplicas(replicas)
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	for _, replica := range replicas {
 		if delete(absent, replica); limiter.Wait(ctx) != nil {
@@ -97,7 +99,9 @@ func (o *orphanChecker) lookUpAndCheckReplica(ctx context.Context, replica exten
 	if errors.Is(err, errUnknownOwner) {
 		return row, true
 	}
-	if err != nil && !errors.Is(err, errStaleRow) && !errors.Is(err, extent.ErrNotFound) && !errors.Is(err, extent.ErrExists) {
+	if errors.Is(err, references.ErrRetained) {
+		report.SkippedCount++
+	} else if err != nil && !errors.Is(err, errStaleRow) && !errors.Is(err, extent.ErrNotFound) && !errors.Is(err, extent.ErrExists) {
 		report.FailedCount++
 	}
 	return row, false
@@ -106,7 +110,7 @@ func (o *orphanChecker) lookUpAndCheckReplica(ctx context.Context, replica exten
 // resolveUnknownOwners completes the reference scan of replicas now, and counts those without a result as failed.
 func (o *orphanChecker) resolveUnknownOwners(ctx context.Context, replicas []extent.Replica, report *ScrubReport) {
 	if len(replicas) > 0 {
-		o.references.scanQueuedReplicas(ctx)
+		o.scanner.scanQueuedReplicas(ctx)
 	}
 	for _, replica := range replicas {
 		if _, isUnresolved := o.lookUpAndCheckReplica(ctx, replica, report); isUnresolved {
@@ -176,50 +180,58 @@ func (s *Service) checkTailReferences(ctx context.Context, row *extent.Row, disk
 		return errLiveFrame
 	}
 	// A reference scan compares locations only, so it misses the source of a lost relocation.
-	damageEnd, err := s.checkOwners(ctx, extent.ID(row.Id), disks, start, end)
+	damageEnd, err := s.checkOwners(ctx, extent.ID(row.Id), disks, start, end, func([]*extent.Frame) {})
 	if err == nil && row.ReferenceEnd == nil && damageEnd > 0 && damageEnd <= end && !failpoint.IsEnabled("restore-row-without-damaged-frame") {
 		return errUnknownOwner
 	}
 	return err
 }
 
-// proveUnreferenced returns nil if no record references a frame of replica from start to end, or ever will.
+// proveUnreferenced returns nil if no record references a frame of replica from start to end, or ever will, and s.guard allows their deletion.
 // A frame without a verified owner passes if every copy ends before its header or key does. Otherwise the result is
 // errUnknownOwner until a scan of all records has finished.
 func (s *Service) proveUnreferenced(ctx context.Context, replica extent.Replica, start, end uint64) error {
-	switch referenceEnd, state := s.references.takeResult(replica); {
+	switch referenceEnd, state := s.scanner.takeResult(replica); {
 	case state == scanQueued:
 		return errUnknownOwner
 	case state == scanFinished && referenceEnd > start:
 		return errLiveUnknownFrame
 	case state == scanFinished:
-		return nil
+		return s.guard.CheckUnknownOwner(ctx)
 	}
-	damageEnd, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, start, end)
+	// guardError comes last, because a live frame must be reported in any case.
+	var guardError error
+	checkDeletion := func(frames []*extent.Frame) {
+		if guardError == nil {
+			guardError = s.guard.CheckFrames(ctx, frames)
+		}
+	}
+	damageEnd, err := s.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, start, end, checkDeletion)
 	if err != nil || damageEnd == 0 || failpoint.IsEnabled("delete-frame-with-unknown-owner") {
-		return err
+		return cmp.Or(err, guardError)
 	}
 	// Another copy may have the damaged header or key. Readers need neither, so the frame can still serve an object.
 	lengths, surveyError := s.findCopies(ctx, replica.Extent, s.listWorkingDisks())
 	for _, length := range lengths {
 		end = max(end, length)
 	}
-	damageEnd, err = s.checkOwners(ctx, replica.Extent, s.client.SortByDistance(s.config.View.SelfID(), listDisksReaching(lengths, 1)), start, end)
+	damageEnd, err = s.checkOwners(ctx, replica.Extent, s.client.SortByDistance(s.config.View.SelfID(), listDisksReaching(lengths, 1)), start, end, checkDeletion)
 	switch {
 	case err != nil || damageEnd == 0:
-		return err
+		return cmp.Or(err, guardError)
 	case len(listDisksReaching(lengths, damageEnd)) > 0:
 		s.config.Logger.Warn("a damaged replica that no row lists needs a scan of all records", "extent", replica.Extent, "disk", replica.Disk, "offset", damageEnd)
-		s.references.enqueueReplica(replica)
+		s.scanner.enqueueReplica(replica)
 		return errUnknownOwner
 	default:
-		return surveyError
+		return cmp.Or(surveyError, guardError)
 	}
 }
 
 // checkOwners fences the shards of the frames from start to end, and returns errLiveFrame if a record references
-// one, or a lost copy of one. damageEnd is that of extent.Client.ScanOwners.
-func (s *Service) checkOwners(ctx context.Context, id extent.ID, disks []topology.DiskID, start, end uint64) (damageEnd uint64, err error) {
+// one, or a lost copy of one. It passes the batches without such a frame to visitUnreferenced.
+// damageEnd is that of extent.Client.ScanOwners.
+func (s *Service) checkOwners(ctx context.Context, id extent.ID, disks []topology.DiskID, start, end uint64, visitUnreferenced func([]*extent.Frame)) (damageEnd uint64, err error) {
 	var frames []*extent.Frame
 	checkFrames := func() error {
 		fenceContext, cancel := context.WithTimeout(ctx, tableTimeout)
@@ -228,9 +240,13 @@ func (s *Service) checkOwners(ctx context.Context, id extent.ID, disks []topolog
 		if err == nil {
 			err = s.client.MarkLostRelocations(ctx, s.getRow, frames, isLive)
 		}
-		if frames = nil; slices.Contains(isLive, true) {
+		if slices.Contains(isLive, true) {
 			return errLiveFrame
 		}
+		if err == nil {
+			visitUnreferenced(frames)
+		}
+		frames = nil
 		return err
 	}
 	damageEnd, err = s.client.ScanOwners(ctx, id, disks, start, end, func(frame *extent.Frame) error {

@@ -57,12 +57,13 @@ func TestReferenceScanOfAScrubIsBatchedAndResumesAfterAFailure(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeClosed(5000))
+		f.advance(5 * time.Second) // Nothing is deleted until the records have been checked.
 		for _, orphan := range []extent.ID{id + 1, id + 2} {
 			require.NoError(t, f.GetDisk(disks[0]).WriteFileAtomic(f.GetPath(disks[0], orphan), make([]byte, 4096)))
 		}
 		service := f.services[f.GetOwner(disks[0])]
 		table := &interruptedScanTable{Table: service.config.Table}
-		service.references.config.Table = table
+		service.scanner.config.Table = table
 		for _, expected := range []*ScrubReport{{FailedCount: 2}, {OrphanCount: 2}, {}} {
 			actual, err := service.serveScrub(t.Context(), rpc.Peer{}, nil)
 			require.NoError(t, err)
@@ -102,7 +103,7 @@ func TestReferenceScanKeepsAReplicaWithATransientReadError(t *testing.T) {
 
 		require.NoError(t, device.WriteFileAtomic(path, content))
 		require.ErrorIs(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}), errUnknownOwner, "the file is not read in every pass")
-		checker.references.scanQueuedReplicas(t.Context())
+		checker.scanner.scanQueuedReplicas(t.Context())
 		require.NoError(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}))
 		f.waitUntilRepaired(5*time.Second, id, content)
 	})

@@ -7,12 +7,11 @@
 package repair
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -54,8 +53,10 @@ type Summary struct {
 	HasUncheckedRebuild bool `protobuf:"varint,13,opt,name=has_unchecked_rebuild,json=hasUncheckedRebuild,proto3" json:"has_unchecked_rebuild,omitempty"`
 	// All storage nodes have restarted since then, possibly from a backup.
 	HasUncheckedRestart bool `protobuf:"varint,14,opt,name=has_unchecked_restart,json=hasUncheckedRestart,proto3" json:"has_unchecked_restart,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Extents that a record may reference, and that lack bytes or an intact, reachable replica.
+	UnreadableCount uint64 `protobuf:"varint,15,opt,name=unreadable_count,json=unreadableCount,proto3" json:"unreadable_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -186,12 +187,21 @@ func (x *Summary) GetHasUncheckedRestart() bool {
 	return false
 }
 
+func (x *Summary) GetUnreadableCount() uint64 {
+	if x != nil {
+		return x.UnreadableCount
+	}
+	return 0
+}
+
 type SummaryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Compare the length of every replica with the table first.
-	CheckLengths  bool `protobuf:"varint,1,opt,name=check_lengths,json=checkLengths,proto3" json:"check_lengths,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckLengths bool `protobuf:"varint,1,opt,name=check_lengths,json=checkLengths,proto3" json:"check_lengths,omitempty"`
+	// Answer from the last scan, without a new one.
+	AcceptsLastScan bool `protobuf:"varint,2,opt,name=accepts_last_scan,json=acceptsLastScan,proto3" json:"accepts_last_scan,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SummaryRequest) Reset() {
@@ -227,6 +237,13 @@ func (*SummaryRequest) Descriptor() ([]byte, []int) {
 func (x *SummaryRequest) GetCheckLengths() bool {
 	if x != nil {
 		return x.CheckLengths
+	}
+	return false
+}
+
+func (x *SummaryRequest) GetAcceptsLastScan() bool {
+	if x != nil {
+		return x.AcceptsLastScan
 	}
 	return false
 }
@@ -440,7 +457,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\x91\a\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xbc\a\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -457,15 +474,17 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x19draining_last_copy_counts\x18\v \x03(\v20.tyto.repair.Summary.DrainingLastCopyCountsEntryR\x16drainingLastCopyCounts\x12+\n" +
 	"\x11unconfirmed_count\x18\f \x01(\x04R\x10unconfirmedCount\x122\n" +
 	"\x15has_unchecked_rebuild\x18\r \x01(\bR\x13hasUncheckedRebuild\x122\n" +
-	"\x15has_unchecked_restart\x18\x0e \x01(\bR\x13hasUncheckedRestart\x1aH\n" +
+	"\x15has_unchecked_restart\x18\x0e \x01(\bR\x13hasUncheckedRestart\x12)\n" +
+	"\x10unreadable_count\x18\x0f \x01(\x04R\x0funreadableCount\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
 	"\x1bDrainingLastCopyCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"a\n" +
 	"\x0eSummaryRequest\x12#\n" +
-	"\rcheck_lengths\x18\x01 \x01(\bR\fcheckLengths\"\xa4\x01\n" +
+	"\rcheck_lengths\x18\x01 \x01(\bR\fcheckLengths\x12*\n" +
+	"\x11accepts_last_scan\x18\x02 \x01(\bR\x0facceptsLastScan\"\xa4\x01\n" +
 	"\x0fSummaryResponse\x12@\n" +
 	"\x06shards\x18\x01 \x03(\v2(.tyto.repair.SummaryResponse.ShardsEntryR\x06shards\x1aO\n" +
 	"\vShardsEntry\x12\x10\n" +

@@ -7,13 +7,12 @@ package repair
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	math "math"
-	unsafe "unsafe"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
+	math "math"
+	unsafe "unsafe"
 )
 
 const (
@@ -39,6 +38,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.UnconfirmedCount = m.UnconfirmedCount
 	r.HasUncheckedRebuild = m.HasUncheckedRebuild
 	r.HasUncheckedRestart = m.HasUncheckedRestart
+	r.UnreadableCount = m.UnreadableCount
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -75,6 +75,7 @@ func (m *SummaryRequest) CloneVT() *SummaryRequest {
 	}
 	r := new(SummaryRequest)
 	r.CheckLengths = m.CheckLengths
+	r.AcceptsLastScan = m.AcceptsLastScan
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -223,6 +224,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.HasUncheckedRestart != that.HasUncheckedRestart {
 		return false
 	}
+	if this.UnreadableCount != that.UnreadableCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -240,6 +244,9 @@ func (this *SummaryRequest) EqualVT(that *SummaryRequest) bool {
 		return false
 	}
 	if this.CheckLengths != that.CheckLengths {
+		return false
+	}
+	if this.AcceptsLastScan != that.AcceptsLastScan {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -379,6 +386,11 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreadableCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadableCount))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.HasUncheckedRestart {
 		i--
@@ -528,6 +540,16 @@ func (m *SummaryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsLastScan {
+		i--
+		if m.AcceptsLastScan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.CheckLengths {
 		i--
@@ -781,6 +803,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.HasUncheckedRestart {
 		n += 2
 	}
+	if m.UnreadableCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadableCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -792,6 +817,9 @@ func (m *SummaryRequest) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.CheckLengths {
+		n += 2
+	}
+	if m.AcceptsLastScan {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1378,6 +1406,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedRestart = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableCount", wireType)
+			}
+			m.UnreadableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1449,6 +1496,26 @@ func (m *SummaryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CheckLengths = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLastScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsLastScan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2440,6 +2507,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedRestart = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadableCount", wireType)
+			}
+			m.UnreadableCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2511,6 +2597,26 @@ func (m *SummaryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CheckLengths = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLastScan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsLastScan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

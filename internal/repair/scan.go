@@ -140,6 +140,9 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	} else if s.plan.hasLostAllReplicas(row) {
 		summary.UnrecoverableCount++
 	}
+	if row.LacksReferencedBytes() || len(intact) == 0 && row.Length > 0 && !row.IsUnreferenced() || row.IsRestored() && row.ReferenceEnd == nil {
+		summary.UnreadableCount++
+	}
 	writer := s.writers.getStatus(ctx, row)
 	needsReferenceScan := s.plan.needsReferenceScan(row, writer)
 	// The scan that follows every crash of a writer can take hours, so it does not count toward UnsealedCount.

@@ -22,6 +22,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -49,6 +50,7 @@ var (
 // Table is the extent table.
 type Table interface {
 	extent.Table
+	references.KeyTable
 	// ScanExtents visits the rows of shard. visit may block.
 	ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error
 	// FenceAndFindLiveFrames reports which frames a record references. The others never will be.
@@ -92,7 +94,8 @@ type Service struct {
 	config      Config
 	client      *extent.Client
 	coordinator *coordinator
-	references  *referenceScanner
+	scanner     *referenceScanner
+	guard       *references.DeletionGuard
 	records     *recordChecker
 	damage      chan extent.Replica
 	// scrubSlot admits one requested scrub at a time.
@@ -116,7 +119,7 @@ func NewService(config Config) *Service {
 	s := &Service{
 		config:            config,
 		client:            extent.NewClient(config.Transport, config.View),
-		references:        newReferenceScanner(config),
+		scanner:           newReferenceScanner(config),
 		damage:            make(chan extent.Replica, maxDamageReports),
 		scrubSlot:         make(chan struct{}, 1),
 		sealedExtents:     newCounter("sealed_extents", "Extents whose length repair made final."),
@@ -126,6 +129,7 @@ func NewService(config Config) *Service {
 		recoveredReplicas: newCounter("recovered_replicas", "Replicas that the extent table lacked, and that this node has recorded again."),
 		rebalancedBytes:   newCounter("rebalanced_bytes", "Bytes of the replicas that this node has had copied to emptier disks."),
 	}
+	s.guard = &references.DeletionGuard{Table: config.Table, Client: s.client, GetLossState: s.GetLossState}
 	s.coordinator, s.records = newCoordinator(s), &recordChecker{Service: s, passSignal: make(chan struct{}, 1)}
 	s.registerGauge("under_replicated_bytes", "Bytes with too few copies", (*Summary).GetUnderReplicatedBytes)
 	s.registerGauge("unrecoverable_extents", "Extents with a block that is missing or damaged in every copy", (*Summary).GetUnrecoverableCount)
@@ -164,7 +168,7 @@ func (s *Service) registerGauge(name, help string, getValue func(*Summary) uint6
 func (s *Service) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
-		s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously, s.references.run, s.checkOpenReplicasContinuously,
+		s.coordinator.run, s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously, s.scanner.run, s.checkOpenReplicasContinuously,
 		s.records.checkContinuously, s.records.waitForRestartCheck,
 	} {
 		loops.Go(func() { loop(ctx) })

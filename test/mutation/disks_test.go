@@ -4,6 +4,15 @@ package mutation
 
 import "testing"
 
+// I12
+func TestRetentionRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "delete-last-version", directory: "internal/node", run: "TestRestoreWithNewerJournalsKeepsTheFormerVersion"},
+		{failpoint: "delete-before-record-check", directory: "internal/repair", run: "TestOrphanIsKeptUntil"},
+		{failpoint: "delete-unknown-owner-after-loss", directory: "internal/repair", run: "TestOrphanWithAnUnknownOwnerIsKept"},
+	})
+}
+
 // I9
 func TestDiskRules(t *testing.T) {
 	checkMutants(t, []mutant{

@@ -24,6 +24,15 @@ func (r *Reclaimer) ListReferencedExtents(ctx context.Context, startKey []byte) 
 	return response.GetExtentIds(), response.GetResumeKey(), err
 }
 
+// ListExtentsOfKey returns the sorted IDs of the extents that the object and the uploaded parts of one key reference.
+func (r *Reclaimer) ListExtentsOfKey(ctx context.Context, bucketID uint64, key string) ([]uint64, error) {
+	objectKey := keys.EncodeObject(bucketID, key)
+	request := newReferenceRequest(metadata.Query_QUERY_REFERENCED_EXTENTS, objectKey)
+	request.EndKey = keys.GetRowSpan(objectKey).End
+	response, err := r.shards.Read(ctx, request)
+	return response.GetExtentIds(), err
+}
+
 // FenceAndFindReferences examines one page of all objects, layouts and uploaded parts, from startKey or, if that is
 // empty, from the first. For each of ids it returns the highest offset plus length of a segment there, or 0. The
 // page's keys can gain no reference into those extents afterwards (I12). resumeKey is empty after the last page.

@@ -125,7 +125,7 @@ type ScrubRequest struct {
 	Target string `json:"target"`
 }
 
-// NodeScrub is the result of a scrub on one node. repair.ScrubReport describes the counts.
+// NodeScrub is the result of a scrub on one node. scrub.Report describes the counts.
 type NodeScrub struct {
 	Node          string `json:"node"`
 	Replicas      uint64 `json:"replicas"`

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/topology"
@@ -105,6 +106,9 @@ type Replica struct {
 // HasFinalLength reports whether the writer can add no byte to the extent any more. Length can still
 // grow when one of UnexaminedDisks returns.
 func (r *Row) HasFinalLength() bool { return r.State != State_STATE_OPEN || r.Stopped }
+
+// IsComplete reports whether the row does not list disk as incomplete.
+func (r *Row) IsComplete(disk topology.DiskID) bool { return !slices.Contains(r.IncompleteDisks, disk) }
 
 // IsRestored reports whether repair has created the row in place of a lost one.
 func (r *Row) IsRestored() bool { return len(r.WriteDisks) == 0 }

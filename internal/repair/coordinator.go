@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -89,13 +90,6 @@ func newCoordinator(service *Service) *coordinator {
 	}
 }
 
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
 func (c *coordinator) run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -153,7 +147,7 @@ func (c *coordinator) installScan(result *scan) {
 	if len(c.running)+len(c.queue)+len(c.moves) == 0 {
 		c.progress.reset()
 	}
-	notify(c.taskSignal)
+	flow.Notify(c.taskSignal)
 }
 
 func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
@@ -209,7 +203,7 @@ func (c *coordinator) startTaskLocked(ctx context.Context, tasks *sync.WaitGroup
 func (c *coordinator) finishTask(id extent.ID, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	defer notify(c.taskSignal)
+	defer flow.Notify(c.taskSignal)
 	delete(c.running, id)
 	if err == nil || errors.Is(err, context.Canceled) {
 		delete(c.failures, id)
@@ -234,7 +228,7 @@ func (c *coordinator) serveSummary(ctx context.Context, _ rpc.Peer, request *Sum
 	done := c.nextScan
 	c.mustCheckLengths = c.mustCheckLengths || request.CheckLengths
 	c.mutex.Unlock()
-	notify(c.scanSignal)
+	flow.Notify(c.scanSignal)
 	var timeout <-chan time.Time
 	if !request.CheckLengths {
 		timeout = time.After(maxSummaryWait)

@@ -31,7 +31,7 @@ func TestScrubFinishesAPassThatIsLongerThanTheUptime(t *testing.T) {
 			f.stops[f.gateway]()
 			f.startService(f.gateway, false)
 			f.advance(passInterval + 15*time.Second)
-			age := f.services[f.gateway].getUnverifiedAge()
+			age := f.services[f.gateway].scrubber.GetUnverifiedAge()
 			if restartCount > 0 && age < previousAge+passInterval {
 				break // The pass, which started passInterval after the first process, is complete.
 			}
@@ -48,9 +48,9 @@ func TestUnverifiedAgeFallsOnlyAfterACompletePass(t *testing.T) {
 		service := f.services[f.gateway]
 		f.Table.IsUnavailable.Store(true)
 		f.advance(4 * passInterval)
-		require.GreaterOrEqual(t, service.getUnverifiedAge(), 4*passInterval)
+		require.GreaterOrEqual(t, service.scrubber.GetUnverifiedAge(), 4*passInterval)
 		f.Table.IsUnavailable.Store(false)
 		f.advance(2 * passInterval)
-		require.LessOrEqual(t, service.getUnverifiedAge(), passInterval+time.Second)
+		require.LessOrEqual(t, service.scrubber.GetUnverifiedAge(), passInterval+time.Second)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -11,12 +12,12 @@ func hasUnconfirmedBatch(row *extent.Row) bool {
 	return len(row.UnconfirmedBatch.GetFrames()) > 0 && row.UnconfirmedBatch.End == row.Length
 }
 
-// cutLostLastBatch reports whether it has shortened row, whose restore on disk has found a lost unit.
+// truncateLostBatch reports whether it has shortened row, whose restore on disk has found a lost unit.
 //
 // A seal must keep a last batch that may have been acknowledged. If it was not, it may exist in one zone only, and a
 // tolerated failure can destroy it before repair has copied it. The disks cannot show which is the case. So frames
 // are cut off only on the proof that compaction uses too: no record references them, and none can later (I12).
-func (c *coordinator) cutLostLastBatch(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) bool {
+func (c *coordinator) truncateLostBatch(ctx context.Context, plan *planner, row *extent.Row, disk topology.DiskID) bool {
 	id, batch := extent.ID(row.Id), row.UnconfirmedBatch
 	request := &extent.RestoreRequest{Disk: disk, ExtentId: row.Id, Offset: batch.Frames[0].Offset, Length: batch.End, Sources: c.rankSources(plan, row, disk)}
 	if _, err := c.client.Restore(ctx, request, func(extent.RestoreStep) {}); !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
@@ -24,7 +25,7 @@ func (c *coordinator) cutLostLastBatch(ctx context.Context, plan *planner, row *
 	}
 	length, err := c.findUnreferencedEnd(ctx, id, batch)
 	if err == nil {
-		err = c.updateRow(ctx, row, func(row *extent.Row) {
+		err = c.editor.UpdateRow(ctx, row, func(row *extent.Row) {
 			if row.Length, row.UnconfirmedBatch = length, nil; length == 0 {
 				row.IncompleteDisks = nil
 			}
@@ -44,7 +45,7 @@ func (c *coordinator) findUnreferencedEnd(ctx context.Context, id extent.ID, bat
 	for _, frame := range batch.Frames {
 		frames = append(frames, &extent.Frame{Owner: extent.Owner{BucketID: frame.BucketId, Key: string(frame.Key)}, Offset: frame.Offset})
 	}
-	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+	ctx, cancel := context.WithTimeout(ctx, rows.TableTimeout)
 	defer cancel()
 	isLive, err := c.config.Table.FenceAndFindLiveFrames(ctx, id, frames)
 	start := batch.End

@@ -13,7 +13,7 @@ import (
 // have more. A seal cannot wait for all replicas, and those that it reaches may all have been rolled back (I10).
 func (c *coordinator) examineLateReplicas(ctx context.Context, plan *planner, row *extent.Row) error {
 	lengths := c.fenceReplicas(ctx, plan, row)
-	late := filterDisks(row.UnexaminedDisks, lengths.isFenced)
+	late := topology.FilterDisks(row.UnexaminedDisks, lengths.isFenced)
 	if len(late) == 0 {
 		return fmt.Errorf("no unexamined replica of extent %v can be fenced: %w", extent.ID(row.Id), extent.ErrUnavailable)
 	}
@@ -24,13 +24,13 @@ func (c *coordinator) examineLateReplicas(ctx context.Context, plan *planner, ro
 			return err
 		}
 	}
-	err := c.updateRow(ctx, row, func(row *extent.Row) {
+	err := c.editor.UpdateRow(ctx, row, func(row *extent.Row) {
 		if row.NeedsReferenceScan = prefix.needsReferenceScan; !row.NeedsReferenceScan {
 			row.UnexaminedDisks = lengths.listUnfenced(row.UnexaminedDisks)
 		}
 		// A replica that adds no length may still have the only intact copy of a unit. So one that has been replaced is
 		// listed again, and dropped like any other once five copies are complete (I12).
-		if unlisted := subtractDisks(late, row.Disks); max(row.Length, prefix.length) > 0 {
+		if unlisted := topology.SubtractDisks(late, row.Disks); max(row.Length, prefix.length) > 0 {
 			row.Disks, row.IncompleteDisks = append(row.Disks, unlisted...), append(row.IncompleteDisks, unlisted...)
 		}
 		if prefix.length > row.Length {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -19,7 +20,6 @@ const (
 	// scan if that is longer.
 	lengthCheckInterval = 15 * time.Second
 	lengthCheckFactor   = 1000
-	lengthCheckFanOut   = 32
 	// appendSettleDelay lets an append that one replica has received reach the others, including the asynchronous one.
 	appendSettleDelay = 2 * extent.AsyncReplicaDelay
 )
@@ -66,10 +66,10 @@ type lengthQuery struct {
 	err     error
 }
 
-// queryLengths asks the disks that listDisks returns for each of rows.
-func (l *lengthChecker) queryLengths(ctx context.Context, rows []*extent.Row, listDisks func(*extent.Row) []topology.DiskID) map[topology.DiskID]*lengthQuery {
+// queryLengths asks the disks that listDisks returns for each of page.
+func (l *lengthChecker) queryLengths(ctx context.Context, page []*extent.Row, listDisks func(*extent.Row) []topology.DiskID) map[topology.DiskID]*lengthQuery {
 	queries := make(map[topology.DiskID]*lengthQuery)
-	for _, row := range rows {
+	for _, row := range page {
 		for _, disk := range listDisks(row) {
 			if queries[disk] == nil {
 				queries[disk] = &lengthQuery{}
@@ -78,7 +78,7 @@ func (l *lengthChecker) queryLengths(ctx context.Context, rows []*extent.Row, li
 		}
 	}
 	var calls errgroup.Group
-	calls.SetLimit(lengthCheckFanOut)
+	calls.SetLimit(rows.MaxParallelDisks)
 	for disk, q := range queries {
 		calls.Go(func() error {
 			ids := make([]uint64, len(q.rows))
@@ -93,18 +93,18 @@ func (l *lengthChecker) queryLengths(ctx context.Context, rows []*extent.Row, li
 	return queries
 }
 
-// checkRows marks short replicas as incomplete, in the table and in rows.
-func (l *lengthChecker) checkRows(ctx context.Context, rows []*extent.Row) {
+// checkRows marks short replicas as incomplete, in the table and in page.
+func (l *lengthChecker) checkRows(ctx context.Context, page []*extent.Row) {
 	if len(l.due) == 0 {
 		return
 	}
-	for disk, q := range l.queryLengths(ctx, rows, func(row *extent.Row) []topology.DiskID {
-		return filterDisks(row.Disks, func(disk topology.DiskID) bool { return l.due[disk] && row.Length > 0 && isComplete(row, disk) })
+	for disk, q := range l.queryLengths(ctx, page, func(row *extent.Row) []topology.DiskID {
+		return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return l.due[disk] && row.Length > 0 && row.IsComplete(disk) })
 	}) {
 		for index := 0; index < len(q.rows) && q.err == nil; index++ {
 			if row := q.rows[index]; q.lengths[index] < row.Length {
 				var isListed bool
-				isListed, q.err = l.service.markIncomplete(ctx, extent.Replica{Extent: extent.ID(row.Id), Disk: disk})
+				isListed, q.err = l.service.editor.MarkIncomplete(ctx, extent.Replica{Extent: extent.ID(row.Id), Disk: disk})
 				if isListed || q.err != nil {
 					row.IncompleteDisks = append(row.IncompleteDisks, disk)
 				}
@@ -112,24 +112,24 @@ func (l *lengthChecker) checkRows(ctx context.Context, rows []*extent.Row) {
 		}
 		l.due[disk] = q.err == nil
 	}
-	l.checkOpenRows(ctx, rows)
-	l.checkRestoredRows(ctx, rows)
+	l.checkOpenRows(ctx, page)
+	l.checkRestoredRows(ctx, page)
 }
 
-// checkRestoredRows lists the replicas, in the table and in rows, of the rows that were restored while none was reachable.
+// checkRestoredRows lists the replicas, in the table and in page, of the rows that were restored while none was reachable.
 // Otherwise those would count as lost from the return of a node until its orphan check reaches the file.
-func (l *lengthChecker) checkRestoredRows(ctx context.Context, rows []*extent.Row) {
-	for disk, q := range l.queryLengths(ctx, rows, func(row *extent.Row) []topology.DiskID {
+func (l *lengthChecker) checkRestoredRows(ctx context.Context, page []*extent.Row) {
+	for disk, q := range l.queryLengths(ctx, page, func(row *extent.Row) []topology.DiskID {
 		if !row.IsRestored() || row.Length > 0 || row.IsUnreferenced() {
 			return nil
 		}
-		return filterDisks(slices.Collect(maps.Keys(l.due)), func(disk topology.DiskID) bool { return l.due[disk] && !slices.Contains(row.Disks, disk) })
+		return topology.FilterDisks(slices.Collect(maps.Keys(l.due)), func(disk topology.DiskID) bool { return l.due[disk] && !slices.Contains(row.Disks, disk) })
 	}) {
 		for index := 0; index < len(q.rows) && q.err == nil; index++ {
 			if row := q.rows[index]; q.lengths[index] > 0 {
 				var current *extent.Row
-				if current, q.err = l.service.getRow(ctx, extent.ID(row.Id)); q.err == nil {
-					q.err = l.service.listReplica(ctx, current, extent.Replica{Extent: extent.ID(row.Id), Disk: disk}, true, 0)
+				if current, q.err = l.service.editor.GetRow(ctx, extent.ID(row.Id)); q.err == nil {
+					q.err = l.service.editor.ListReplica(ctx, current, extent.Replica{Extent: extent.ID(row.Id), Disk: disk}, true, 0)
 				}
 				row.UnexaminedDisks = append(row.UnexaminedDisks, disk)
 			}
@@ -140,21 +140,21 @@ func (l *lengthChecker) checkRestoredRows(ctx context.Context, rows []*extent.Ro
 
 // checkOpenRows compares restarted disks with the write replicas of open extents, whose rows have no length. A disk
 // that is shorter stays unchecked, and the writer is asked to close the extent, so that checkRows can decide.
-func (l *lengthChecker) checkOpenRows(ctx context.Context, rows []*extent.Row) {
+func (l *lengthChecker) checkOpenRows(ctx context.Context, page []*extent.Row) {
 	listRestartedDisks := func(row *extent.Row) []topology.DiskID {
 		if row.HasFinalLength() || len(row.ExaminedDisks) > 0 {
 			return nil
 		}
-		return filterDisks(row.Disks, func(disk topology.DiskID) bool {
+		return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool {
 			return l.due[disk] && (l.hasRestarted(disk) || slices.Contains(l.previous[disk].laggingIDs, row.Id))
 		})
 	}
 	expectedLengths := make(map[*extent.Row]uint64)
-	for _, q := range l.queryLengths(ctx, rows, func(row *extent.Row) []topology.DiskID {
+	for _, q := range l.queryLengths(ctx, page, func(row *extent.Row) []topology.DiskID {
 		if len(listRestartedDisks(row)) == 0 {
 			return nil
 		}
-		return filterDisks(row.WriteDisks, l.plan.isReachable)
+		return topology.FilterDisks(row.WriteDisks, l.plan.isReachable)
 	}) {
 		for index, length := range q.lengths {
 			if length > expectedLengths[q.rows[index]] {

@@ -89,7 +89,7 @@ func TestCutOffSourceOfALostRelocationIsRestored(t *testing.T) {
 		f.restart(append(f.GetZone("c"), f.gateway)...)
 		f.advance(5 * time.Second)
 		plan := newPlanner(f.leader.View.Snapshot(), f.leader.View.GetDowntime, time.Minute)
-		require.True(t, f.services[f.leader].coordinator.cutLostLastBatch(t.Context(), plan, f.GetRow(id), disks[0]))
+		require.True(t, f.services[f.leader].coordinator.truncateLostBatch(t.Context(), plan, f.GetRow(id), disks[0]))
 		require.EqualValues(t, 8192, f.GetRow(id).Length)
 		f.startService(f.leader, true)
 		f.advance(2*passInterval + 10*time.Second)

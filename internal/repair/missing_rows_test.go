@@ -62,11 +62,9 @@ func TestMissingRowIsRestoredOnlyIfItsExtentIsStillReferenced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
-				running := f.services[f.gateway]
-				service := &Service{config: running.config, client: running.client, recoveredReplicas: running.recoveredReplicas}
-				service.config.Table = &pagedTable{running.config.Table, test.pages}
-				require.ErrorIs(t, service.restoreMissingRows(t.Context()), test.expectedError)
-				_, err := service.getRow(t.Context(), id)
+				service := f.newIdleLeader(f.gateway, test.pages...)
+				require.ErrorIs(t, service.records.RestoreMissingRows(t.Context()), test.expectedError)
+				_, err := service.editor.GetRow(t.Context(), id)
 				require.Equal(t, test.isRestored, err == nil)
 			})
 		})
@@ -87,7 +85,7 @@ func (f *fixture) restoreRowWhileReplicasAreDown() (object *extenttest.Object, s
 	}
 	f.kill(stopped...)
 	f.deleteRowAndFiles(id, removed)
-	require.NoError(f.t, f.services[f.leader].restoreRow(f.t.Context(), id, nil, 0))
+	require.NoError(f.t, f.services[f.leader].editor.RestoreRow(f.t.Context(), id, nil, 0))
 	f.advance(10 * time.Second)
 	require.Empty(f.t, f.GetRow(id).Disks)
 	require.NotZero(f.t, f.getSummary().BytesByCopyCount[0])

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/repair/references"
+	"github.com/tyto-store/tyto/internal/repair/scrub"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -39,7 +41,7 @@ func (s *Service) GetSummary(ctx context.Context, getLeader func(topology.ShardI
 // GetLossState reports whether records may reference bytes that the disks lack, by the leaders' last scans.
 func (s *Service) GetLossState(ctx context.Context) references.LossState {
 	snapshot := s.config.View.Snapshot()
-	if s.records.hasUncheckedRestart() || s.records.hasUncheckedRebuild(snapshot) {
+	if s.records.HasUncheckedRestart() || s.records.HasUncheckedRebuild(snapshot) {
 		return references.LossUnchecked
 	}
 	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
@@ -50,6 +52,13 @@ func (s *Service) GetLossState(ctx context.Context) references.LossState {
 		return references.LossPossible
 	}
 	return references.LossNone
+}
+
+func (s *Service) countUnconfirmedExtents(ctx context.Context, checkLengths bool) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, tableCheckTimeout)
+	defer cancel()
+	summary, err := s.collectSummaries(ctx, s.config.View.GetLeaderHint, &SummaryRequest{CheckLengths: checkLengths})
+	return summary.UnconfirmedCount, err
 }
 
 func (s *Service) collectSummaries(ctx context.Context, getLeader func(topology.ShardID) topology.NodeID, request *SummaryRequest) (*Summary, error) {
@@ -119,12 +128,12 @@ func (s *Summary) add(other *Summary) {
 // NodeScrub is the outcome of a scrub on one node. Report is nil exactly if Err is not.
 type NodeScrub struct {
 	Node   *topology.Node
-	Report *ScrubReport
+	Report *scrub.Report
 	Err    error
 }
 
 // Scrub verifies every replica and journal store of nodes now, and returns when all are done. It also
-// queues the repair of absent replicas, which no node finds in its own inventory. If restoreMissingRows or
+// queues the repair of absent replicas, which no node finds in its own inventory. If RestoreMissingRows or
 // checkExtentTable fails, its error follows the results of nodes, under clusterResultName.
 func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScrub, error) {
 	shouldScanRecords := s.shouldScanRecords(nodes) // A node can join during the scrub.
@@ -146,12 +155,19 @@ func (s *Service) Scrub(ctx context.Context, nodes []*topology.Node) ([]NodeScru
 	calls.Wait()
 	var recordError error
 	if shouldScanRecords {
-		recordError = s.restoreMissingRows(ctx)
+		recordError = s.records.RestoreMissingRows(ctx)
 	}
 	if err := cmp.Or(s.checkExtentTable(ctx), recordError); err != nil {
 		results = append(results, NodeScrub{Node: &topology.Node{Name: clusterResultName}, Err: err})
 	}
 	return results, ctx.Err()
+}
+
+// shouldScanRecords reports whether a scrub of nodes covers the whole cluster.
+func (s *Service) shouldScanRecords(nodes []*topology.Node) bool {
+	return !slices.ContainsFunc(s.config.View.Snapshot().Nodes, func(node *topology.Node) bool {
+		return len(node.Disks) > 0 && !slices.ContainsFunc(nodes, func(selected *topology.Node) bool { return selected.Id == node.Id })
+	})
 }
 
 // checkExtentTable returns nil if every extent has an intact replica on a reachable disk. The nodes cannot tell: they

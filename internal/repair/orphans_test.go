@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/repair/scrub"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -26,7 +27,7 @@ func (f *fixture) writeReferencedSecondBatch() *extenttest.Object {
 }
 
 func (f *fixture) listDisksWithFile(id extent.ID) []topology.DiskID {
-	return filterDisks(f.services[f.leader].listWorkingDisks(), func(disk topology.DiskID) bool { return f.ReadReplica(disk, id) != nil })
+	return topology.FilterDisks(f.services[f.leader].editor.ListWorkingDisks(), func(disk topology.DiskID) bool { return f.ReadReplica(disk, id) != nil })
 }
 
 func (f *fixture) deleteRowAndFiles(id extent.ID, disks []topology.DiskID) {
@@ -204,8 +205,8 @@ func TestReplicaThatIsListedDuringItsCheckIsNoFailure(t *testing.T) {
 		require.NoError(t, f.GetDisk(destination).WriteFileAtomic(f.GetPath(destination, id), content))
 		row.Disks = append(row.Disks, destination)
 		f.replaceRow(id, row)
-		report, checker := &ScrubReport{}, &orphanChecker{Service: f.services[f.GetOwner(destination)]}
-		require.NoError(t, checker.checkReplica(t.Context(), checkedRow, extent.Replica{Disk: destination, Extent: id}, report))
+		report, checker := &scrub.Report{}, f.services[f.GetOwner(destination)].scrubber.NewOrphanChecker()
+		require.NoError(t, checker.CheckReplica(t.Context(), checkedRow, extent.Replica{Disk: destination, Extent: id}, report))
 		require.EqualValues(t, 1, report.SkippedCount)
 		require.Equal(t, content, f.ReadReplica(destination, id))
 	})
@@ -234,8 +235,8 @@ func TestFailedDeletionOfAnOrphanIsNotSkipped(t *testing.T) {
 		require.NoError(t, f.GetDisk(orphanDisk).WriteFileAtomic(f.GetPath(orphanDisk, id), content))
 		// The store's lookup fails before the call's timeout, with the same status as a deferral.
 		f.Table.FailsLookups.Store(true)
-		report, checker := &ScrubReport{}, f.services[f.GetOwner(orphanDisk)].newOrphanChecker()
-		err := checker.checkReplica(t.Context(), row, extent.Replica{Disk: orphanDisk, Extent: id}, report)
+		report, checker := &scrub.Report{}, f.services[f.GetOwner(orphanDisk)].scrubber.NewOrphanChecker()
+		err := checker.CheckReplica(t.Context(), row, extent.Replica{Disk: orphanDisk, Extent: id}, report)
 		require.True(t, extent.HasStatus(err, extent.Status_STATUS_UNAVAILABLE), "error: %v", err)
 		require.Zero(t, report.SkippedCount)
 	})

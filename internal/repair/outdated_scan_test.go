@@ -9,6 +9,8 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/repair/references"
+	"github.com/tyto-store/tyto/internal/repair/scrub"
 )
 
 func TestRebuildRestartsAReferenceScan(t *testing.T) {
@@ -22,20 +24,20 @@ func TestRebuildRestartsAReferenceScan(t *testing.T) {
 					config.Table = &interruptedScanTable{Table: slowScanTable{config.Table}}
 				}
 				scanner := newReferenceScanner(config)
-				scanner.enqueueReplica(replica)
-				scanner.scanQueuedReplicas(t.Context())
+				scanner.EnqueueReplica(replica)
+				scanner.ScanQueuedReplicas(t.Context())
 
 				f.committedOffsets.Store(uint64(0), nil)
 				f.raiseGeneration(journal.RebuildGenerationStep)
 				if progress == "saved" {
 					scanner = newReferenceScanner(config)
-					scanner.enqueueReplica(replica)
+					scanner.EnqueueReplica(replica)
 				}
-				_, state := scanner.takeResult(replica)
-				require.Equal(t, scanQueued, state)
-				scanner.scanQueuedReplicas(t.Context())
-				referenceEnd, state := scanner.takeResult(replica)
-				require.Equal(t, scanFinished, state)
+				_, state := scanner.TakeResult(replica)
+				require.Equal(t, references.ScanQueued, state)
+				scanner.ScanQueuedReplicas(t.Context())
+				referenceEnd, state := scanner.TakeResult(replica)
+				require.Equal(t, references.ScanFinished, state)
 				require.NotZero(t, referenceEnd, "the first page has the restored reference")
 			})
 		})
@@ -53,7 +55,7 @@ func TestRestoredReferenceIntoAnEmptyRowIsReported(t *testing.T) {
 			service := f.newIdleLeader(f.leader, extentPage{ids: []uint64{uint64(id)}})
 			f.committedOffsets.Store(uint64(0), nil)
 			f.raiseGeneration(journal.RebuildGenerationStep)
-			service.records.advanceCheck(t.Context())
+			service.records.AdvanceCheck(t.Context())
 			require.True(t, f.reportsUncheckedRebuild(service))
 
 			f.startService(f.leader, true)
@@ -70,7 +72,7 @@ func TestRowRestoredFromATruncatedReplicaIsComparedWithTheRecords(t *testing.T) 
 		id, disks, _ := f.describe(f.writeReferencedSecondBatch())
 		f.deleteRowAndFiles(id, disks[1:])
 		f.TruncateReplica(disks[0], id, 8192)
-		require.NoError(t, f.services[f.leader].restoreRow(t.Context(), id, nil, 0))
+		require.NoError(t, f.services[f.leader].editor.RestoreRow(t.Context(), id, nil, 0))
 		f.advance(10 * time.Second)
 		require.EqualValues(t, 1, f.getSummary().UnrecoverableCount)
 	})
@@ -86,9 +88,9 @@ func TestRebuildRepeatsTheCheckOfAReplicaTail(t *testing.T) {
 		f.replaceRow(id, row)
 		// With an intact header, the check would find the reference without a scan.
 		require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 8192+20))
-		checker := f.services[f.GetOwner(disks[0])].newOrphanChecker()
+		checker := f.services[f.GetOwner(disks[0])].scrubber.NewOrphanChecker()
 		for rebuildCount := range 2 {
-			checker.checkReplicas(t.Context(), rate.NewLimiter(rate.Inf, 0), &ScrubReport{}, func(*extent.Row, extent.Replica) {})
+			checker.CheckReplicas(t.Context(), rate.NewLimiter(rate.Inf, 0), &scrub.Report{}, func(*extent.Row, extent.Replica) {})
 			require.Len(t, f.GetRow(id).UnexaminedDisks, rebuildCount)
 			f.raiseGeneration(journal.RebuildGenerationStep)
 		}
@@ -101,11 +103,11 @@ func TestFailedDeletionBeforeARebuildProvesNoPrefixUnreferenced(t *testing.T) {
 		f.gateway.Write(5000)
 		id, disks, _ := f.describe(f.writeClosed(5000))
 		f.deleteRowAndFiles(id, disks[1:])
-		checker := f.services[f.GetOwner(disks[0])].newOrphanChecker()
-		require.Error(t, checker.client.DeleteReplica(t.Context(), disks[0], id, 8192))
+		checker := f.services[f.GetOwner(disks[0])].scrubber.NewOrphanChecker()
+		require.Error(t, f.leader.Client.DeleteReplica(t.Context(), disks[0], id, 8192))
 		f.committedOffsets.Store(uint64(0), nil)
 		f.raiseGeneration(journal.RebuildGenerationStep)
-		require.NoError(t, checker.checkReplica(t.Context(), nil, extent.Replica{Extent: id, Disk: disks[0]}, &ScrubReport{}))
+		require.NoError(t, checker.CheckReplica(t.Context(), nil, extent.Replica{Extent: id, Disk: disks[0]}, &scrub.Report{}))
 		require.Contains(t, f.listDisksWithFile(id), disks[0])
 	})
 }
@@ -115,14 +117,14 @@ func TestOneScanRenewsAllResultsThatPrecedeARebuild(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		scanner, replicas := newReferenceScanner(f.services[f.leader].config), []extent.Replica{{Extent: 1}, {Extent: 2}}
 		for _, replica := range replicas {
-			scanner.enqueueReplica(replica)
+			scanner.EnqueueReplica(replica)
 		}
-		scanner.scanQueuedReplicas(t.Context())
+		scanner.ScanQueuedReplicas(t.Context())
 		f.raiseGeneration(journal.RebuildGenerationStep)
-		scanner.scanQueuedReplicas(t.Context())
+		scanner.ScanQueuedReplicas(t.Context())
 		for _, replica := range replicas {
-			_, state := scanner.takeResult(replica)
-			require.Equal(t, scanFinished, state)
+			_, state := scanner.TakeResult(replica)
+			require.Equal(t, references.ScanFinished, state)
 		}
 	})
 }

@@ -105,31 +105,11 @@ type step struct {
 	disk topology.DiskID
 }
 
-func filterDisks(disks []topology.DiskID, keep func(topology.DiskID) bool) []topology.DiskID {
-	return slices.DeleteFunc(slices.Clone(disks), func(disk topology.DiskID) bool { return !keep(disk) })
-}
-
-func removeDisk(disks []topology.DiskID, removed topology.DiskID) []topology.DiskID {
-	return filterDisks(disks, func(disk topology.DiskID) bool { return disk != removed })
-}
-
-func subtractDisks(disks, removed []topology.DiskID) []topology.DiskID {
-	return filterDisks(disks, func(disk topology.DiskID) bool { return !slices.Contains(removed, disk) })
-}
-
-func appendMissingDisks(disks, added []topology.DiskID) []topology.DiskID {
-	return slices.Concat(disks, subtractDisks(added, disks))
-}
-
 func (p *planner) isReachable(disk topology.DiskID) bool { return p.disks[disk] >= diskDraining }
-
-func isComplete(row *extent.Row, disk topology.DiskID) bool {
-	return !slices.Contains(row.IncompleteDisks, disk)
-}
 
 // listIntactDisks returns the reachable disks that have every byte of row.
 func (p *planner) listIntactDisks(row *extent.Row) []topology.DiskID {
-	return filterDisks(row.Disks, func(disk topology.DiskID) bool { return p.isReachable(disk) && isComplete(row, disk) })
+	return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return p.isReachable(disk) && row.IsComplete(disk) })
 }
 
 // countIntactCopies counts the intact disks of one device once.
@@ -139,15 +119,15 @@ func (p *planner) countIntactCopies(row *extent.Row) int {
 
 // listKeptDisks returns the disks that have a copy that is to stay, or will have one without a new disk.
 func (p *planner) listKeptDisks(row *extent.Row) []topology.DiskID {
-	return filterDisks(row.Disks, func(disk topology.DiskID) bool {
+	return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool {
 		status := p.disks[disk]
-		return status == diskActive || status == diskAway || status == diskFull && isComplete(row, disk)
+		return status == diskActive || status == diskAway || status == diskFull && row.IsComplete(disk)
 	})
 }
 
 // listDurableDisks returns the kept disks that have every byte of row.
 func (p *planner) listDurableDisks(row *extent.Row) []topology.DiskID {
-	return subtractDisks(p.listKeptDisks(row), row.IncompleteDisks)
+	return topology.SubtractDisks(p.listKeptDisks(row), row.IncompleteDisks)
 }
 
 func (p *planner) isFullyReplicated(disks []topology.DiskID) bool {
@@ -208,7 +188,7 @@ func (p *planner) planStepAfterFailures(row *extent.Row, writer writerStatus, co
 		return p.planStep(row, writer, cost)
 	}
 	row = row.CloneVT()
-	row.IncompleteDisks = subtractDisks(row.IncompleteDisks, failed)
+	row.IncompleteDisks = topology.SubtractDisks(row.IncompleteDisks, failed)
 	if next := p.planStep(row, writer, cost); next.kind != stepDrop {
 		return next
 	}
@@ -226,11 +206,11 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 	}
 	existing := p.listKeptDisks(row)
 	if p.countIntactCopies(row) < extent.Replicated.MinReachableCount {
-		existing = filterDisks(existing, p.isReachable)
+		existing = topology.FilterDisks(existing, p.isReachable)
 	}
 	if hasDrainingCopy(p.snapshot, row) {
 		// The drop of that copy would otherwise wait for an incomplete one until its grace period ends.
-		existing = filterDisks(existing, func(disk topology.DiskID) bool { return p.isReachable(disk) || isComplete(row, disk) })
+		existing = topology.FilterDisks(existing, func(disk topology.DiskID) bool { return p.isReachable(disk) || row.IsComplete(disk) })
 	}
 	if p.isFullyReplicated(existing) {
 		return step{}
@@ -241,7 +221,7 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 		}
 		return cost(node, disk)
 	})
-	failing := filterDisks(row.IncompleteDisks, func(disk topology.DiskID) bool { return slices.Contains(p.failingDisks, disk) })
+	failing := topology.FilterDisks(row.IncompleteDisks, func(disk topology.DiskID) bool { return slices.Contains(p.failingDisks, disk) })
 	if added != 0 && len(failing) < maxFailingDestinations {
 		return step{stepAdd, added}
 	}
@@ -262,10 +242,10 @@ func (p *planner) planDrop(row *extent.Row) step {
 		return step{}
 	}
 	durable := p.listDurableDisks(row)
-	reachable := filterDisks(durable, p.isReachable)
+	reachable := topology.FilterDisks(durable, p.isReachable)
 	// The last go first: a move lists its source last, and otherwise the hints in records name the first.
 	for _, disk := range slices.Backward(row.Disks) {
-		if p.disks[disk] == diskLost && p.isFullyReplicated(durable) || p.isFullyReplicated(removeDisk(reachable, disk)) {
+		if p.disks[disk] == diskLost && p.isFullyReplicated(durable) || p.isFullyReplicated(topology.RemoveDisk(reachable, disk)) {
 			return step{stepDrop, disk}
 		}
 	}
@@ -274,8 +254,8 @@ func (p *planner) planDrop(row *extent.Row) step {
 
 // findMoveDestination returns the disk that next fills if row is in the middle of a move, and otherwise 0.
 func (p *planner) findMoveDestination(row *extent.Row, next step) topology.DiskID {
-	if next.kind == stepRestore && p.isFullyReplicated(filterDisks(p.listKeptDisks(row), func(disk topology.DiskID) bool {
-		return p.isReachable(disk) && isComplete(row, disk)
+	if next.kind == stepRestore && p.isFullyReplicated(topology.FilterDisks(p.listKeptDisks(row), func(disk topology.DiskID) bool {
+		return p.isReachable(disk) && row.IsComplete(disk)
 	})) {
 		return next.disk
 	}
@@ -291,7 +271,7 @@ func (p *planner) countPendingCopies(row *extent.Row) int {
 		case stepAdd:
 			row.Disks = append(row.Disks, next.disk)
 		case stepRestore:
-			row.IncompleteDisks = removeDisk(row.IncompleteDisks, next.disk)
+			row.IncompleteDisks = topology.RemoveDisk(row.IncompleteDisks, next.disk)
 		default:
 			return count
 		}

@@ -122,7 +122,7 @@ func TestOneIntactReplicaOfALargeExtentSurvivesRandomFaults(t *testing.T) {
 					f.setAllDisksFull(isFull)
 					row := f.GetRow(id)
 					record("+", delay, " full=", isFull, " length=", row.Length, row.Disks, row.IncompleteDisks, row.UnexaminedDisks)
-					candidates := appendMissingDisks(disks, row.Disks)
+					candidates := topology.AppendMissingDisks(disks, row.Disks)
 					switch disk, choice := candidates[random.IntN(len(candidates))], random.IntN(8); {
 					case choice < 3:
 						damageReplica(disk)
@@ -144,7 +144,7 @@ func TestOneIntactReplicaOfALargeExtentSurvivesRandomFaults(t *testing.T) {
 				}
 				f.advance(100 * time.Second)
 				row, summary := f.GetRow(id), f.getSummary()
-				copyCount := len(filterDisks(row.Disks, func(disk topology.DiskID) bool { return bytes.HasPrefix(f.ReadReplica(disk, id), content) }))
+				copyCount := len(topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return bytes.HasPrefix(f.ReadReplica(disk, id), content) }))
 				require.True(t, int(row.Length) >= len(content) && copyCount == 5 && len(row.Disks) == 5 && row.HasFinalLength() &&
 					len(slices.Concat(row.UnexaminedDisks, row.IncompleteDisks)) == 0 && summary.UnsealedCount+summary.UnrecoverableCount == 0,
 					"intact %d of %v; acknowledged %d; %d copies; %q; row %v; summary %v", intact, disks, len(content), copyCount, history, row, summary)

@@ -77,7 +77,7 @@ func (m *placementModel) rebalance(t require.TestingT, random *rand.Rand) (moved
 		}
 		loads := m.scan().loads
 		for _, next := range slices.DeleteFunc(moves, func(move) bool { return random.IntN(2) == 0 }) {
-			next.row.Disks = append(removeDisk(next.row.Disks, next.source), next.destination)
+			next.row.Disks = append(topology.RemoveDisk(next.row.Disks, next.source), next.destination)
 			require.Len(t, next.row.Disks, extent.Replicated.CopyCount)
 			require.True(t, balance.plan.isFullyReplicated(next.row.Disks), "disks %v", next.row.Disks)
 			source, destination := loads[next.source], loads[next.destination]
@@ -259,7 +259,7 @@ func TestNoMoveStartsDuringARepair(t *testing.T) {
 		objects, _ := f.startImbalance()
 		id, disks, _ := f.describe(objects[0])
 		f.GetDisk(disks[0]).Stall()
-		_, err := f.services[f.leader].markIncomplete(t.Context(), extent.Replica{Extent: id, Disk: disks[0]})
+		_, err := f.services[f.leader].editor.MarkIncomplete(t.Context(), extent.Replica{Extent: id, Disk: disks[0]})
 		require.NoError(t, err)
 		f.advance(3 * time.Second)
 		require.Empty(t, slices.Concat(f.listRowsWithDisk(17), f.listRowsWithDisk(18)))

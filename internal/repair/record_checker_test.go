@@ -40,7 +40,7 @@ func TestRebuildIsUncheckedUntilAWholePassHasFollowedIt(t *testing.T) {
 		for _, generationStep := range []uint64{journal.RebuildGenerationStep, journal.RebuildGenerationStep, 1, 1} {
 			f.raiseGeneration(generationStep)
 			require.True(t, f.reportsUncheckedRebuild(service))
-			service.records.advanceCheck(t.Context())
+			service.records.AdvanceCheck(t.Context())
 		}
 		require.False(t, f.reportsUncheckedRebuild(service))
 	})
@@ -53,7 +53,7 @@ func TestCheckedRebuildStaysCheckedUnderARestartedNewLeader(t *testing.T) {
 		f.advance(5 * time.Second)
 		f.kill(f.leader)
 		service := f.newIdleLeader(f.Nodes[5])
-		service.records.advanceCheck(t.Context())
+		service.records.AdvanceCheck(t.Context())
 		require.False(t, f.reportsUncheckedRebuild(service))
 	})
 }
@@ -72,7 +72,7 @@ func TestRestartIsUncheckedOnlyIfNoNodeHasKeptRunning(t *testing.T) {
 			service := f.newIdleLeader(f.leader)
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			service.records.waitForRestartCheck(ctx)
+			service.records.WaitForRestartCheck(ctx)
 			require.Equal(t, runningCount == 0, service.coordinator.scanShards(t.Context()).summaries[testShardID].HasUncheckedRestart)
 		})
 	}
@@ -84,8 +84,9 @@ func TestStoppedNodeOfAnOldReleaseDoesNotPreventTheRecordCheck(t *testing.T) {
 		stopped := f.Nodes[5]
 		f.kill(stopped)
 		service := f.newIdleLeader(f.leader, extentPage{})
+		f.raiseGeneration(journal.RebuildGenerationStep)
 		f.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.FindNode(stopped.View.SelfID()).ProtocolVersion = 2 })
-		service.records.advanceCheck(t.Context())
-		require.True(t, service.records.hasFinishedPass.Load())
+		service.records.AdvanceCheck(t.Context())
+		require.Equal(t, service.editor.GetRebuildHash(), service.records.GetState().RebuildHash)
 	})
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/repair/references"
+	"github.com/tyto-store/tyto/internal/repair/rows"
+	"github.com/tyto-store/tyto/internal/repair/scrub"
 )
 
 // FenceAndFindReferences returns two pages, of which the first has all references.
@@ -25,6 +27,11 @@ func (t scannedTable) FenceAndFindReferences(_ context.Context, ids []extent.ID,
 		}
 	}
 	return referenceEnds, []byte("second"), nil
+}
+
+func newReferenceScanner(config Config) *references.Scanner {
+	editor := &rows.Editor{View: config.View, Clock: config.Clock, Logger: config.Logger}
+	return references.NewScanner(references.Config{Editor: editor, Table: config.Table, Store: config.Store}, references.FileScanProgressName)
 }
 
 // interruptedScanTable fails the second request for a page.
@@ -57,15 +64,16 @@ func TestReferenceScanOfAScrubIsBatchedAndResumesAfterAFailure(t *testing.T) {
 	t.Parallel()
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeClosed(5000))
+		owner := f.GetOwner(disks[0])
+		table := &interruptedScanTable{Table: f.services[owner].config.Table}
+		f.stops[owner]()
+		f.startServiceWithTable(owner, false, table)
 		f.advance(5 * time.Second) // Nothing is deleted until the records have been checked.
 		for _, orphan := range []extent.ID{id + 1, id + 2} {
 			require.NoError(t, f.GetDisk(disks[0]).WriteFileAtomic(f.GetPath(disks[0], orphan), make([]byte, 4096)))
 		}
-		service := f.services[f.GetOwner(disks[0])]
-		table := &interruptedScanTable{Table: service.config.Table}
-		service.scanner.config.Table = table
-		for _, expected := range []*ScrubReport{{FailedCount: 2}, {OrphanCount: 2}, {}} {
-			actual, err := service.serveScrub(t.Context(), rpc.Peer{}, nil)
+		for _, expected := range []*scrub.Report{{FailedCount: 2}, {OrphanCount: 2}, {}} {
+			actual, err := f.services[owner].scrubber.ScrubNode(t.Context())
 			require.NoError(t, err)
 			require.Equal(t, expected.FailedCount, actual.FailedCount)
 			require.Equal(t, expected.OrphanCount, actual.OrphanCount)
@@ -97,23 +105,23 @@ func TestReferenceScanKeepsAReplicaWithATransientReadError(t *testing.T) {
 		id, disks, content := f.describe(f.writeReferencedSecondBatch())
 		f.deleteRowAndFiles(id, disks[1:])
 		replica, device, path := extent.Replica{Extent: id, Disk: disks[0]}, f.GetDisk(disks[0]), f.GetPath(disks[0], id)
-		checker := f.services[f.GetOwner(disks[0])].newOrphanChecker()
+		checker := f.services[f.GetOwner(disks[0])].scrubber.NewOrphanChecker()
 		require.NoError(t, device.MakeUnreadable(path, 8192))
-		require.ErrorIs(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}), errUnknownOwner)
+		require.ErrorIs(t, checker.CheckReplica(t.Context(), nil, replica, &scrub.Report{}), references.ErrUnknownOwner)
 
 		require.NoError(t, device.WriteFileAtomic(path, content))
-		require.ErrorIs(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}), errUnknownOwner, "the file is not read in every pass")
-		checker.scanner.scanQueuedReplicas(t.Context())
-		require.NoError(t, checker.checkReplica(t.Context(), nil, replica, &ScrubReport{}))
+		require.ErrorIs(t, checker.CheckReplica(t.Context(), nil, replica, &scrub.Report{}), references.ErrUnknownOwner, "the file is not read in every pass")
+		f.services[f.GetOwner(disks[0])].prover.Scanner.ScanQueuedReplicas(t.Context())
+		require.NoError(t, checker.CheckReplica(t.Context(), nil, replica, &scrub.Report{}))
 		f.waitUntilRepaired(5*time.Second, id, content)
 	})
 }
 
-// slowScanTable takes scanSaveInterval for each page.
+// slowScanTable takes the interval between two saves of a scan for each page.
 type slowScanTable struct{ Table }
 
 func (t slowScanTable) FenceAndFindReferences(ctx context.Context, ids []extent.ID, startKey []byte) ([]uint64, []byte, error) {
-	time.Sleep(scanSaveInterval)
+	time.Sleep(5 * time.Second)
 	return t.Table.FenceAndFindReferences(ctx, ids, startKey)
 }
 
@@ -124,13 +132,13 @@ func TestReferenceScanResumesAfterARestart(t *testing.T) {
 		config, replica := f.services[f.GetOwner(disks[0])].config, extent.Replica{Extent: id, Disk: disks[0]}
 		table := &interruptedScanTable{Table: slowScanTable{config.Table}}
 		config.Table = table
-		for _, expected := range []referenceScanState{scanQueued, scanFinished, scanFinished} {
+		for _, expected := range []references.ScanState{references.ScanQueued, references.ScanFinished, references.ScanFinished} {
 			scanner := newReferenceScanner(config)
-			scanner.enqueueReplica(replica)
-			scanner.scanQueuedReplicas(t.Context())
-			referenceEnd, state := scanner.takeResult(replica)
+			scanner.EnqueueReplica(replica)
+			scanner.ScanQueuedReplicas(t.Context())
+			referenceEnd, state := scanner.TakeResult(replica)
 			require.Equal(t, expected, state)
-			require.Equal(t, expected == scanFinished, referenceEnd > 8192, "the first page has the reference")
+			require.Equal(t, expected == references.ScanFinished, referenceEnd > 8192, "the first page has the reference")
 		}
 		require.Equal(t, []string{"", "second", "second", "", "second"}, table.startKeys, "a finished scan is not resumed")
 	})
@@ -143,19 +151,18 @@ func TestUnreadableProgressFileOnlyRestartsTheScanAndIsReplacedByTheNextSave(t *
 		config, replica := f.services[f.GetOwner(disks[0])].config, extent.Replica{Extent: id}
 		table := &interruptedScanTable{Table: slowScanTable{config.Table}}
 		config.Table = table
-		device := findProgressDisk(config.Store)
-		path := device.Join(rowScanProgressName)
-		runScan := func() (uint64, referenceScanState) {
+		device := f.GetDisk(min(disks[0], getSiblingDisk(disks[0])))
+		path := device.Join(references.FileScanProgressName)
+		runScan := func() (uint64, references.ScanState) {
 			scanner := newReferenceScanner(config)
-			scanner.progressName = rowScanProgressName
-			scanner.enqueueReplica(replica)
-			scanner.scanQueuedReplicas(t.Context())
-			return scanner.takeResult(replica)
+			scanner.EnqueueReplica(replica)
+			scanner.ScanQueuedReplicas(t.Context())
+			return scanner.TakeResult(replica)
 		}
 		runScan()
 		require.NoError(t, device.MakeUnreadable(path, 0))
 		referenceEnd, state := runScan()
-		require.Equal(t, scanFinished, state)
+		require.Equal(t, references.ScanFinished, state)
 		require.Greater(t, referenceEnd, uint64(8192))
 		require.Equal(t, []string{"", "second", "", "second"}, table.startKeys)
 		_, err := device.ReadChecksummedFile(path)

@@ -355,104 +355,6 @@ func (x *IncarnationResponse) GetHasUncheckedRestart() bool {
 	return false
 }
 
-// ScrubReport is the result of one pass over a node's disks.
-type ScrubReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaCount  uint64                 `protobuf:"varint,1,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	VerifiedBytes uint64                 `protobuf:"varint,2,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
-	// Replicas that were damaged and are now intact.
-	RepairedCount uint64 `protobuf:"varint,3,opt,name=repaired_count,json=repairedCount,proto3" json:"repaired_count,omitempty"`
-	// Replicas that could not be verified or repaired.
-	FailedCount uint64 `protobuf:"varint,4,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
-	// Replicas that were left out because their extent is being written or repaired.
-	SkippedCount uint64 `protobuf:"varint,5,opt,name=skipped_count,json=skippedCount,proto3" json:"skipped_count,omitempty"`
-	// Files that were proven surplus or unreferenced, and removed.
-	OrphanCount uint64 `protobuf:"varint,6,opt,name=orphan_count,json=orphanCount,proto3" json:"orphan_count,omitempty"`
-	// Why the journal store failed its scrub. The node then replaces the store.
-	JournalError  string `protobuf:"bytes,7,opt,name=journal_error,json=journalError,proto3" json:"journal_error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ScrubReport) Reset() {
-	*x = ScrubReport{}
-	mi := &file_internal_repair_repair_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ScrubReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ScrubReport) ProtoMessage() {}
-
-func (x *ScrubReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_repair_repair_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ScrubReport.ProtoReflect.Descriptor instead.
-func (*ScrubReport) Descriptor() ([]byte, []int) {
-	return file_internal_repair_repair_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ScrubReport) GetReplicaCount() uint64 {
-	if x != nil {
-		return x.ReplicaCount
-	}
-	return 0
-}
-
-func (x *ScrubReport) GetVerifiedBytes() uint64 {
-	if x != nil {
-		return x.VerifiedBytes
-	}
-	return 0
-}
-
-func (x *ScrubReport) GetRepairedCount() uint64 {
-	if x != nil {
-		return x.RepairedCount
-	}
-	return 0
-}
-
-func (x *ScrubReport) GetFailedCount() uint64 {
-	if x != nil {
-		return x.FailedCount
-	}
-	return 0
-}
-
-func (x *ScrubReport) GetSkippedCount() uint64 {
-	if x != nil {
-		return x.SkippedCount
-	}
-	return 0
-}
-
-func (x *ScrubReport) GetOrphanCount() uint64 {
-	if x != nil {
-		return x.OrphanCount
-	}
-	return 0
-}
-
-func (x *ScrubReport) GetJournalError() string {
-	if x != nil {
-		return x.JournalError
-	}
-	return ""
-}
-
 var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
@@ -493,15 +395,7 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x13IncarnationResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x120\n" +
 	"\x14checked_rebuild_hash\x18\x02 \x01(\x06R\x12checkedRebuildHash\x122\n" +
-	"\x15has_unchecked_restart\x18\x03 \x01(\bR\x13hasUncheckedRestart\"\x90\x02\n" +
-	"\vScrubReport\x12#\n" +
-	"\rreplica_count\x18\x01 \x01(\x04R\freplicaCount\x12%\n" +
-	"\x0everified_bytes\x18\x02 \x01(\x04R\rverifiedBytes\x12%\n" +
-	"\x0erepaired_count\x18\x03 \x01(\x04R\rrepairedCount\x12!\n" +
-	"\ffailed_count\x18\x04 \x01(\x04R\vfailedCount\x12#\n" +
-	"\rskipped_count\x18\x05 \x01(\x04R\fskippedCount\x12!\n" +
-	"\forphan_count\x18\x06 \x01(\x04R\vorphanCount\x12#\n" +
-	"\rjournal_error\x18\a \x01(\tR\fjournalErrorB,Z*github.com/tyto-store/tyto/internal/repairb\x06proto3"
+	"\x15has_unchecked_restart\x18\x03 \x01(\bR\x13hasUncheckedRestartB,Z*github.com/tyto-store/tyto/internal/repairb\x06proto3"
 
 var (
 	file_internal_repair_repair_proto_rawDescOnce sync.Once
@@ -515,21 +409,20 @@ func file_internal_repair_repair_proto_rawDescGZIP() []byte {
 	return file_internal_repair_repair_proto_rawDescData
 }
 
-var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_repair_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_repair_repair_proto_goTypes = []any{
 	(*Summary)(nil),             // 0: tyto.repair.Summary
 	(*SummaryRequest)(nil),      // 1: tyto.repair.SummaryRequest
 	(*SummaryResponse)(nil),     // 2: tyto.repair.SummaryResponse
 	(*IncarnationResponse)(nil), // 3: tyto.repair.IncarnationResponse
-	(*ScrubReport)(nil),         // 4: tyto.repair.ScrubReport
-	nil,                         // 5: tyto.repair.Summary.DrainingReplicaCountsEntry
-	nil,                         // 6: tyto.repair.Summary.DrainingLastCopyCountsEntry
-	nil,                         // 7: tyto.repair.SummaryResponse.ShardsEntry
+	nil,                         // 4: tyto.repair.Summary.DrainingReplicaCountsEntry
+	nil,                         // 5: tyto.repair.Summary.DrainingLastCopyCountsEntry
+	nil,                         // 6: tyto.repair.SummaryResponse.ShardsEntry
 }
 var file_internal_repair_repair_proto_depIdxs = []int32{
-	5, // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
-	6, // 1: tyto.repair.Summary.draining_last_copy_counts:type_name -> tyto.repair.Summary.DrainingLastCopyCountsEntry
-	7, // 2: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
+	4, // 0: tyto.repair.Summary.draining_replica_counts:type_name -> tyto.repair.Summary.DrainingReplicaCountsEntry
+	5, // 1: tyto.repair.Summary.draining_last_copy_counts:type_name -> tyto.repair.Summary.DrainingLastCopyCountsEntry
+	6, // 2: tyto.repair.SummaryResponse.shards:type_name -> tyto.repair.SummaryResponse.ShardsEntry
 	0, // 3: tyto.repair.SummaryResponse.ShardsEntry.value:type_name -> tyto.repair.Summary
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
@@ -549,7 +442,7 @@ func file_internal_repair_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_repair_repair_proto_rawDesc), len(file_internal_repair_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,10 +15,15 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/repair/references"
+	"github.com/tyto-store/tyto/internal/repair/scrub"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-const testShardID = 2
+const (
+	testShardID  = 2
+	passInterval = references.PassInterval
+)
 
 type scannedTable struct {
 	*extenttest.Table
@@ -86,9 +91,13 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 }
 
 func (f *fixture) startService(node *extenttest.Node, isLeader bool) {
+	f.startServiceWithTable(node, isLeader, scannedTable{f.Table, &f.committedOffsets, &f.describedExtents})
+}
+
+func (f *fixture) startServiceWithTable(node *extenttest.Node, isLeader bool, table Table) {
 	view := node.View
 	service := NewService(Config{
-		Transport: node.Transport, View: view, Clock: node.Clock, Table: scannedTable{f.Table, &f.committedOffsets, &f.describedExtents}, Store: node.Store,
+		Transport: node.Transport, View: view, Clock: node.Clock, Table: table, Store: node.Store,
 		Incarnation: view.Self().Incarnation, GracePeriod: time.Minute, RebalanceMinAge: time.Second,
 		RotateExtents: func() {
 			if node == f.gateway {
@@ -330,7 +339,7 @@ func TestRequestedScrubCoversOpenExtentsAndOrphans(t *testing.T) {
 		require.NoError(t, device.WriteFileAtomic(f.GetPath(disks[1], id+1), expected[:20])) // A truncated header.
 		results, err := f.services[f.gateway].Scrub(t.Context(), []*topology.Node{f.GetOwner(disks[1]).View.Self()})
 		require.NoError(t, err)
-		require.True(t, (&ScrubReport{ReplicaCount: 1, VerifiedBytes: 8192, RepairedCount: 1, OrphanCount: 1}).EqualVT(results[0].Report), "%v", results)
+		require.True(t, (&scrub.Report{ReplicaCount: 1, VerifiedBytes: 8192, RepairedCount: 1, OrphanCount: 1}).EqualVT(results[0].Report), "%v", results)
 		f.waitUntilRepaired(0, id, expected)
 	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/repair/references"
-	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 func TestOrphanIsKeptUntilTheRecordsAreChecked(t *testing.T) {
@@ -19,7 +18,7 @@ func TestOrphanIsKeptUntilTheRecordsAreChecked(t *testing.T) {
 		owner := f.GetOwner(disks[0])
 		service := f.newIdleLeader(owner) // It has just started, and asks no peer.
 		require.Equal(t, references.LossUnchecked, service.GetLossState(t.Context()))
-		report, err := service.serveScrub(t.Context(), rpc.Peer{}, nil)
+		report, err := service.scrubber.ScrubNode(t.Context())
 		require.NoError(t, err)
 		require.Zero(t, report.FailedCount)
 		require.Len(t, f.listDisksWithFile(id), 1)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/repair/references"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -29,7 +31,7 @@ func (p *planner) hasLostAllReplicas(row *extent.Row) bool {
 
 // awaitsUnexaminedDisks reports whether row has disks that its seal did not reach, and all are expected to return.
 func (p *planner) awaitsUnexaminedDisks(row *extent.Row) bool {
-	return len(row.UnexaminedDisks) > 0 && len(filterDisks(row.UnexaminedDisks, p.mayReturn)) == len(row.UnexaminedDisks)
+	return len(row.UnexaminedDisks) > 0 && len(topology.FilterDisks(row.UnexaminedDisks, p.mayReturn)) == len(row.UnexaminedDisks)
 }
 
 // awaitsUnlistedDisks reports whether row was restored, and so lists only the disks that answered then, while another
@@ -60,16 +62,6 @@ func (p *planner) awaitsFence(row *extent.Row) bool {
 	})
 }
 
-// discardOutdatedScan replaces a scan result that precedes a rebuild by the request for a new scan, in memory only.
-// It reports whether it changed row.
-func discardOutdatedScan(row *extent.Row, rebuildHash uint64) bool {
-	isOutdated := row.HasOutdatedScan(rebuildHash)
-	if isOutdated {
-		row.ReferenceEnd, row.NeedsReferenceScan = nil, true
-	}
-	return isOutdated
-}
-
 // needsReferenceScan reports whether only the records can show how long the extent of row must be.
 func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool {
 	switch {
@@ -89,7 +81,7 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 	default:
 		// A decommission does not wait for the other down nodes, which may be next.
 		return hasDrainingCopy(p.snapshot, row) ||
-			writer == writerDead && !slices.ContainsFunc(subtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn)
+			writer == writerDead && !slices.ContainsFunc(topology.SubtractDisks(row.WriteDisks, row.ExaminedDisks), p.mayReturn)
 	}
 }
 
@@ -97,60 +89,59 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 func (p *planner) listNeededDisks(row *extent.Row) []topology.DiskID {
 	needed := row.UnexaminedDisks
 	if row.IsTailUnreferenced() && (row.Length == 0 || p.isFullyReplicated(p.listDurableDisks(row))) {
-		needed = slices.DeleteFunc(filterDisks(needed, p.isReachable), p.mayRefuseFence)
+		needed = slices.DeleteFunc(topology.FilterDisks(needed, p.isReachable), p.mayRefuseFence)
 	}
 	if row.Length > 0 || !row.HasFinalLength() {
-		return appendMissingDisks(row.Disks, needed)
+		return topology.AppendMissingDisks(row.Disks, needed)
 	}
 	return needed
 }
 
 // scanReferencesContinuously sets ReferenceEnd in the rows that need it. A row that lacks referenced bytes is
-// scanned again after each passInterval, because its records may have been deleted.
+// scanned again after each references.PassInterval, because its records may have been deleted.
 func (c *coordinator) scanReferencesContinuously(ctx context.Context) {
-	references := newReferenceScanner(c.config)
-	references.progressName = rowScanProgressName
+	scanner := references.NewScanner(c.getReferencesConfig(), references.RowScanProgressName)
 	var nextRescan time.Time
 	for clock.Sleep(ctx, scanInterval) {
 		c.mutex.Lock()
-		rows := c.rowsAwaitingReferences
+		awaiting := c.rowsAwaitingReferences
 		c.mutex.Unlock()
 		isRescanDue := time.Now().After(nextRescan)
 		var replicas []extent.Replica
-		for _, row := range rows {
+		for _, row := range awaiting {
 			if isRescanDue || row.NeedsReferenceScan || row.ReferenceEnd == nil {
 				replicas = append(replicas, extent.Replica{Extent: extent.ID(row.Id)})
-				references.enqueueReplica(replicas[len(replicas)-1])
+				scanner.EnqueueReplica(replicas[len(replicas)-1])
 			}
 		}
-		references.retainReplicas(replicas)
-		references.scanQueuedReplicas(ctx)
-		if err := c.recordReferenceEnds(ctx, references, replicas); err != nil {
+		scanner.RetainReplicas(replicas)
+		scanner.ScanQueuedReplicas(ctx)
+		if err := c.recordReferenceEnds(ctx, scanner, replicas); err != nil {
 			c.config.Logger.Debug("cannot record the references of an extent", "error", err)
-			clock.Sleep(ctx, tableTimeout)
+			clock.Sleep(ctx, rows.TableTimeout)
 		} else if isRescanDue {
-			nextRescan = time.Now().Add(passInterval)
+			nextRescan = time.Now().Add(references.PassInterval)
 		}
 	}
 }
 
-func (c *coordinator) recordReferenceEnds(ctx context.Context, references *referenceScanner, replicas []extent.Replica) error {
+func (c *coordinator) recordReferenceEnds(ctx context.Context, scanner *references.Scanner, replicas []extent.Replica) error {
 	for _, replica := range replicas {
-		rebuildHash := c.config.getRebuildHash() // takeResult withholds the result if the hash changes in between.
-		referenceEnd, state := references.takeResult(replica)
-		if state != scanFinished {
-			return errUnknownOwner
+		rebuildHash := c.editor.GetRebuildHash() // TakeResult withholds the result if the hash changes in between.
+		referenceEnd, state := scanner.TakeResult(replica)
+		if state != references.ScanFinished {
+			return references.ErrUnknownOwner
 		}
-		updateContext, cancel := context.WithTimeout(ctx, tableTimeout)
+		updateContext, cancel := context.WithTimeout(ctx, rows.TableTimeout)
 		err := c.config.Table.UpdateExtent(updateContext, replica.Extent, func(row *extent.Row) (*extent.Row, error) {
 			if !row.NeedsReferenceScan && row.ReferenceEnd != nil && *row.ReferenceEnd <= referenceEnd && !row.HasOutdatedScan(rebuildHash) {
-				return nil, errUnchanged
+				return nil, rows.ErrUnchanged
 			}
 			row.NeedsReferenceScan, row.ReferenceEnd, row.ReferenceRebuildHash = false, &referenceEnd, rebuildHash
 			return row, nil
 		})
 		cancel()
-		if err != nil && !errors.Is(err, errUnchanged) && !errors.Is(err, extent.ErrNotFound) {
+		if err != nil && !errors.Is(err, rows.ErrUnchanged) && !errors.Is(err, extent.ErrNotFound) {
 			return err
 		}
 	}

@@ -218,7 +218,7 @@ func TestFullDiskIsExaminedAfterAFailedRestore(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		row := f.GetRow(f.writeClosed(5000).GetExtent())
 		plan := newPlanner(f.leader.View.Snapshot(), func(topology.NodeID) time.Duration { return 0 }, time.Hour)
-		unlisted := subtractDisks(slices.Sorted(maps.Keys(plan.disks)), row.Disks)
+		unlisted := topology.SubtractDisks(slices.Sorted(maps.Keys(plan.disks)), row.Disks)
 		plan.disks[unlisted[0]] = diskFull
 		row.Disks = append(row.Disks, unlisted[1])
 		row.IncompleteDisks, row.UnexaminedDisks, row.ReferenceEnd = row.Disks, unlisted[:1], &row.Length
@@ -235,7 +235,7 @@ func TestUnverifiedReplicaOfADownNodeMayBeTheOnlyCopy(t *testing.T) {
 		f.kill(node)
 		row := f.GetRow(id)
 		row.IncompleteDisks = row.Disks
-		for _, disk := range removeDisk(slices.Clone(disks), disks[3]) {
+		for _, disk := range topology.RemoveDisk(slices.Clone(disks), disks[3]) {
 			f.TruncateReplica(disk, id, 0)
 		}
 		f.replaceRow(id, row)

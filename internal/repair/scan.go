@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/repair/references"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -80,8 +82,8 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 	defer watchdog.Stop()
 	summary := newSummary(s.plan.snapshot.Version)
 	// These precede the scan, which then includes every row that the check has restored.
-	summary.HasUncheckedRebuild = isFirstExtentShard(shard) && s.coordinator.records.hasUncheckedRebuild(s.plan.snapshot)
-	summary.HasUncheckedRestart = isFirstExtentShard(shard) && s.coordinator.records.hasUncheckedRestart()
+	summary.HasUncheckedRebuild = references.IsFirstExtentShard(shard) && s.coordinator.records.HasUncheckedRebuild(s.plan.snapshot)
+	summary.HasUncheckedRestart = references.IsFirstExtentShard(shard) && s.coordinator.records.HasUncheckedRestart()
 	balance := newBalancer(s.plan, s.coordinator.config.Clock.Wall().Add(-s.coordinator.config.RebalanceMinAge))
 	var page []*extent.Row
 	assessPage := func() {
@@ -94,9 +96,9 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 		page = page[:0]
 		watchdog.Reset(scanTimeout)
 	}
-	rebuildHash := s.coordinator.config.getRebuildHash()
+	rebuildHash := s.coordinator.editor.GetRebuildHash()
 	err := s.coordinator.config.Table.ScanExtents(ctx, shard, func(row *extent.Row) error {
-		if discardOutdatedScan(row, rebuildHash) {
+		if rows.DiscardOutdatedScan(row, rebuildHash) {
 			summary.HasUncheckedRebuild = true
 		}
 		if page = append(page, row); len(page) == pageSize {

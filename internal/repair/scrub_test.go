@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/repair/scrub"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // scrubWithReadTimeout scrubs a replica while so many reads wait for its disk that its own read times out.
-func (f *fixture) scrubWithReadTimeout(id extent.ID, disk topology.DiskID) (report *ScrubReport, isIntact bool) {
+func (f *fixture) scrubWithReadTimeout(id extent.ID, disk topology.DiskID) (report *scrub.Report, isIntact bool) {
 	const readerCount, readDuration = 20, 4 * time.Second
 	service, row := f.services[f.GetOwner(disk)], f.GetRow(id)
 	f.GetDisk(disk).SetDelay(readDuration)
@@ -29,8 +29,8 @@ func (f *fixture) scrubWithReadTimeout(id extent.ID, disk topology.DiskID) (repo
 		})
 	}
 	time.Sleep(10 * time.Millisecond)
-	report = &ScrubReport{}
-	return report, service.scrubReplica(f.t.Context(), row, extent.Replica{Extent: id, Disk: disk}, report)
+	report = &scrub.Report{}
+	return report, service.scrubber.ScrubReplica(f.t.Context(), row, extent.Replica{Extent: id, Disk: disk}, report)
 }
 
 func TestScrubDoesNotReportAReadTimeoutAsDamage(t *testing.T) {
@@ -38,7 +38,7 @@ func TestScrubDoesNotReportAReadTimeoutAsDamage(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		id, disks, _ := f.describe(f.writeClosed(5000))
 		report, isIntact := f.scrubWithReadTimeout(id, disks[0])
-		require.True(t, (&ScrubReport{ReplicaCount: 1, VerifiedBytes: 8192}).EqualVT(report), "%v", report)
+		require.True(t, (&scrub.Report{ReplicaCount: 1, VerifiedBytes: 8192}).EqualVT(report), "%v", report)
 		require.True(t, isIntact)
 	})
 }
@@ -50,10 +50,10 @@ func TestScrubThatCannotFinishReportsDamageOnlyIfItHasReadAny(t *testing.T) {
 			id, disks, _ := f.describe(f.writeClosed(5000))
 			f.stops[f.leader]()
 			f.SetDiskState(topology.DiskState_DISK_STATE_FAILED, disks[1:]...)
-			report, expected := &ScrubReport{}, []topology.DiskID(nil)
+			report, expected := &scrub.Report{}, []topology.DiskID(nil)
 			if isCorrupt {
 				require.NoError(t, f.GetDisk(disks[0]).FlipBits(f.GetPath(disks[0], id), 10))
-				f.services[f.GetOwner(disks[0])].scrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: disks[0]}, report)
+				f.services[f.GetOwner(disks[0])].scrubber.ScrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: disks[0]}, report)
 				expected = disks[:1]
 			} else {
 				report, _ = f.scrubWithReadTimeout(id, disks[0])
@@ -80,8 +80,8 @@ func TestScrubReportsCorruptionWhileTheSourcesAreSlow(t *testing.T) {
 						f.Network.SetBlocked(f.GetOwner(disks[0]).Name, f.GetOwner(disk).Name, true)
 					}
 				}
-				report, startedAt := &ScrubReport{}, time.Now()
-				f.services[f.GetOwner(disks[0])].scrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: disks[0]}, report)
+				report, startedAt := &scrub.Report{}, time.Now()
+				f.services[f.GetOwner(disks[0])].scrubber.ScrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: disks[0]}, report)
 				time.Sleep(time.Second)
 				require.Contains(t, f.GetRow(id).IncompleteDisks, disks[0], "%v after %v", report, time.Since(startedAt))
 			})
@@ -100,11 +100,11 @@ func TestCancelledScrubCountsTheReplicaThatItRepairs(t *testing.T) {
 			device.SetDelay(diskDelay)
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(time.Duration(delayCount)*diskDelay+diskDelay/2, cancel)
-			_, _ = service.serveScrub(ctx, rpc.Peer{}, nil)
+			_, _ = service.scrubber.ScrubNode(ctx)
 			time.Sleep(2 * time.Second)
 			device.ClearFaults()
 			isRepaired := bytes.Equal(content, f.ReadReplica(disks[0], id))
-			require.Equal(t, isRepaired, testutil.ToFloat64(service.damagedReplicas) == 1, "cancelled after %d disk delays", delayCount)
+			require.Equal(t, isRepaired, testutil.ToFloat64(service.editor.DamagedReplicas) == 1, "cancelled after %d disk delays", delayCount)
 		})
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/repair/references"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -46,12 +48,10 @@ type verifiedPrefix struct {
 }
 
 func (p verifiedPrefix) record(row *extent.Row) {
-	row.Length = p.length
+	rows.SetLength(row, p.length, p.intactDisk)
 	if p.unconfirmedBatch != nil {
 		row.UnconfirmedBatch = p.unconfirmedBatch
 	}
-	// A replica of the right length can still end with a torn write, so each is verified.
-	row.IncompleteDisks = filterDisks(row.Disks, func(disk topology.DiskID) bool { return p.length > 0 && disk != p.intactDisk })
 }
 
 // seal fences the writer out of an extent, and records the longest prefix that verifies.
@@ -64,14 +64,14 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		}
 	}
 	if row.HasFinalLength() {
-		return c.updateRow(ctx, row, finish)
+		return c.editor.UpdateRow(ctx, row, finish)
 	}
 	lengths := c.fenceReplicas(ctx, plan, row)
 	examined := lengths.listLongestFirst()
 	// After a reference scan no write into the extent can be committed, however few replicas are fenced.
 	isFencedInShards := row.ReferenceEnd != nil
 	if isFencedInShards && len(examined) == 0 {
-		return c.updateRow(ctx, row, func(row *extent.Row) {
+		return c.editor.UpdateRow(ctx, row, func(row *extent.Row) {
 			row.UnexaminedDisks = row.Disks
 			finish(row)
 		})
@@ -89,7 +89,7 @@ func (c *coordinator) seal(ctx context.Context, plan *planner, row *extent.Row, 
 		return err
 	}
 	isFinal := isFencedInShards || !prefix.needsReferenceScan && isLengthFinal(plan.snapshot, row, lengths, prefix.length)
-	err = c.updateRow(ctx, row, func(row *extent.Row) {
+	err = c.editor.UpdateRow(ctx, row, func(row *extent.Row) {
 		// Finality is decided within one pass, so a disk that this pass missed causes another when it returns.
 		row.ExaminedDisks, row.NeedsReferenceScan = examined, prefix.needsReferenceScan
 		if isFinal || prefix.length > row.Length {
@@ -121,7 +121,7 @@ func (c *coordinator) verifyLongestPrefix(
 	if err != nil && !extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 		return verifiedPrefix{}, err
 	}
-	prefix := verifiedPrefix{length: length, needsReferenceScan: errors.Is(err, errUnknownOwner)}
+	prefix := verifiedPrefix{length: length, needsReferenceScan: errors.Is(err, references.ErrUnknownOwner)}
 	if !errors.Is(err, extent.ErrUnitSkipped) && !hasFailedOverwrite {
 		prefix.intactDisk = examined[0]
 	}
@@ -132,7 +132,7 @@ func (c *coordinator) verifyLongestPrefix(
 }
 
 // restoreLongestReplica returns the results of Restore for examined[0]. That stops at a torn write,
-// and continues beyond damage to acknowledged bytes. The error also matches errUnknownOwner if only a
+// and continues beyond damage to acknowledged bytes. The error also matches references.ErrUnknownOwner if only a
 // reference scan can tell which of them it has stopped at.
 func (c *coordinator) restoreLongestReplica(
 	ctx context.Context, plan *planner, row *extent.Row, lengths fencedLengths, examined []topology.DiskID,
@@ -149,12 +149,12 @@ func (c *coordinator) restoreLongestReplica(
 		return length, restoreError
 	}
 	// The disks cannot tell whether the last batches were acknowledged. A record that references one can.
-	switch err := c.checkTailReferences(ctx, row, examined, length, end); {
+	switch err := c.prover.CheckTailReferences(ctx, row, examined, length, end); {
 	case err == nil:
 		return length, restoreError
-	case errors.Is(err, errUnknownOwner):
+	case errors.Is(err, references.ErrUnknownOwner):
 		return length, errors.Join(restoreError, err)
-	case !errors.Is(err, errLiveFrame):
+	case !errors.Is(err, references.ErrLiveFrame):
 		return 0, fmt.Errorf("check the frames of extent %v beyond offset %d: %w: %s", id, length, extent.ErrUnavailable, err.Error())
 	}
 	request.SkipBelow = end
@@ -196,7 +196,7 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 	lengths := make(fencedLengths)
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, disk := range filterDisks(appendMissingDisks(row.Disks, row.UnexaminedDisks), plan.isReachable) {
+	for _, disk := range topology.FilterDisks(topology.AppendMissingDisks(row.Disks, row.UnexaminedDisks), plan.isReachable) {
 		calls.Go(func() {
 			if length, err := c.client.Fence(ctx, disk, extent.ID(row.Id)); err == nil {
 				mutex.Lock()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -19,7 +20,7 @@ const maxSteps = 24
 type restoreFailures struct {
 	disks []topology.DiskID
 	err   error
-	// isLastBatchChecked limits cutLostLastBatch to one call in a task.
+	// isLastBatchChecked limits truncateLostBatch to one call in a task.
 	isLastBatchChecked bool
 }
 
@@ -28,7 +29,7 @@ type restoreFailures struct {
 func (c *coordinator) repairExtent(ctx context.Context, id extent.ID) error {
 	var failures restoreFailures
 	for range maxSteps {
-		row, err := c.getRow(ctx, id)
+		row, err := c.editor.GetRow(ctx, id)
 		if err == nil {
 			var isDone bool
 			if isDone, err = c.takeStep(ctx, row, &failures); isDone {
@@ -38,7 +39,7 @@ func (c *coordinator) repairExtent(ctx context.Context, id extent.ID) error {
 		if errors.Is(err, extent.ErrNotFound) {
 			return nil
 		}
-		if err != nil && !errors.Is(err, errStaleRow) {
+		if err != nil && !errors.Is(err, rows.ErrStale) {
 			return err
 		}
 	}
@@ -52,11 +53,11 @@ func (c *coordinator) moveReplica(ctx context.Context, planned move) error {
 		if !c.client.IsReachable(planned.destination) {
 			return nil
 		}
-		err := c.updateRow(ctx, planned.row, func(row *extent.Row) {
-			row.Disks = append(removeDisk(row.Disks, planned.source), planned.destination, planned.source)
+		err := c.editor.UpdateRow(ctx, planned.row, func(row *extent.Row) {
+			row.Disks = append(topology.RemoveDisk(row.Disks, planned.source), planned.destination, planned.source)
 			row.IncompleteDisks = append(row.IncompleteDisks, planned.destination)
 		})
-		if errors.Is(err, errStaleRow) || errors.Is(err, extent.ErrNotFound) {
+		if errors.Is(err, rows.ErrStale) || errors.Is(err, extent.ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return err
@@ -85,7 +86,7 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 		return false, c.examineLateReplicas(ctx, plan, row)
 	case stepAdd:
 		// The disk is listed first, or its node would take the new file for an orphan.
-		return false, c.updateRow(ctx, row, func(row *extent.Row) {
+		return false, c.editor.UpdateRow(ctx, row, func(row *extent.Row) {
 			row.Disks, row.IncompleteDisks = append(row.Disks, next.disk), append(row.IncompleteDisks, next.disk)
 		})
 	case stepRestore, stepRestoreInPlace:
@@ -99,7 +100,7 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 		if err != nil {
 			if !failures.isLastBatchChecked && hasUnconfirmedBatch(row) && extent.HasStatus(err, extent.Status_STATUS_CORRUPT) {
 				failures.isLastBatchChecked = true
-				if c.cutLostLastBatch(ctx, plan, row, next.disk) {
+				if c.truncateLostBatch(ctx, plan, row, next.disk) {
 					return false, nil
 				}
 			}
@@ -107,7 +108,7 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 			return false, nil
 		}
 		c.completedReplicas.Inc()
-		return false, c.updateRow(ctx, row, func(row *extent.Row) { row.IncompleteDisks = removeDisk(row.IncompleteDisks, next.disk) })
+		return false, c.editor.UpdateRow(ctx, row, func(row *extent.Row) { row.IncompleteDisks = topology.RemoveDisk(row.IncompleteDisks, next.disk) })
 	case stepDrop:
 		return false, c.dropReplica(ctx, row, next.disk)
 	default:
@@ -133,7 +134,7 @@ func (c *coordinator) addTransfers(node topology.NodeID, count int) {
 func (c *coordinator) rankSources(plan *planner, row *extent.Row, destination topology.DiskID) []topology.DiskID {
 	_, origin := plan.snapshot.FindDisk(destination)
 	// A failed disk never answers, so asking it would make a lost block look only unavailable.
-	sources := filterDisks(row.Disks, func(disk topology.DiskID) bool { return disk != destination && !isDiskFailed(plan.snapshot, disk) })
+	sources := topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return disk != destination && !isDiskFailed(plan.snapshot, disk) })
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	intact := plan.listIntactDisks(row)
 	c.mutex.Lock()
@@ -178,13 +179,13 @@ func (c *coordinator) setProgress(id extent.ID, restoredBytes uint64) {
 	c.running[id] = task
 }
 
-// dropReplica unlists disk. If it cannot delete the file, the orphanChecker of that disk's node decides.
+// dropReplica unlists disk. If it cannot delete the file, the OrphanChecker of that disk's node decides.
 func (c *coordinator) dropReplica(ctx context.Context, row *extent.Row, disk topology.DiskID) error {
 	var updated *extent.Row
-	err := c.updateRow(ctx, row, func(row *extent.Row) {
-		row.Disks, row.IncompleteDisks, updated = removeDisk(row.Disks, disk), removeDisk(row.IncompleteDisks, disk), row
+	err := c.editor.UpdateRow(ctx, row, func(row *extent.Row) {
+		row.Disks, row.IncompleteDisks, updated = topology.RemoveDisk(row.Disks, disk), topology.RemoveDisk(row.IncompleteDisks, disk), row
 	})
-	if err != nil || !c.client.IsReachable(disk) || !c.hasConfirmedCopies(ctx, updated) && !failpoint.IsEnabled("drop-without-confirmed-copies") {
+	if err != nil || !c.client.IsReachable(disk) || !c.editor.HasConfirmedCopies(ctx, updated) && !failpoint.IsEnabled("drop-without-confirmed-copies") {
 		return err
 	}
 	if err := c.client.DeleteReplica(ctx, disk, extent.ID(row.Id), row.Length); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/repair/scrub"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -56,8 +57,8 @@ func TestSectorThatStaysUnreadableAfterAWriteMovesTheReplica(t *testing.T) {
 		damaged := disks[0]
 		f.GetDisk(damaged).DisableRemapping()
 		require.NoError(t, f.GetDisk(damaged).MakeUnreadable(f.GetPath(damaged, id), 8192))
-		report := &ScrubReport{}
-		f.services[f.GetOwner(damaged)].scrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: damaged}, report)
+		report := &scrub.Report{}
+		f.services[f.GetOwner(damaged)].scrubber.ScrubReplica(t.Context(), f.GetRow(id), extent.Replica{Extent: id, Disk: damaged}, report)
 		require.Zero(t, report.RepairedCount)
 		require.EqualValues(t, 1, report.FailedCount)
 		f.WaitUntil(passInterval+time.Minute, func() bool { return !slices.Contains(f.GetRow(id).Disks, damaged) })
@@ -96,7 +97,7 @@ func TestSectorThatStaysUnreadableDoesNotBlockASeal(t *testing.T) {
 				f.restart(f.gateway)
 				f.WaitUntil(5*time.Second, func() bool { return f.GetRow(id).HasFinalLength() })
 				require.Subset(t, f.GetRow(id).IncompleteDisks, damaged)
-				f.WaitUntil(time.Minute, func() bool { return len(subtractDisks(damaged, f.GetRow(id).Disks)) == len(damaged) })
+				f.WaitUntil(time.Minute, func() bool { return len(topology.SubtractDisks(damaged, f.GetRow(id).Disks)) == len(damaged) })
 				f.waitUntilRepaired(5*time.Second, id, content)
 				f.leader.RequireReadable(last)
 			})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 )
 
 // ErrRetained means that unreferenced bytes must stay for now, because they may be all that is left of an object.
@@ -65,7 +66,7 @@ func (g *DeletionGuard) CheckFrames(ctx context.Context, frames []*extent.Frame)
 
 // checkKey skips the extents in isExtentChecked, and adds the others.
 func (g *DeletionGuard) checkKey(ctx context.Context, owner extent.Owner, isExtentChecked map[uint64]bool) error {
-	listContext, cancel := context.WithTimeout(ctx, tableTimeout)
+	listContext, cancel := context.WithTimeout(ctx, rows.TableTimeout)
 	defer cancel()
 	ids, err := g.Table.ListExtentsOfKey(listContext, owner.BucketID, owner.Key)
 	for index := 0; index < len(ids) && err == nil; index++ {
@@ -78,7 +79,7 @@ func (g *DeletionGuard) checkKey(ctx context.Context, owner extent.Owner, isExte
 }
 
 func (g *DeletionGuard) checkExtent(ctx context.Context, id extent.ID) error {
-	lookupContext, cancel := context.WithTimeout(ctx, tableTimeout)
+	lookupContext, cancel := context.WithTimeout(ctx, rows.TableTimeout)
 	defer cancel()
 	row, err := g.Table.GetExtent(lookupContext, id)
 	if errors.Is(err, extent.ErrNotFound) || err == nil && !g.Client.HasReferencedBytes(ctx, row) {

@@ -1,4 +1,4 @@
-package repair
+package scrub
 
 import (
 	"context"
@@ -9,24 +9,23 @@ import (
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// scrubReplica verifies a replica, repairs it in place, and reports whether it was intact.
-func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica extent.Replica, report *ScrubReport) bool {
+// ScrubReplica verifies a replica, repairs it in place, and reports whether it was intact.
+func (s *Scrubber) ScrubReplica(ctx context.Context, row *extent.Row, replica extent.Replica, report *Report) bool {
 	if row.Length == 0 && row.HasFinalLength() {
 		return false
 	}
-	if row.Length == 0 || !isComplete(row, replica.Disk) {
+	if row.Length == 0 || !row.IsComplete(replica.Disk) {
 		report.SkippedCount++
 		return false
 	}
 	request := &extent.RestoreRequest{
-		Disk: replica.Disk, ExtentId: row.Id, Length: row.Length, Sources: s.client.SortByDistance(s.config.View.SelfID(), row.Disks),
+		Disk: replica.Disk, ExtentId: row.Id, Length: row.Length, Sources: s.config.Client.SortByDistance(s.config.View.SelfID(), row.Disks),
 	}
 	isDamaged := false
-	_, err := s.client.Restore(ctx, request, func(step extent.RestoreStep) {
+	_, err := s.config.Client.Restore(ctx, request, func(step extent.RestoreStep) {
 		report.VerifiedBytes += step.VerifiedBytes
 		s.scrubbedBytes.Add(float64(step.VerifiedBytes))
 		isDamaged = isDamaged || step.HasDamage
@@ -36,13 +35,13 @@ func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica ext
 		return true
 	}
 	// The replica may have been moved or compacted during the scrub, which is no damage.
-	current, lookupError := s.getRow(ctx, replica.Extent)
+	current, lookupError := s.config.GetRow(ctx, replica.Extent)
 	if errors.Is(lookupError, extent.ErrNotFound) || lookupError == nil && !slices.Contains(current.Disks, replica.Disk) {
 		return true
 	}
 	if err == nil {
 		report.RepairedCount++
-		s.damagedReplicas.Inc()
+		s.config.DamagedReplicas.Inc()
 		s.config.Logger.Warn("scrub repaired a replica", "extent", replica.Extent, "disk", replica.Disk)
 		return false
 	}
@@ -52,8 +51,8 @@ func (s *Service) scrubReplica(ctx context.Context, row *extent.Row, replica ext
 	return false
 }
 
-// serveScrub makes one pass that only the node's throttle limits.
-func (s *Service) serveScrub(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*ScrubReport, error) {
+// ScrubNode makes one pass that only the node's throttle limits.
+func (s *Scrubber) ScrubNode(ctx context.Context) (*Report, error) {
 	select {
 	case s.scrubSlot <- struct{}{}:
 		defer func() { <-s.scrubSlot }()
@@ -62,12 +61,12 @@ func (s *Service) serveScrub(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*Sc
 	}
 	// The journal goes first, because the replicas can take hours.
 	journalError := s.config.ScrubJournal(ctx)
-	report, startTime, isVisited := &ScrubReport{}, s.config.Clock.Wall(), make(map[topology.DiskID]bool)
-	checker := s.newOrphanChecker()
-	unresolved := checker.checkReplicas(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, replica extent.Replica) {
+	report, startTime, isVisited := &Report{}, s.config.Clock.Wall(), make(map[topology.DiskID]bool)
+	checker := s.NewOrphanChecker()
+	unresolved := checker.CheckReplicas(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, replica extent.Replica) {
 		isVisited[replica.Disk] = true
 		// The result of a cancelled call is lost, although the disk may have repaired the replica. So the scrub ends after this one.
-		s.scrubReplica(context.WithoutCancel(ctx), row, replica, report)
+		s.ScrubReplica(context.WithoutCancel(ctx), row, replica, report)
 	})
 	checker.resolveUnknownOwners(ctx, unresolved, report)
 	for id := range isVisited {

@@ -1,4 +1,4 @@
-package repair
+package references
 
 import (
 	"context"
@@ -12,25 +12,22 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
-	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 )
 
-const maxConcurrentRowLookups = 16
+const (
+	maxConcurrentRowLookups = 16
+	// pageTimeout is how long RestoreMissingRows repeats one page.
+	pageTimeout = 30 * time.Second
+)
 
-// shouldScanRecords reports whether a scrub of nodes covers the whole cluster.
-func (s *Service) shouldScanRecords(nodes []*topology.Node) bool {
-	return !slices.ContainsFunc(s.config.View.Snapshot().Nodes, func(node *topology.Node) bool {
-		return len(node.Disks) > 0 && !slices.ContainsFunc(nodes, func(selected *topology.Node) bool { return selected.Id == node.Id })
-	})
-}
-
-// restoreMissingRows creates a row for each extent that a record references and the table lacks. A record that
+// RestoreMissingRows creates a row for each extent that a record references and the table lacks. A record that
 // has reverted can reference a reclaimed extent, which has no replica that could reveal the loss.
-func (s *Service) restoreMissingRows(ctx context.Context) error {
+func (r *RecordChecker) RestoreMissingRows(ctx context.Context) error {
 	var startKey []byte
 	for progressTime := time.Now(); ; {
 		startTime := time.Now()
-		resumeKey, err := s.restoreRowsOfPage(ctx, startKey)
+		resumeKey, err := r.restoreRowsOfPage(ctx, startKey)
 		// As in a reference scan, a busy leader slows the scan.
 		delay := time.Since(startTime)
 		switch {
@@ -38,10 +35,10 @@ func (s *Service) restoreMissingRows(ctx context.Context) error {
 			return nil
 		case err == nil:
 			startKey, progressTime = resumeKey, time.Now()
-		case time.Since(progressTime) > tableCheckTimeout:
+		case time.Since(progressTime) > pageTimeout:
 			return fmt.Errorf("compare the records from key %x with the extent table: %w", startKey, err)
 		default:
-			delay = scanInterval
+			delay = pollInterval
 		}
 		if !clock.Sleep(ctx, delay) {
 			return ctx.Err()
@@ -49,22 +46,22 @@ func (s *Service) restoreMissingRows(ctx context.Context) error {
 	}
 }
 
-func (s *Service) restoreRowsOfPage(ctx context.Context, startKey []byte) ([]byte, error) {
-	ids, resumeKey, err := s.listReferencedExtents(ctx, startKey)
+func (r *RecordChecker) restoreRowsOfPage(ctx context.Context, startKey []byte) ([]byte, error) {
+	ids, resumeKey, err := r.listReferencedExtents(ctx, startKey)
 	if err != nil {
 		return nil, err
 	}
-	isMissing, err := s.findMissingRows(ctx, ids)
+	isMissing, err := r.findMissingRows(ctx, ids)
 	if err != nil {
 		return nil, err
 	}
 	// Compaction may have reclaimed an extent since the first read. The page's keys can now span several pages.
 	for page := (keys.Span{End: resumeKey}); len(isMissing) > 0; {
-		if ids, startKey, err = s.listReferencedExtents(ctx, startKey); err != nil {
+		if ids, startKey, err = r.listReferencedExtents(ctx, startKey); err != nil {
 			return nil, err
 		}
 		for _, id := range slices.DeleteFunc(ids, func(id uint64) bool { return !isMissing[id] }) {
-			if err := s.restoreRow(ctx, extent.ID(id), nil, 0); err != nil && !errors.Is(err, extent.ErrExists) {
+			if err := r.config.RestoreRow(ctx, extent.ID(id), nil, 0); err != nil && !errors.Is(err, extent.ErrExists) {
 				return nil, err
 			}
 		}
@@ -75,20 +72,20 @@ func (s *Service) restoreRowsOfPage(ctx context.Context, startKey []byte) ([]byt
 	return resumeKey, nil
 }
 
-func (s *Service) listReferencedExtents(ctx context.Context, startKey []byte) (ids []uint64, resumeKey []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+func (r *RecordChecker) listReferencedExtents(ctx context.Context, startKey []byte) (ids []uint64, resumeKey []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, rows.TableTimeout)
 	defer cancel()
-	return s.config.Table.ListReferencedExtents(ctx, startKey)
+	return r.config.Table.ListReferencedExtents(ctx, startKey)
 }
 
 // findMissingRows returns the subset of ids that have no row.
-func (s *Service) findMissingRows(ctx context.Context, ids []uint64) (map[uint64]bool, error) {
+func (r *RecordChecker) findMissingRows(ctx context.Context, ids []uint64) (map[uint64]bool, error) {
 	lacksRow := make([]bool, len(ids))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentRowLookups)
 	for index, id := range ids {
 		lookups.Go(func() error {
-			_, err := s.getRow(ctx, extent.ID(id))
+			_, err := r.config.GetRow(ctx, extent.ID(id))
 			if lacksRow[index] = errors.Is(err, extent.ErrNotFound); lacksRow[index] {
 				return nil
 			}

@@ -1,4 +1,4 @@
-package repair
+package scrub
 
 import (
 	"context"
@@ -10,40 +10,42 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/repair/references"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
 const (
-	// minScrubRate, in bytes per second, lets a node with little data finish long before ScrubPeriod.
+	// minScrubRate, in bytes per second, lets a node with little data finish long before Period.
 	minScrubRate = 2 << 20
-	passInterval = 30 * time.Second
+	// diskPollInterval is the delay until an added disk gets its diskScrubber.
+	diskPollInterval = time.Second
 	// maxFailedReplicas bounds the replicas that a pass tries again at its end.
 	maxFailedReplicas = 1024
 )
 
 // diskScrubber verifies the replicas of one disk continuously, in the order of their IDs.
 type diskScrubber struct {
-	*Service
+	*Scrubber
 	disk     topology.DiskID
 	progress *disk.ScrubProgress
 }
 
 // scrubContinuously runs a diskScrubber for each disk that the store has or gets.
-func (s *Service) scrubContinuously(ctx context.Context) {
+func (s *Scrubber) scrubContinuously(ctx context.Context) {
 	var scrubbers sync.WaitGroup
 	defer scrubbers.Wait()
 	isStarted := make(map[topology.DiskID]bool)
-	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, scanInterval) {
+	for isRunning := true; isRunning; isRunning = clock.Sleep(ctx, diskPollInterval) {
 		for id, device := range s.config.Store.ListDisks() {
 			if isStarted[id] {
 				continue
 			}
 			isStarted[id] = true
 			scrubbers.Go(func() {
-				scrubber := &diskScrubber{Service: s, disk: id, progress: device.OpenScrubProgress(device.Path(), s.config.Clock.Wall)}
+				scrubber := &diskScrubber{Scrubber: s, disk: id, progress: device.OpenScrubProgress(device.Path(), s.config.Clock.Wall)}
 				s.scrubProgress.Store(id, scrubber.progress)
 				defer s.scrubProgress.Delete(id)
-				for clock.Sleep(ctx, passInterval) && device.Err() == nil {
+				for clock.Sleep(ctx, references.PassInterval) && device.Err() == nil {
 					scrubber.runPass(ctx)
 				}
 			})
@@ -51,8 +53,8 @@ func (s *Service) scrubContinuously(ctx context.Context) {
 	}
 }
 
-// getUnverifiedAge returns the largest disk.ScrubProgress.GetAge of the working data disks.
-func (s *Service) getUnverifiedAge() (age time.Duration) {
+// GetUnverifiedAge returns the largest disk.ScrubProgress.GetAge of the working data disks.
+func (s *Scrubber) GetUnverifiedAge() (age time.Duration) {
 	for _, progress := range s.scrubProgress.Range {
 		age = max(age, progress.(*disk.ScrubProgress).GetAge())
 	}
@@ -103,19 +105,19 @@ func (d *diskScrubber) runPass(ctx context.Context) {
 // getDelay returns the time that a replica may take. A pass that is late, as after a downtime, speeds up.
 // Damage is rarely alone, so a replica without intactBytes causes no delay.
 func (d *diskScrubber) getDelay(intactBytes uint64, remainingCount int) time.Duration {
-	remainingTime := d.config.ScrubPeriod - max(0, d.config.Clock.Wall().Sub(d.progress.Pass.StartTime))
+	remainingTime := d.config.Period - max(0, d.config.Clock.Wall().Sub(d.progress.Pass.StartTime))
 	seconds := float64(intactBytes) * float64(len(d.config.Store.ListDisks())) / minScrubRate
 	return min(remainingTime/time.Duration(remainingCount), time.Duration(seconds*float64(time.Second)))
 }
 
-// verifyReplica leaves a replica that the table does not list to orphanChecker.
+// verifyReplica leaves a replica that the table does not list to OrphanChecker.
 func (d *diskScrubber) verifyReplica(ctx context.Context, id extent.ID) (intactBytes uint64, hasFailed bool) {
-	row, err := d.getRow(ctx, id)
+	row, err := d.config.GetRow(ctx, id)
 	if err != nil {
 		return 0, !errors.Is(err, extent.ErrNotFound)
 	}
-	report := &ScrubReport{}
-	if slices.Contains(row.Disks, d.disk) && d.scrubReplica(ctx, row, extent.Replica{Extent: id, Disk: d.disk}, report) {
+	report := &Report{}
+	if slices.Contains(row.Disks, d.disk) && d.ScrubReplica(ctx, row, extent.Replica{Extent: id, Disk: d.disk}, report) {
 		return row.Length, false
 	}
 	return 0, report.FailedCount > 0

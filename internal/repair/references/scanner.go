@@ -1,4 +1,4 @@
-package repair
+package references
 
 import (
 	"context"
@@ -10,29 +10,31 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
-	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/repair/rows"
 )
 
 // maxScannedReplicas bounds the extents of one reference scan, and so the fences that it adds to each shard.
 const maxScannedReplicas = 1024
 
-type referenceScanState int
+// ScanState is the progress of a Scanner on one replica.
+type ScanState int
 
+// The values of ScanState.
 const (
-	scanNotRequested referenceScanState = iota
-	scanQueued
-	scanFinished
+	ScanNotRequested ScanState = iota
+	ScanQueued
+	ScanFinished
 )
 
 type referenceResult struct {
-	state referenceScanState
+	state ScanState
 	// referenceEnd is the highest offset plus length of a segment in the extent, or 0 if there is none.
 	referenceEnd uint64
 	rebuildHash  uint64
 }
 
 func (r referenceResult) needsScan(rebuildHash uint64) bool {
-	return r.state == scanQueued || r.state == scanFinished && r.rebuildHash != rebuildHash
+	return r.state == ScanQueued || r.state == ScanFinished && r.rebuildHash != rebuildHash
 }
 
 // referenceScan is the progress of one pass over all records. Its slices, except ResumeKey, are parallel.
@@ -46,9 +48,9 @@ type referenceScan struct {
 	savedAt time.Time
 }
 
-// referenceScanner finds the references into extents whose frames do not identify their owners, by fencing every
+// Scanner finds the references into extents whose frames do not identify their owners, by fencing every
 // shard and reading all records (I12). One pass serves all replicas that were queued at its start.
-type referenceScanner struct {
+type Scanner struct {
 	config Config
 	// progressName is the name of the file that keeps scan across a restart.
 	progressName string
@@ -60,34 +62,35 @@ type referenceScanner struct {
 	results map[extent.Replica]referenceResult
 }
 
-func (c *Config) getRebuildHash() uint64 { return journal.HashRebuilds(c.View.Snapshot().Shards) }
-
-func newReferenceScanner(config Config) *referenceScanner {
-	return &referenceScanner{config: config, progressName: fileScanProgressName, scanSlot: make(chan struct{}, 1), results: make(map[extent.Replica]referenceResult)}
+// NewScanner returns a scanner that saves its progress in the file progressName.
+func NewScanner(config Config, progressName string) *Scanner {
+	return &Scanner{config: config, progressName: progressName, scanSlot: make(chan struct{}, 1), results: make(map[extent.Replica]referenceResult)}
 }
 
-func (r *referenceScanner) run(ctx context.Context) {
-	for clock.Sleep(ctx, passInterval) {
-		r.scanQueuedReplicas(ctx)
+// Run scans the queued replicas after each PassInterval, until ctx ends.
+func (r *Scanner) Run(ctx context.Context) {
+	for clock.Sleep(ctx, PassInterval) {
+		r.ScanQueuedReplicas(ctx)
 	}
 }
 
-func (r *referenceScanner) enqueueReplica(replica extent.Replica) {
+// EnqueueReplica requests a scan, unless replica is queued or has a result.
+func (r *Scanner) EnqueueReplica(replica extent.Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.results[replica].state == scanNotRequested && !failpoint.IsEnabled("keep-unknown-owner-forever") {
-		r.results[replica] = referenceResult{state: scanQueued}
+	if r.results[replica].state == ScanNotRequested && !failpoint.IsEnabled("keep-unknown-owner-forever") {
+		r.results[replica] = referenceResult{state: ScanQueued}
 	}
 }
 
-// takeResult removes a result that reports references, because they can be deleted later. The absence of
+// TakeResult removes a result that reports references, because they can be deleted later. The absence of
 // references holds until a rebuild, so that result stays for concurrent checks. A rebuild queues the replica again.
-func (r *referenceScanner) takeResult(replica extent.Replica) (referenceEnd uint64, state referenceScanState) {
+func (r *Scanner) TakeResult(replica extent.Replica) (referenceEnd uint64, state ScanState) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	result := r.results[replica]
-	if result.needsScan(r.config.getRebuildHash()) {
-		return 0, scanQueued
+	if result.needsScan(r.config.GetRebuildHash()) {
+		return 0, ScanQueued
 	}
 	if result.referenceEnd > 0 {
 		delete(r.results, replica)
@@ -95,8 +98,8 @@ func (r *referenceScanner) takeResult(replica extent.Replica) (referenceEnd uint
 	return result.referenceEnd, result.state
 }
 
-// retainReplicas removes the requests and results of all other replicas.
-func (r *referenceScanner) retainReplicas(replicas []extent.Replica) {
+// RetainReplicas removes the requests and results of all other replicas.
+func (r *Scanner) RetainReplicas(replicas []extent.Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	absent := maps.Clone(r.results)
@@ -108,8 +111,8 @@ func (r *referenceScanner) retainReplicas(replicas []extent.Replica) {
 	}
 }
 
-// scanQueuedReplicas returns when no replica is queued or a page has failed. The next call resumes at that page.
-func (r *referenceScanner) scanQueuedReplicas(ctx context.Context) {
+// ScanQueuedReplicas returns when no replica is queued or a page has failed. The next call resumes at that page.
+func (r *Scanner) ScanQueuedReplicas(ctx context.Context) {
 	select {
 	case r.scanSlot <- struct{}{}:
 		defer func() { <-r.scanSlot }()
@@ -130,7 +133,7 @@ func (r *referenceScanner) scanQueuedReplicas(ctx context.Context) {
 }
 
 // startScan returns false if no replica is queued. It resumes a saved scan that has a queued replica.
-func (r *referenceScanner) startScan() bool {
+func (r *Scanner) startScan() bool {
 	queued := r.listQueuedReplicas()
 	if len(queued) == 0 {
 		return false
@@ -143,10 +146,10 @@ func (r *referenceScanner) startScan() bool {
 	return true
 }
 
-func (r *referenceScanner) listQueuedReplicas() (queued []extent.Replica) {
+func (r *Scanner) listQueuedReplicas() (queued []extent.Replica) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	rebuildHash := r.config.getRebuildHash()
+	rebuildHash := r.config.GetRebuildHash()
 	for replica, result := range r.results {
 		if result.needsScan(rebuildHash) {
 			queued = append(queued, replica)
@@ -156,11 +159,11 @@ func (r *referenceScanner) listQueuedReplicas() (queued []extent.Replica) {
 }
 
 // scanPage publishes the results after the last page.
-func (r *referenceScanner) scanPage(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, tableTimeout)
+func (r *Scanner) scanPage(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, rows.TableTimeout)
 	defer cancel()
 	// A rebuild can restore references among the keys that the scan has passed, and lose their fences.
-	if hash := r.config.getRebuildHash(); hash != r.scan.RebuildHash {
+	if hash := r.config.GetRebuildHash(); hash != r.scan.RebuildHash {
 		r.scan.RebuildHash, r.scan.ResumeKey = hash, nil
 		clear(r.scan.ReferenceEnds)
 	}
@@ -188,7 +191,7 @@ func (r *referenceScanner) scanPage(ctx context.Context) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, replica := range r.scan.Replicas {
-		r.results[replica] = referenceResult{scanFinished, r.scan.ReferenceEnds[index], r.scan.RebuildHash}
+		r.results[replica] = referenceResult{ScanFinished, r.scan.ReferenceEnds[index], r.scan.RebuildHash}
 	}
 	r.config.Logger.Info("finished a scan of all records", "replica_count", len(r.scan.Replicas))
 	r.scan = nil

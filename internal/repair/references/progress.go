@@ -1,4 +1,4 @@
-package repair
+package references
 
 import (
 	"encoding/json"
@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// The progress files of the reference scans for local files and for rows.
-	fileScanProgressName = "file-scan-progress"
-	rowScanProgressName  = "row-scan-progress"
+	// FileScanProgressName and RowScanProgressName are the progress files of the scans for local files and for rows.
+	FileScanProgressName = "file-scan-progress"
+	RowScanProgressName  = "row-scan-progress"
 	// scanSaveInterval bounds the rate of saves, and so the work that a restart repeats.
 	scanSaveInterval = 5 * time.Second
 )
@@ -50,10 +50,10 @@ func saveProgress(extentStore *store.Store, name string, progress any) {
 
 // loadScan returns a scan without replicas if none is saved. An outdated scan is safe to resume, because the
 // keys that it has passed are fenced (I12). After a rebuild, scanPage restarts it.
-func (r *referenceScanner) loadScan() *referenceScan {
+func (r *Scanner) loadScan() *referenceScan {
 	return loadProgress[referenceScan](r.config.Store, r.progressName)
 }
 
-func (r *referenceScanner) saveScan(scan *referenceScan) {
+func (r *Scanner) saveScan(scan *referenceScan) {
 	saveProgress(r.config.Store, r.progressName, scan)
 }

@@ -87,6 +87,9 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 	if summary.UnderReplicatedBytes > 0 {
 		s.addProblem("%s have fewer than %d well-placed copies", humanize.IBytes(summary.UnderReplicatedBytes), extent.Replicated.CopyCount)
 	}
+	if summary.UnknownFormatCount > 0 {
+		s.addProblem("%d extents have the format of a later release, and are not repaired: upgrade every node", summary.UnknownFormatCount)
+	}
 	if summary.UnsealedCount > 0 {
 		s.addProblem("%d open extents have lost their writer or a copy", summary.UnsealedCount)
 	}

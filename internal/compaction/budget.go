@@ -64,7 +64,7 @@ func (s *Service) fitsShare(next candidate, capacity int64) bool {
 func (s *Service) startDeferred(candidates []candidate) error {
 	// An extent without an intact replica can fail in every pass, and would use up the time of those behind it.
 	getRank := func(next candidate) int64 {
-		if len(s.listIntactDisks(next.row)) == 0 {
+		if !s.hasIntactCopy(next.row) {
 			return math.MaxInt64
 		}
 		return next.liveBytes

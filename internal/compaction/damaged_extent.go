@@ -18,9 +18,14 @@ func (s *Service) listIntactDisks(row *extent.Row) []topology.DiskID {
 	return slices.DeleteFunc(s.listReachableDisks(row), func(disk topology.DiskID) bool { return slices.Contains(row.IncompleteDisks, disk) })
 }
 
+// hasIntactCopy reports whether the complete, reachable disks of row supply every byte.
+func (s *Service) hasIntactCopy(row *extent.Row) bool {
+	return row.GetLayout().CountCopies(s.config.View.Snapshot(), s.listIntactDisks(row)) > 0
+}
+
 // lacksIntactReplica reports whether row has reachable replicas and all are incomplete, as when a unit is lost everywhere.
 func (s *Service) lacksIntactReplica(row *extent.Row) bool {
-	return len(row.IncompleteDisks) > 0 && len(s.listReachableDisks(row)) > 0 && len(s.listIntactDisks(row)) == 0
+	return len(row.IncompleteDisks) > 0 && len(s.listReachableDisks(row)) > 0 && !s.hasIntactCopy(row)
 }
 
 // evacuateDamagedExtent is evacuateExtent for an extent with a unit that no replica verifies. It reads only the live
@@ -31,7 +36,7 @@ func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) er
 	var damageEnd uint64
 	var readError, guardError error
 	err := batchFrames(func(visit func(*extent.Frame) error) (err error) {
-		damageEnd, err = s.extents.ScanOwners(ctx, id, disks, 0, row.Length, visit)
+		damageEnd, err = s.extents.ScanOwners(ctx, row.GetLayout(), id, disks, 0, row.Length, visit)
 		return err
 	}, func(frames []*extent.Frame) error {
 		liveFrames, err := s.fenceAndListLiveFrames(ctx, id, frames)
@@ -40,7 +45,7 @@ func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) er
 		}
 		var intactFrames []*extent.Frame
 		for _, frame := range liveFrames {
-			if intact, err := s.extents.ReadFrame(ctx, id, disks, frame); err == nil {
+			if intact, err := s.extents.ReadFrame(ctx, row.GetLayout(), id, disks, frame); err == nil {
 				intactFrames = append(intactFrames, intact)
 			} else {
 				readError = cmp.Or(readError, fmt.Errorf("read key %q of bucket %d: %w", frame.Owner.Key, frame.Owner.BucketID, err))

@@ -21,6 +21,9 @@ const (
 var evacuateMethod = rpc.NewMethod[EvacuateRequest, rpc.Empty](0x0601, rpc.ClassBackground)
 
 func (s *Service) serveEvacuate(ctx context.Context, _ rpc.Peer, request *EvacuateRequest) (*rpc.Empty, error) {
+	if err := request.GetRow().CheckFormat(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()

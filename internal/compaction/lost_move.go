@@ -15,7 +15,7 @@ const searchIntervals = 3
 var searchMethod = rpc.NewMethod[rpc.Empty, rpc.Empty](0x0602, rpc.ClassMetadata)
 
 func (s *Service) hasUnreadableBytes(row *extent.Row) bool {
-	return row.LacksReferencedBytes() || row.Length > 0 && len(s.listIntactDisks(row)) == 0
+	return row.LacksReferencedBytes() || row.Length > 0 && !s.hasIntactCopy(row)
 }
 
 // examineGrowableExtent queues a row that mayGrow for measurement, and returns nil unless one has found a lost move.

@@ -141,12 +141,12 @@ func (g *garbageTable) chooseExtentByProgress(threshold, minProgress float64) (i
 // measureContinuously measures one extent at a time, for at most half of the time. While both kinds of
 // measurement are due they alternate, so that the routine ones are not postponed without bound.
 func (s *Service) measureContinuously() {
-	var routineDebt time.Duration
+	var measurementBacklog time.Duration
 	isRoutineDue := func(entry garbageEntry) bool {
-		return routineDebt < s.config.Interval && time.Since(entry.measuredAt) >= minRoutineIntervals*s.config.Interval
+		return measurementBacklog < s.config.Interval && time.Since(entry.measuredAt) >= minRoutineIntervals*s.config.Interval
 	}
 	for delay, wasRoutine := s.config.Interval, true; clock.Sleep(s.ctx, delay); {
-		routineDebt, delay = max(0, routineDebt-delay), s.config.Interval
+		measurementBacklog, delay = max(0, measurementBacklog-delay), s.config.Interval
 		id, entry, isRoutine := s.garbage.chooseExtentByProgress(s.getThreshold(), math.Inf(1))
 		if wasRoutine || !isRoutineDue(entry) {
 			isRoutine = false
@@ -167,7 +167,7 @@ func (s *Service) measureContinuously() {
 			s.garbage.recordMeasurement(id, entry.estimate, deadShare)
 		}
 		if wasRoutine = isRoutine; isRoutine {
-			routineDebt += time.Duration(max(costBytes, extent.BlockSize)) * time.Second / routineBytesPerSecond
+			measurementBacklog += time.Duration(max(costBytes, extent.BlockSize)) * time.Second / routineBytesPerSecond
 		}
 	}
 }
@@ -188,7 +188,7 @@ func (s *Service) measureDeadShare(id extent.ID) (deadShare float64, costBytes i
 	var liveBytes, totalBytes int
 	var damageEnd uint64
 	err = batchFrames(func(visit func(*extent.Frame) error) (err error) {
-		damageEnd, err = s.extents.ScanOwners(ctx, id, s.extents.SortByDistance(s.config.View.SelfID(), disks), 0, row.Length, visit)
+		damageEnd, err = s.extents.ScanOwners(ctx, row.GetLayout(), id, s.extents.SortByDistance(s.config.View.SelfID(), disks), 0, row.Length, visit)
 		return err
 	}, func(frames []*extent.Frame) error {
 		isLive, err := s.config.Metadata.FindLiveFrames(ctx, id, frames)

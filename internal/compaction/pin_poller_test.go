@@ -113,7 +113,7 @@ func TestFormerLeaderCancelsItsWaitForPins(t *testing.T) {
 	runWithPoller(t, func(f *pollerFixture) {
 		service := &Service{pins: f.poller, config: Config{GetStore: func() *journal.Store { return nil }}}
 		service.reclaiming.Store(uint64(pinnedID), topology.ShardID(2))
-		time.AfterFunc(time.Second, service.cancelUnledWaits)
+		time.AfterFunc(time.Second, service.cancelWaitsAfterLeadershipLoss)
 		require.ErrorIs(f.t, f.poller.waitUntilUnpinned(f.t.Context(), pinnedID), errPinWaitCancelled)
 		f.requireWaitsAfter(time.Second)
 		require.Empty(f.t, f.poller.nodes)

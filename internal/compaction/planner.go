@@ -47,6 +47,9 @@ func (s *Service) runPass() {
 	isUnchecked := s.config.GetLossState(s.ctx) == references.LossUnchecked
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
 		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
+			if row.CheckFormat() != nil {
+				return nil // Repair reports it.
+			}
 			if s.hasUnreadableBytes(row) {
 				hasUnreadableExtent = true
 				s.hasUnreadableExtent.Store(true) // A pass can take many minutes.
@@ -200,7 +203,7 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 		onEvacuationEnd()
 		return errOutdatedScan
 	}
-	mayMissFrames := row.Length > 0 && len(s.listIntactDisks(row)) == 0 && len(s.listReachableDisks(row)) < len(row.Disks)
+	mayMissFrames := row.Length > 0 && !s.hasIntactCopy(row) && len(s.listReachableDisks(row)) < len(row.Disks)
 	err := s.requestEvacuation(row, next.isExclusive)
 	onEvacuationEnd()
 	if err != nil {

@@ -183,13 +183,13 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) pollPins() {
 	s.repeat(s.config.Interval/pinPollsPerInterval, func() {
-		s.cancelUnledWaits()
+		s.cancelWaitsAfterLeadershipLoss()
 		s.pins.pollNodes(s.ctx)
 	})
 }
 
-// cancelUnledWaits leaves the extents of a shard to its new leader, because this node may be isolated.
-func (s *Service) cancelUnledWaits() {
+// cancelWaitsAfterLeadershipLoss leaves the extents of a shard to its new leader, because this node may be isolated.
+func (s *Service) cancelWaitsAfterLeadershipLoss() {
 	shards := metadata.GetLedExtentShards(s.config.GetStore())
 	for id, shardID := range s.reclaiming.Range {
 		if !slices.ContainsFunc(shards, func(shard *topology.Shard) bool { return shard.Id == shardID.(topology.ShardID) }) {

@@ -141,7 +141,9 @@ func (c *Client) DeleteReplica(ctx context.Context, disk topology.DiskID, id ID,
 func (c *Client) DeleteReplicas(ctx context.Context, row *Row) error {
 	var group errgroup.Group
 	for _, disk := range row.Disks {
-		group.Go(func() error { return c.DeleteReplica(ctx, disk, ID(row.Id), row.Length) })
+		group.Go(func() error {
+			return c.DeleteReplica(ctx, disk, ID(row.Id), row.GetLayout().GetFileLength(disk, row.Length))
+		})
 	}
 	return group.Wait()
 }
@@ -189,13 +191,13 @@ func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) er
 	if !row.HasFinalLength() {
 		return fmt.Errorf("extent %v has no final length", ID(row.Id))
 	}
-	return visitFrames(ctx, &Scanner{ID: ID(row.Id), Limit: row.Length, Sources: c.OpenSources(ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
+	return visitFrames(ctx, &Scanner{ID: ID(row.Id), Limit: row.Length, Sources: row.GetLayout().OpenSources(c, ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
 }
 
 // ReadFrame returns a frame that ScanOwners has visited, with its verified payload.
-func (c *Client) ReadFrame(ctx context.Context, id ID, disks []topology.DiskID, frame *Frame) (read *Frame, err error) {
+func (c *Client) ReadFrame(ctx context.Context, layout Layout, id ID, disks []topology.DiskID, frame *Frame) (read *Frame, err error) {
 	end := frame.Offset + uint64(GetFrameSize(int(frame.Length), len(frame.Owner.Key)))
-	err = visitFrames(ctx, &Scanner{ID: id, Offset: frame.Offset, Limit: end, Sources: c.OpenSources(id, disks)}, func(verified *Frame) error {
+	err = visitFrames(ctx, &Scanner{ID: id, Offset: frame.Offset, Limit: end, Sources: layout.OpenSources(c, id, disks)}, func(verified *Frame) error {
 		read = verified
 		return nil
 	})

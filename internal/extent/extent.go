@@ -30,7 +30,7 @@ const (
 	MaxSegmentSize = 4 << 20
 	// MaxBatchSize bounds one append to a write replica, and so the end of it that can be torn.
 	MaxBatchSize = MaxSegmentSize + 2*BlockSize
-	// MaxSmallSize is the largest body that shares the low-latency lane and enters the cache.
+	// MaxSmallSize is the largest body that shares the low-latency append stream and enters the cache.
 	MaxSmallSize = 256 << 10
 	// AsyncReplicaDelay is the longest time for which a writer collects bytes for the asynchronous replica.
 	AsyncReplicaDelay = 200 * time.Millisecond
@@ -137,10 +137,10 @@ func (r *Row) LacksReferencedBytes() bool {
 type Table interface {
 	// CreateExtent inserts row, or returns ErrExists.
 	CreateExtent(ctx context.Context, row *Row) error
-	// GetExtent returns the row of id, or ErrNotFound.
+	// GetExtent returns the row of id, ErrNotFound, or the error of Row.CheckFormat.
 	GetExtent(ctx context.Context, id ID) (*Row, error)
 	// UpdateExtent replaces the row of id by the result of update, or deletes it if that is nil.
 	// update may modify its argument, and runs again after a conflict; its error is returned
-	// unchanged. An absent row gives ErrNotFound.
+	// unchanged. An absent or unknown row gives the error of GetExtent.
 	UpdateExtent(ctx context.Context, id ID, update func(*Row) (*Row, error)) error
 }

@@ -73,6 +73,50 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_extent_extent_proto_rawDescGZIP(), []int{0}
 }
 
+// LayoutKind selects the Layout of a row.
+type LayoutKind int32
+
+const (
+	LayoutKind_LAYOUT_KIND_REPLICATED LayoutKind = 0
+)
+
+// Enum value maps for LayoutKind.
+var (
+	LayoutKind_name = map[int32]string{
+		0: "LAYOUT_KIND_REPLICATED",
+	}
+	LayoutKind_value = map[string]int32{
+		"LAYOUT_KIND_REPLICATED": 0,
+	}
+)
+
+func (x LayoutKind) Enum() *LayoutKind {
+	p := new(LayoutKind)
+	*p = x
+	return p
+}
+
+func (x LayoutKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LayoutKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_extent_extent_proto_enumTypes[1].Descriptor()
+}
+
+func (LayoutKind) Type() protoreflect.EnumType {
+	return &file_internal_extent_extent_proto_enumTypes[1]
+}
+
+func (x LayoutKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LayoutKind.Descriptor instead.
+func (LayoutKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{1}
+}
+
 // Segment locates one frame. A byte sequence is a list of segments in the order of start.
 type Segment struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -197,8 +241,10 @@ type Row struct {
 	IsLengthFromReplicas bool `protobuf:"varint,20,opt,name=is_length_from_replicas,json=isLengthFromReplicas,proto3" json:"is_length_from_replicas,omitempty"`
 	// The journal.HashRebuilds at the start of the scan that set reference_end. A rebuild can restore references and lose fences.
 	ReferenceRebuildHash uint64 `protobuf:"fixed64,21,opt,name=reference_rebuild_hash,json=referenceRebuildHash,proto3" json:"reference_rebuild_hash,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Release 0.3 ignores this and format_version, so any other value needs a topology.Feature.
+	LayoutKind    LayoutKind `protobuf:"varint,22,opt,name=layout_kind,json=layoutKind,proto3,enum=tyto.extent.LayoutKind" json:"layout_kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -378,6 +424,13 @@ func (x *Row) GetReferenceRebuildHash() uint64 {
 	return 0
 }
 
+func (x *Row) GetLayoutKind() LayoutKind {
+	if x != nil {
+		return x.LayoutKind
+	}
+	return LayoutKind_LAYOUT_KIND_REPLICATED
+}
+
 // Batch lists every data frame from the offset of the first one to end. The frames have no weights.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +608,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xc3\x06\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xfd\x06\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -581,7 +634,9 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x14needs_reference_scan\x18\x12 \x01(\bR\x12needsReferenceScan\x12(\n" +
 	"\rreference_end\x18\x13 \x01(\x04H\x00R\freferenceEnd\x88\x01\x01\x125\n" +
 	"\x17is_length_from_replicas\x18\x14 \x01(\bR\x14isLengthFromReplicas\x124\n" +
-	"\x16reference_rebuild_hash\x18\x15 \x01(\x06R\x14referenceRebuildHashB\x10\n" +
+	"\x16reference_rebuild_hash\x18\x15 \x01(\x06R\x14referenceRebuildHash\x128\n" +
+	"\vlayout_kind\x18\x16 \x01(\x0e2\x17.tyto.extent.LayoutKindR\n" +
+	"layoutKindB\x10\n" +
 	"\x0e_reference_end\"L\n" +
 	"\x05Batch\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +
@@ -597,7 +652,10 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\n" +
 	"STATE_OPEN\x10\x00\x12\x10\n" +
 	"\fSTATE_CLOSED\x10\x01\x12\x10\n" +
-	"\fSTATE_SEALED\x10\x02B,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
+	"\fSTATE_SEALED\x10\x02*(\n" +
+	"\n" +
+	"LayoutKind\x12\x1a\n" +
+	"\x16LAYOUT_KIND_REPLICATED\x10\x00B,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
 
 var (
 	file_internal_extent_extent_proto_rawDescOnce sync.Once
@@ -611,27 +669,29 @@ func file_internal_extent_extent_proto_rawDescGZIP() []byte {
 	return file_internal_extent_extent_proto_rawDescData
 }
 
-var file_internal_extent_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_extent_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_extent_extent_proto_goTypes = []any{
 	(State)(0),           // 0: tyto.extent.State
-	(*Segment)(nil),      // 1: tyto.extent.Segment
-	(*Row)(nil),          // 2: tyto.extent.Row
-	(*Batch)(nil),        // 3: tyto.extent.Batch
-	(*Sample)(nil),       // 4: tyto.extent.Sample
-	(*SampledFrame)(nil), // 5: tyto.extent.SampledFrame
+	(LayoutKind)(0),      // 1: tyto.extent.LayoutKind
+	(*Segment)(nil),      // 2: tyto.extent.Segment
+	(*Row)(nil),          // 3: tyto.extent.Row
+	(*Batch)(nil),        // 4: tyto.extent.Batch
+	(*Sample)(nil),       // 5: tyto.extent.Sample
+	(*SampledFrame)(nil), // 6: tyto.extent.SampledFrame
 }
 var file_internal_extent_extent_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.Row.state:type_name -> tyto.extent.State
-	4, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
-	3, // 2: tyto.extent.Row.unconfirmed_batch:type_name -> tyto.extent.Batch
-	5, // 3: tyto.extent.Batch.frames:type_name -> tyto.extent.SampledFrame
-	5, // 4: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
+	4, // 2: tyto.extent.Row.unconfirmed_batch:type_name -> tyto.extent.Batch
+	1, // 3: tyto.extent.Row.layout_kind:type_name -> tyto.extent.LayoutKind
+	6, // 4: tyto.extent.Batch.frames:type_name -> tyto.extent.SampledFrame
+	6, // 5: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_extent_proto_init() }
@@ -645,7 +705,7 @@ func file_internal_extent_extent_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_extent_proto_rawDesc), len(file_internal_extent_extent_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,

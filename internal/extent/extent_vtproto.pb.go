@@ -65,6 +65,7 @@ func (m *Row) CloneVT() *Row {
 	r.NeedsReferenceScan = m.NeedsReferenceScan
 	r.IsLengthFromReplicas = m.IsLengthFromReplicas
 	r.ReferenceRebuildHash = m.ReferenceRebuildHash
+	r.LayoutKind = m.LayoutKind
 	if rhs := m.WriteDisks; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -312,6 +313,9 @@ func (this *Row) EqualVT(that *Row) bool {
 	if this.ReferenceRebuildHash != that.ReferenceRebuildHash {
 		return false
 	}
+	if this.LayoutKind != that.LayoutKind {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -522,6 +526,13 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LayoutKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LayoutKind))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ReferenceRebuildHash != 0 {
 		i -= 8
@@ -1015,6 +1026,9 @@ func (m *Row) SizeVT() (n int) {
 	}
 	if m.ReferenceRebuildHash != 0 {
 		n += 10
+	}
+	if m.LayoutKind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LayoutKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2005,6 +2019,25 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReferenceRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LayoutKind", wireType)
+			}
+			m.LayoutKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LayoutKind |= LayoutKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3276,6 +3309,25 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReferenceRebuildHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LayoutKind", wireType)
+			}
+			m.LayoutKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LayoutKind |= LayoutKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

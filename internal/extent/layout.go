@@ -1,96 +1,65 @@
 package extent
 
 import (
-	"cmp"
-	"math/rand/v2"
-	"slices"
+	"errors"
+	"fmt"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// Layout is the number and the placement of the copies of an extent.
-type Layout struct {
-	// CopyCount is the number of copies at full redundancy.
-	CopyCount int
-	// WriteCopyCount is the number of copies that acknowledge each append (I9). They come first in the disks of a new row.
-	WriteCopyCount int
-	// CopiesPerZone is the number of write copies in each of their zones, and the most that count in any zone.
-	CopiesPerZone int
-	// MinReachableCount is the number of reachable copies below which repair starts without a grace period.
-	MinReachableCount int
+// ErrUnknownFormat means that a row has a format version or a layout that this build lacks. Its extent is left unchanged.
+var ErrUnknownFormat = errors.New("the row of the extent has an unknown format")
+
+// Layout says which file each disk holds of one extent, and what a set of those files is worth. Its methods do no I/O.
+// A parameter named disks is a set of disks whose files are taken to be intact.
+type Layout interface {
+	// GetDiskCount returns the number of disks at full redundancy, and GetMaxDisksPerZone the most that count in one zone.
+	GetDiskCount() int
+	GetMaxDisksPerZone() int
+	// GetFileLength returns the length of a complete file on disk, for an extent of extentLength.
+	GetFileLength(disk topology.DiskID, extentLength uint64) uint64
+	// CountCopies returns the fewest devices among disks whose loss makes a byte unreadable, or 0 if one already is.
+	CountCopies(snapshot *topology.Snapshot, disks []topology.DiskID) int
+	// IsFullyPlaced reports whether disks survive the loss of a zone and any two other disks.
+	IsFullyPlaced(snapshot *topology.Snapshot, disks []topology.DiskID) bool
+	// ChooseRepairDisk returns the cheapest disk that brings existing closer to IsFullyPlaced, or 0.
+	ChooseRepairDisk(snapshot *topology.Snapshot, existing []topology.DiskID, cost topology.DiskCost) topology.DiskID
+	// ListReplicas returns those of disks whose files have the extent's bytes at the extent's own offsets.
+	ListReplicas(disks []topology.DiskID) []topology.DiskID
+	// OpenSources returns sources of the extent's bytes that read from disks, and prefer the first.
+	OpenSources(client *Client, id ID, disks []topology.DiskID) []*ScanSource
+	// NeedsFile reports whether row forbids the deletion of the file on disk (I12).
+	NeedsFile(row *Row, disk topology.DiskID) bool
 }
 
-// Replicated is the layout in which extents are written. Placed 2+2+1 on distinct nodes, its copies survive the
-// loss of a zone and any two other disks.
-var Replicated = Layout{CopyCount: 5, WriteCopyCount: 4, CopiesPerZone: 2, MinReachableCount: 3}
-
-// GetLayout returns the layout of the extent.
-func (r *Row) GetLayout() Layout { return Replicated }
-
-// ChooseWriteDisks returns the two cheapest disks of zone on distinct nodes, or nil. If only one
-// node is eligible and allowSharedNode is set, it returns two of its disks that share no device.
-func (l Layout) ChooseWriteDisks(snapshot *topology.Snapshot, zone string, cost topology.DiskCost, allowSharedNode bool) []topology.DiskID {
-	ranked := snapshot.RankDisks(zone, cost)
-	if len(ranked) < l.CopiesPerZone {
-		return nil
+// GetLayout returns the layout of the extent. If CheckFormat fails, that supplies no byte and needs every file.
+func (r *Row) GetLayout() Layout {
+	if r.GetFormatVersion() <= RowFormatVersion && r.GetLayoutKind() == LayoutKind_LAYOUT_KIND_REPLICATED || failpoint.IsEnabled("ignore-row-format") {
+		return &Replicated
 	}
-	for _, disk := range ranked[1:] {
-		if findNode(snapshot, disk) != findNode(snapshot, ranked[0]) {
-			return []topology.DiskID{ranked[0], disk}
-		}
-	}
-	for index := 0; allowSharedNode && index < len(ranked); index++ {
-		for _, disk := range ranked[index+1:] {
-			if !snapshot.SharesDevice(ranked[index], disk) {
-				return []topology.DiskID{ranked[index], disk}
-			}
-		}
+	return unknownLayout{}
+}
+
+// CheckFormat returns ErrUnknownFormat unless this build can interpret the row.
+func (r *Row) CheckFormat() error {
+	if _, isUnknown := r.GetLayout().(unknownLayout); isUnknown {
+		return fmt.Errorf("%w: extent %v has format version %d and layout %d", ErrUnknownFormat, ID(r.Id), r.FormatVersion, r.LayoutKind)
 	}
 	return nil
 }
 
-// CountPlacedCopies returns how many of disks contribute to the 2+2+1 layout: one for each node,
-// and at most two for each zone. An extent is fully replicated if the result is CopyCount or more.
-func (l Layout) CountPlacedCopies(snapshot *topology.Snapshot, disks []topology.DiskID) int {
-	count := 0
-	for _, nodes := range groupNodesByZone(snapshot, disks) {
-		count += min(len(nodes), l.CopiesPerZone)
-	}
-	return count
-}
+type unknownLayout struct{}
 
-// ChooseRepairDisk returns the disk that best extends existing towards the 2+2+1 layout: the
-// cheapest one on a node without a copy, in the zone with the fewest copies. It returns 0 if no
-// eligible disk raises CountPlacedCopies.
-func (l Layout) ChooseRepairDisk(snapshot *topology.Snapshot, existing []topology.DiskID, cost topology.DiskCost) topology.DiskID {
-	nodesByZone := groupNodesByZone(snapshot, existing)
-	zones := slices.Clone(snapshot.Zones)
-	rand.Shuffle(len(zones), func(i, j int) { zones[i], zones[j] = zones[j], zones[i] })
-	slices.SortStableFunc(zones, func(a, b string) int { return cmp.Compare(len(nodesByZone[a]), len(nodesByZone[b])) })
-	for _, zone := range zones {
-		if len(nodesByZone[zone]) >= l.CopiesPerZone {
-			break
-		}
-		for _, disk := range snapshot.RankDisks(zone, cost) {
-			if !slices.Contains(nodesByZone[zone], findNode(snapshot, disk)) {
-				return disk
-			}
-		}
-	}
+func (unknownLayout) GetDiskCount() int                                        { return 0 }
+func (unknownLayout) GetMaxDisksPerZone() int                                  { return 0 }
+func (unknownLayout) GetFileLength(topology.DiskID, uint64) uint64             { return 0 }
+func (unknownLayout) CountCopies(*topology.Snapshot, []topology.DiskID) int    { return 0 }
+func (unknownLayout) IsFullyPlaced(*topology.Snapshot, []topology.DiskID) bool { return false }
+func (unknownLayout) ListReplicas([]topology.DiskID) []topology.DiskID         { return nil }
+func (unknownLayout) OpenSources(*Client, ID, []topology.DiskID) []*ScanSource { return nil }
+func (unknownLayout) NeedsFile(*Row, topology.DiskID) bool                     { return true }
+
+func (unknownLayout) ChooseRepairDisk(*topology.Snapshot, []topology.DiskID, topology.DiskCost) topology.DiskID {
 	return 0
-}
-
-func groupNodesByZone(snapshot *topology.Snapshot, disks []topology.DiskID) map[string][]*topology.Node {
-	nodesByZone := make(map[string][]*topology.Node, topology.ZoneCount)
-	for _, disk := range disks {
-		if node := findNode(snapshot, disk); node != nil && !slices.Contains(nodesByZone[node.Zone], node) {
-			nodesByZone[node.Zone] = append(nodesByZone[node.Zone], node)
-		}
-	}
-	return nodesByZone
-}
-
-func findNode(snapshot *topology.Snapshot, disk topology.DiskID) *topology.Node {
-	_, node := snapshot.FindDisk(disk)
-	return node
 }

@@ -11,8 +11,8 @@ import (
 // ScanOwners calls visit with each data frame from start, where a frame begins, to end whose header and key
 // verify on one of disks. It skips the payloads. damageEnd is the end of the first header or key that no disk
 // verifies, or 0 if every frame was visited.
-func (c *Client) ScanOwners(ctx context.Context, id ID, disks []topology.DiskID, start, end uint64, visit func(*Frame) error) (damageEnd uint64, err error) {
-	frames := &Scanner{ID: id, Offset: start, Limit: end, Sources: c.OpenSources(id, disks)}
+func (c *Client) ScanOwners(ctx context.Context, layout Layout, id ID, disks []topology.DiskID, start, end uint64, visit func(*Frame) error) (damageEnd uint64, err error) {
+	frames := &Scanner{ID: id, Offset: start, Limit: end, Sources: layout.OpenSources(c, id, disks)}
 	defer frames.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -69,7 +69,7 @@ func (f *Frame) getRelocationEnd() uint64 {
 func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uint64) (confirmedLength, possibleLength uint64) {
 	var lengths, possibleLengths []uint64
 	var maxCompleteLength uint64
-	disks := slices.DeleteFunc(c.SortByDistance(c.view.SelfID(), row.Disks), func(disk topology.DiskID) bool { return slices.Contains(row.IncompleteDisks, disk) })
+	disks := slices.DeleteFunc(c.SortByDistance(c.view.SelfID(), row.GetLayout().ListReplicas(row.Disks)), func(disk topology.DiskID) bool { return !row.IsComplete(disk) })
 	for _, disk := range c.view.Snapshot().ListSeparateDisks(disks) {
 		length, isConfirmed := c.getPossibleLength(ctx, disk, row.Id, requiredLength)
 		if isConfirmed {
@@ -80,7 +80,7 @@ func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uin
 		}
 		possibleLengths, maxCompleteLength = append(possibleLengths, length), max(maxCompleteLength, length)
 	}
-	for _, disk := range row.IncompleteDisks {
+	for _, disk := range row.GetLayout().ListReplicas(row.IncompleteDisks) {
 		if findCommonLength(possibleLengths) < min(requiredLength, maxCompleteLength) {
 			length, _ := c.getPossibleLength(ctx, disk, row.Id, requiredLength)
 			possibleLengths = append(possibleLengths, min(length, maxCompleteLength))

@@ -164,7 +164,7 @@ func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
 	for ; len(c.queue) > 0; c.queue = c.queue[1:] {
 		next := c.queue[0]
 		// Urgent extents have slots of their own, so they do not wait for long copies of safer ones.
-		if repairCount := len(c.running) - moveCount; repairCount >= limit && (next.copyCount >= extent.Replicated.MinReachableCount || repairCount >= 2*limit) {
+		if repairCount := len(c.running) - moveCount; repairCount >= limit && (next.copyCount >= minReachableCopies || repairCount >= 2*limit) {
 			return
 		}
 		c.startTaskLocked(ctx, tasks, next.id, runningTask{shard: next.shard}, func(ctx context.Context) error { return c.repairExtent(ctx, next.id) })

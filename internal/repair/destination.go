@@ -45,8 +45,8 @@ func (c *coordinator) listFailingDestinations() []topology.DiskID {
 // checkFullLength returns an error unless the replica on disk can be restored without further space.
 func (c *coordinator) checkFullLength(ctx context.Context, row *extent.Row, disk topology.DiskID) error {
 	lengths, err := c.client.GetLengths(ctx, disk, []uint64{row.Id})
-	if err == nil && lengths[0] < row.Length {
-		return fmt.Errorf("full disk %d has %d of %d bytes: %w", disk, lengths[0], row.Length, extent.ErrClusterFull)
+	if expected := row.GetLayout().GetFileLength(disk, row.Length); err == nil && lengths[0] < expected {
+		return fmt.Errorf("full disk %d has %d of %d bytes: %w", disk, lengths[0], expected, extent.ErrClusterFull)
 	}
 	return err
 }

@@ -102,7 +102,7 @@ func (l *lengthChecker) checkRows(ctx context.Context, page []*extent.Row) {
 		return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return l.due[disk] && row.Length > 0 && row.IsComplete(disk) })
 	}) {
 		for index := 0; index < len(q.rows) && q.err == nil; index++ {
-			if row := q.rows[index]; q.lengths[index] < row.Length {
+			if row := q.rows[index]; q.lengths[index] < row.GetLayout().GetFileLength(disk, row.Length) {
 				var isListed bool
 				isListed, q.err = l.service.editor.MarkIncomplete(ctx, extent.Replica{Extent: extent.ID(row.Id), Disk: disk})
 				if isListed || q.err != nil {

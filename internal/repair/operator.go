@@ -118,6 +118,7 @@ func (s *Summary) add(other *Summary) {
 	s.UnsealedCount += other.UnsealedCount
 	s.UnconfirmedCount += other.UnconfirmedCount
 	s.UnrecoverableCount += other.UnrecoverableCount
+	s.UnknownFormatCount += other.UnknownFormatCount
 	s.UnreadableCount += other.UnreadableCount
 	s.HasUncheckedRebuild = s.HasUncheckedRebuild || other.HasUncheckedRebuild
 	s.HasUncheckedRestart = s.HasUncheckedRestart || other.HasUncheckedRestart

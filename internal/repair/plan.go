@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -13,6 +12,8 @@ const (
 	// zoneGraceFactor lengthens the grace period while a whole zone is down: its copies cannot be
 	// rebuilt in a third zone, and the attempt would move a large part of the cluster's data.
 	zoneGraceFactor = 8
+	// minReachableCopies is the number of reachable copies below which repair starts without a grace period.
+	minReachableCopies = 3
 	// maxFailingDestinations bounds the replicas of a row that were replaced because their disks refuse writes.
 	maxFailingDestinations = 8
 )
@@ -112,9 +113,9 @@ func (p *planner) listIntactDisks(row *extent.Row) []topology.DiskID {
 	return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return p.isReachable(disk) && row.IsComplete(disk) })
 }
 
-// countIntactCopies counts the intact disks of one device once.
+// countIntactCopies returns 0 if the intact disks do not supply every byte.
 func (p *planner) countIntactCopies(row *extent.Row) int {
-	return len(p.snapshot.ListSeparateDisks(p.listIntactDisks(row)))
+	return row.GetLayout().CountCopies(p.snapshot, p.listIntactDisks(row))
 }
 
 // listKeptDisks returns the disks that have a copy that is to stay, or will have one without a new disk.
@@ -130,11 +131,8 @@ func (p *planner) listDurableDisks(row *extent.Row) []topology.DiskID {
 	return topology.SubtractDisks(p.listKeptDisks(row), row.IncompleteDisks)
 }
 
-func (p *planner) isFullyReplicated(disks []topology.DiskID) bool {
-	if failpoint.IsEnabled("accept-four-copies") {
-		return extent.Replicated.CountPlacedCopies(p.snapshot, disks) >= extent.Replicated.CopyCount-1
-	}
-	return extent.Replicated.CountPlacedCopies(p.snapshot, disks) >= extent.Replicated.CopyCount
+func (p *planner) isFullyPlaced(row *extent.Row, disks []topology.DiskID) bool {
+	return row.GetLayout().IsFullyPlaced(p.snapshot, disks)
 }
 
 // planStep returns the next step for row. cost ranks the disks for a new copy.
@@ -205,17 +203,17 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 		}
 	}
 	existing := p.listKeptDisks(row)
-	if p.countIntactCopies(row) < extent.Replicated.MinReachableCount {
+	if p.countIntactCopies(row) < minReachableCopies {
 		existing = topology.FilterDisks(existing, p.isReachable)
 	}
 	if hasDrainingCopy(p.snapshot, row) {
 		// The drop of that copy would otherwise wait for an incomplete one until its grace period ends.
 		existing = topology.FilterDisks(existing, func(disk topology.DiskID) bool { return p.isReachable(disk) || row.IsComplete(disk) })
 	}
-	if p.isFullyReplicated(existing) {
+	if p.isFullyPlaced(row, existing) {
 		return step{}
 	}
-	added := extent.Replicated.ChooseRepairDisk(p.snapshot, existing, func(node *topology.Node, disk *topology.Disk) int {
+	added := row.GetLayout().ChooseRepairDisk(p.snapshot, existing, func(node *topology.Node, disk *topology.Disk) int {
 		if p.disks[disk.Id] != diskActive || slices.Contains(row.Disks, disk.Id) {
 			return -1
 		}
@@ -238,14 +236,14 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 
 // planDrop unlists a disk only when five other copies are durable and recorded (I12).
 func (p *planner) planDrop(row *extent.Row) step {
-	if len(row.Disks) <= extent.Replicated.CopyCount {
+	if len(row.Disks) <= row.GetLayout().GetDiskCount() {
 		return step{}
 	}
 	durable := p.listDurableDisks(row)
 	reachable := topology.FilterDisks(durable, p.isReachable)
 	// The last go first: a move lists its source last, and otherwise the hints in records name the first.
 	for _, disk := range slices.Backward(row.Disks) {
-		if p.disks[disk] == diskLost && p.isFullyReplicated(durable) || p.isFullyReplicated(topology.RemoveDisk(reachable, disk)) {
+		if p.disks[disk] == diskLost && p.isFullyPlaced(row, durable) || p.isFullyPlaced(row, topology.RemoveDisk(reachable, disk)) {
 			return step{stepDrop, disk}
 		}
 	}
@@ -254,7 +252,7 @@ func (p *planner) planDrop(row *extent.Row) step {
 
 // findMoveDestination returns the disk that next fills if row is in the middle of a move, and otherwise 0.
 func (p *planner) findMoveDestination(row *extent.Row, next step) topology.DiskID {
-	if next.kind == stepRestore && p.isFullyReplicated(topology.FilterDisks(p.listKeptDisks(row), func(disk topology.DiskID) bool {
+	if next.kind == stepRestore && p.isFullyPlaced(row, topology.FilterDisks(p.listKeptDisks(row), func(disk topology.DiskID) bool {
 		return p.isReachable(disk) && row.IsComplete(disk)
 	})) {
 		return next.disk

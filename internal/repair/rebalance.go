@@ -83,14 +83,14 @@ func newBalancer(plan *planner, maxClosedTime time.Time) *balancer {
 
 // addRow counts a move in progress as finished: its source is the sixth disk.
 func (b *balancer) addRow(row *extent.Row) {
-	settledCount := 0
-	for _, disk := range row.Disks[:min(len(row.Disks), extent.Replicated.CopyCount)] {
+	layout, settledCount := row.GetLayout(), 0
+	for _, disk := range row.Disks[:min(len(row.Disks), layout.GetDiskCount())] {
 		if load := b.loads[disk]; load != nil {
-			load.storedBytes += float64(row.Length)
+			load.storedBytes += float64(layout.GetFileLength(disk, row.Length))
 			settledCount++
 		}
 	}
-	if settledCount < extent.Replicated.CopyCount || len(row.Disks) > extent.Replicated.CopyCount || len(row.IncompleteDisks) > 0 ||
+	if settledCount < layout.GetDiskCount() || len(row.Disks) > layout.GetDiskCount() || len(row.IncompleteDisks) > 0 ||
 		row.State == extent.State_STATE_OPEN || row.Length == 0 || row.ClosedTime > b.maxClosedTime {
 		return
 	}
@@ -121,12 +121,13 @@ func (b *balancer) planMoves(shard topology.ShardID) (moves []move, byteCount ui
 	}
 	deficit := b.getDeficit()
 	for _, sampled := range b.sample {
-		if source, destination := b.chooseDisks(sampled.row); source != nil && b.plan.isFullyReplicated(sampled.row.Disks) {
+		if source, destination := b.chooseDisks(sampled.row); source != nil && b.plan.isFullyPlaced(sampled.row, sampled.row.Disks) {
 			source.isSource, destination.isDestination = true, true
-			b.addBytes(source, -float64(sampled.row.Length))
-			b.addBytes(destination, float64(sampled.row.Length))
+			length := sampled.row.GetLayout().GetFileLength(source.disk.Id, sampled.row.Length)
+			b.addBytes(source, -float64(length))
+			b.addBytes(destination, float64(length))
 			moves = append(moves, move{sampled.row, shard, source.disk.Id, destination.disk.Id})
-			byteCount += sampled.row.Length
+			byteCount += length
 		}
 	}
 	// A plan covers only the sample, and one replica of each extent.
@@ -179,7 +180,7 @@ func (b *balancer) chooseDisks(row *extent.Row) (source, destination *diskLoad) 
 		if !isImbalanced(replicas[0], loads[0]) {
 			continue
 		}
-		if from, to := b.chooseDisksInZone(replicas, zone, float64(row.Length)); from != nil {
+		if from, to := b.chooseDisksInZone(row, replicas, zone); from != nil {
 			if gap := from.getUtilization(0) - to.getUtilization(0); gap > largestGap {
 				source, destination, largestGap = from, to, gap
 			}
@@ -190,10 +191,10 @@ func (b *balancer) chooseDisks(row *extent.Row) (source, destination *diskLoad) 
 
 // chooseDisksInZone returns a move to the emptiest possible disk of zone that keeps the 2+2+1 layout.
 // replicas has the fullest first.
-func (b *balancer) chooseDisksInZone(replicas []*diskLoad, zone string, length float64) (source, destination *diskLoad) {
+func (b *balancer) chooseDisksInZone(row *extent.Row, replicas []*diskLoad, zone string) (source, destination *diskLoad) {
 	// A zone with one copy may take a second from either other zone.
 	sources := slices.DeleteFunc(slices.Clone(replicas), func(replica *diskLoad) bool { return replica.node.Zone != zone })
-	if len(sources) < extent.Replicated.CopiesPerZone {
+	if len(sources) < row.GetLayout().GetMaxDisksPerZone() {
 		sources = replicas
 	}
 	fullestIndex := slices.IndexFunc(sources, func(replica *diskLoad) bool { return !replica.isDestination })
@@ -210,6 +211,7 @@ func (b *balancer) chooseDisksInZone(replicas []*diskLoad, zone string, length f
 		if index := slices.IndexFunc(replicas, func(replica *diskLoad) bool { return replica.node == destination.node }); index >= 0 {
 			source = replicas[index]
 		}
+		length := float64(row.GetLayout().GetFileLength(source.disk.Id, row.Length))
 		// The table does not show a disk's other files, so its real free space has a veto.
 		if isImbalanced(source, destination) && source.getUtilization(-length) >= destination.getUtilization(length) &&
 			!source.isDestination && !destination.isSource && 2*destination.getAvailableShare() >= source.getAvailableShare() {

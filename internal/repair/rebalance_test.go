@@ -79,7 +79,7 @@ func (m *placementModel) rebalance(t require.TestingT, random *rand.Rand) (moved
 		for _, next := range slices.DeleteFunc(moves, func(move) bool { return random.IntN(2) == 0 }) {
 			next.row.Disks = append(topology.RemoveDisk(next.row.Disks, next.source), next.destination)
 			require.Len(t, next.row.Disks, extent.Replicated.CopyCount)
-			require.True(t, balance.plan.isFullyReplicated(next.row.Disks), "disks %v", next.row.Disks)
+			require.True(t, balance.plan.isFullyPlaced(next.row, next.row.Disks), "disks %v", next.row.Disks)
 			source, destination := loads[next.source], loads[next.destination]
 			source.storedBytes -= float64(next.row.Length)
 			destination.storedBytes += float64(next.row.Length)

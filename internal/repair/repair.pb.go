@@ -55,8 +55,10 @@ type Summary struct {
 	HasUncheckedRestart bool `protobuf:"varint,14,opt,name=has_unchecked_restart,json=hasUncheckedRestart,proto3" json:"has_unchecked_restart,omitempty"`
 	// Extents that a record may reference, and that lack bytes or an intact, reachable replica.
 	UnreadableCount uint64 `protobuf:"varint,15,opt,name=unreadable_count,json=unreadableCount,proto3" json:"unreadable_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Rows that fail Row.CheckFormat. No other field counts them.
+	UnknownFormatCount uint64 `protobuf:"varint,16,opt,name=unknown_format_count,json=unknownFormatCount,proto3" json:"unknown_format_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -190,6 +192,13 @@ func (x *Summary) GetHasUncheckedRestart() bool {
 func (x *Summary) GetUnreadableCount() uint64 {
 	if x != nil {
 		return x.UnreadableCount
+	}
+	return 0
+}
+
+func (x *Summary) GetUnknownFormatCount() uint64 {
+	if x != nil {
+		return x.UnknownFormatCount
 	}
 	return 0
 }
@@ -359,7 +368,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xbc\a\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xee\a\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -377,7 +386,8 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x11unconfirmed_count\x18\f \x01(\x04R\x10unconfirmedCount\x122\n" +
 	"\x15has_unchecked_rebuild\x18\r \x01(\bR\x13hasUncheckedRebuild\x122\n" +
 	"\x15has_unchecked_restart\x18\x0e \x01(\bR\x13hasUncheckedRestart\x12)\n" +
-	"\x10unreadable_count\x18\x0f \x01(\x04R\x0funreadableCount\x1aH\n" +
+	"\x10unreadable_count\x18\x0f \x01(\x04R\x0funreadableCount\x120\n" +
+	"\x14unknown_format_count\x18\x10 \x01(\x04R\x12unknownFormatCount\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +

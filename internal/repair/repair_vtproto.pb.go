@@ -38,6 +38,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.HasUncheckedRebuild = m.HasUncheckedRebuild
 	r.HasUncheckedRestart = m.HasUncheckedRestart
 	r.UnreadableCount = m.UnreadableCount
+	r.UnknownFormatCount = m.UnknownFormatCount
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -203,6 +204,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.UnreadableCount != that.UnreadableCount {
 		return false
 	}
+	if this.UnknownFormatCount != that.UnknownFormatCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -325,6 +329,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnknownFormatCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownFormatCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.UnreadableCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadableCount))
@@ -674,6 +685,9 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.UnreadableCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadableCount))
+	}
+	if m.UnknownFormatCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnknownFormatCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1258,6 +1272,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnreadableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownFormatCount", wireType)
+			}
+			m.UnknownFormatCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnknownFormatCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2162,6 +2195,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnreadableCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownFormatCount", wireType)
+			}
+			m.UnknownFormatCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnknownFormatCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -88,7 +88,7 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 // listNeededDisks returns the disks whose removal could lose bytes of row, or leave them with too few copies (I12).
 func (p *planner) listNeededDisks(row *extent.Row) []topology.DiskID {
 	needed := row.UnexaminedDisks
-	if row.IsTailUnreferenced() && (row.Length == 0 || p.isFullyReplicated(p.listDurableDisks(row))) {
+	if row.IsTailUnreferenced() && (row.Length == 0 || p.isFullyPlaced(row, p.listDurableDisks(row))) {
 		needed = slices.DeleteFunc(topology.FilterDisks(needed, p.isReachable), p.mayRefuseFence)
 	}
 	if row.Length > 0 || !row.HasFinalLength() {

@@ -98,6 +98,10 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 	}
 	rebuildHash := s.coordinator.editor.GetRebuildHash()
 	err := s.coordinator.config.Table.ScanExtents(ctx, shard, func(row *extent.Row) error {
+		if row.CheckFormat() != nil {
+			summary.UnknownFormatCount++
+			return nil
+		}
 		if rows.DiscardOutdatedScan(row, rebuildHash) {
 			summary.HasUncheckedRebuild = true
 		}
@@ -119,15 +123,15 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	s.rowCount++
 	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
 	copyCount := s.plan.countIntactCopies(row)
-	summary.BytesByCopyCount[min(copyCount, row.GetLayout().CopyCount)] += row.Length
-	if !s.plan.isFullyReplicated(intact) {
+	summary.BytesByCopyCount[min(copyCount, len(summary.BytesByCopyCount)-1)] += row.Length
+	if !s.plan.isFullyPlaced(row, intact) {
 		summary.UnderReplicatedBytes += row.Length
 	}
 	for _, disk := range s.plan.listNeededDisks(row) {
 		if _, node := s.plan.snapshot.FindDisk(disk); node.GetDraining() {
 			summary.DrainingReplicaCounts[node.Id]++
 			mayBeLastCopy := row.LacksReferencedBytes() && slices.Contains(row.UnexaminedDisks, disk) ||
-				row.Length > 0 && len(intact) == 0
+				row.Length > 0 && copyCount == 0
 			if mayBeLastCopy && !s.plan.isReachable(disk) {
 				summary.DrainingLastCopyCounts[node.Id]++
 			}
@@ -142,7 +146,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	} else if s.plan.hasLostAllReplicas(row) {
 		summary.UnrecoverableCount++
 	}
-	if row.LacksReferencedBytes() || len(intact) == 0 && row.Length > 0 && !row.IsUnreferenced() || row.IsRestored() && row.ReferenceEnd == nil {
+	if row.LacksReferencedBytes() || copyCount == 0 && row.Length > 0 && !row.IsUnreferenced() || row.IsRestored() && row.ReferenceEnd == nil {
 		summary.UnreadableCount++
 	}
 	writer := s.writers.getStatus(ctx, row)
@@ -189,7 +193,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 		return
 	}
 	if next.kind == stepSeal {
-		copyCount = min(copyCount, row.GetLayout().MinReachableCount-1) // The table does not know which copies are whole.
+		copyCount = min(copyCount, minReachableCopies-1) // The table does not know which copies are whole.
 	}
 	if s.candidates = append(s.candidates, candidate{id, shard, copyCount}); len(s.candidates) >= 2*maxQueueLength {
 		s.trimCandidates()

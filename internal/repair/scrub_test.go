@@ -25,7 +25,7 @@ func (f *fixture) scrubWithReadTimeout(id extent.ID, disk topology.DiskID) (repo
 	defer readers.Wait()
 	for range readerCount {
 		readers.Go(func() {
-			_, _ = service.client.ScanOwners(f.t.Context(), id, []topology.DiskID{disk}, 0, row.Length, func(*extent.Frame) error { return nil })
+			_, _ = service.client.ScanOwners(f.t.Context(), row.GetLayout(), id, []topology.DiskID{disk}, 0, row.Length, func(*extent.Frame) error { return nil })
 		})
 	}
 	time.Sleep(10 * time.Millisecond)

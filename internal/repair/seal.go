@@ -196,7 +196,7 @@ func (c *coordinator) fenceReplicas(ctx context.Context, plan *planner, row *ext
 	lengths := make(fencedLengths)
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for _, disk := range topology.FilterDisks(topology.AppendMissingDisks(row.Disks, row.UnexaminedDisks), plan.isReachable) {
+	for _, disk := range topology.FilterDisks(row.GetLayout().ListReplicas(topology.AppendMissingDisks(row.Disks, row.UnexaminedDisks)), plan.isReachable) {
 		calls.Go(func() {
 			if length, err := c.client.Fence(ctx, disk, extent.ID(row.Id)); err == nil {
 				mutex.Lock()

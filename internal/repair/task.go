@@ -188,7 +188,7 @@ func (c *coordinator) dropReplica(ctx context.Context, row *extent.Row, disk top
 	if err != nil || !c.client.IsReachable(disk) || !c.editor.HasConfirmedCopies(ctx, updated) && !failpoint.IsEnabled("drop-without-confirmed-copies") {
 		return err
 	}
-	if err := c.client.DeleteReplica(ctx, disk, extent.ID(row.Id), row.Length); err != nil {
+	if err := c.client.DeleteReplica(ctx, disk, extent.ID(row.Id), row.GetLayout().GetFileLength(disk, row.Length)); err != nil {
 		c.config.Logger.Debug("a dropped replica stays as an orphan", "extent", extent.ID(row.Id), "disk", disk, "error", err)
 	}
 	return nil

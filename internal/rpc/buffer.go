@@ -32,7 +32,7 @@ func (b *buffer) release() {
 	bufferPools[b.sizeClass].Put(b)
 }
 
-func (b *buffer) hasRoom(size int) bool { return cap(b.data)-len(b.data) >= size }
+func (b *buffer) hasCapacity(size int) bool { return cap(b.data)-len(b.data) >= size }
 
 // ResponseBuffer is the memory that the fields of a response alias. The zero value holds nothing.
 type ResponseBuffer struct{ pooled *buffer }

@@ -83,7 +83,7 @@ func (c *channel) enqueueLocked(frame *outgoingFrame) error {
 	if frame.encoded != nil {
 		c.queue = append(c.queue, frame.encoded)
 	} else {
-		if len(c.queue) == 0 || !c.queue[len(c.queue)-1].hasRoom(frameBytes) {
+		if len(c.queue) == 0 || !c.queue[len(c.queue)-1].hasCapacity(frameBytes) {
 			c.queue = append(c.queue, acquireBuffer(chunkBytes))
 		}
 		tail := c.queue[len(c.queue)-1]

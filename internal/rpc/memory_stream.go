@@ -116,8 +116,8 @@ func (s *memoryStream) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// hasRoom reports whether the next Write returns without waiting.
-func (s *memoryStream) hasRoom() bool {
+// hasCapacity reports whether the next Write returns without waiting.
+func (s *memoryStream) hasCapacity() bool {
 	s.output.network.mutex.Lock()
 	defer s.output.network.mutex.Unlock()
 	return s.output.unreadBytes < pipeBytes

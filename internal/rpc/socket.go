@@ -153,7 +153,7 @@ func (s *socket) writeAvailable(data []byte) (count int) {
 			count, _ = unix.Write(int(descriptor), data)
 			return true
 		})
-	} else if stream, ok := s.Conn.(*memoryStream); ok && stream.hasRoom() {
+	} else if stream, ok := s.Conn.(*memoryStream); ok && stream.hasCapacity() {
 		count, _ = stream.Write(data)
 	}
 	return count

@@ -9,6 +9,7 @@ func TestRetentionRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "delete-last-version", directory: "internal/node", run: "TestRestoreWithNewerJournalsKeepsTheFormerVersion"},
 		{failpoint: "delete-before-record-check", directory: "internal/repair", run: "TestOrphanIsKeptUntil"},
+		{failpoint: "ignore-row-format", directory: "internal/node", run: "TestExtentsOfAnUnknownFormat"},
 		{failpoint: "delete-unknown-owner-after-loss", directory: "internal/repair", run: "TestOrphanWithAnUnknownOwnerIsKept"},
 	})
 }

@@ -52,7 +52,7 @@ func (t *Table) GetExtent(ctx context.Context, id extent.ID) (row *extent.Row, e
 		if row = t.rows[id].CloneVT(); row == nil {
 			return extent.ErrNotFound
 		}
-		return nil
+		return row.CheckFormat()
 	})
 	return row, err
 }
@@ -62,6 +62,9 @@ func (t *Table) UpdateExtent(ctx context.Context, id extent.ID, update func(*ext
 	return t.run(ctx, func() error {
 		if t.rows[id] == nil {
 			return extent.ErrNotFound
+		}
+		if err := t.rows[id].CheckFormat(); err != nil {
+			return err
 		}
 		row, err := update(t.rows[id].CloneVT())
 		if err == nil && row == nil {

@@ -34,8 +34,8 @@ const (
 	maxPenaltyFactor     = 16
 	maxSlowPenalty       = 2 * time.Minute
 	recoverySuccessCount = 32
-	// A node that stalls intermittently answers most appends in time, because a lane sends none during a stall.
-	// So the time that a lane waits for one disk is summed too, and marks the disk as slow at slowWaitTime.
+	// A node that stalls intermittently answers most appends in time, because an append stream sends none during a stall.
+	// So the time that an append stream waits for one disk is summed too, and marks the disk as slow at slowWaitTime.
 	// One append adds at most MaxWaitSample, so that one or two outliers mark no disk.
 	slowWaitTime  = 40 * time.Millisecond
 	MaxWaitSample = 15 * time.Millisecond

@@ -81,13 +81,22 @@ func (r *Reader) locateSegment(ctx context.Context, segment *extent.Segment) (di
 	if workingCount <= 1 {
 		ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
 		defer cancel()
-		if row, err := r.config.Table.GetExtent(ctx, id); err == nil {
-			r.locations.setDisks(id, row.Disks)
-			return row.Disks, true
+		if current, err := r.lookUpReplicas(ctx, id); err == nil {
+			r.locations.setDisks(id, current)
+			return current, true
 		}
 	}
 	r.locations.markStale(id)
 	return disks, isFromRow
+}
+
+// lookUpReplicas returns the disks on which a segment of the extent is at the segment's own offset.
+func (r *Reader) lookUpReplicas(ctx context.Context, id extent.ID) ([]topology.DiskID, error) {
+	row, err := r.config.Table.GetExtent(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return row.GetLayout().ListReplicas(row.Disks), nil
 }
 
 // RefreshLocations looks up the extents of which reads have missed a replica, until ctx ends. Reads
@@ -101,8 +110,8 @@ func (r *Reader) RefreshLocations(ctx context.Context) {
 		}
 		lookupContext, cancel := context.WithTimeout(ctx, extent.TableTimeout)
 		for id := range r.locations.takeStale() {
-			if row, err := r.config.Table.GetExtent(lookupContext, id); err == nil {
-				r.locations.setDisks(id, row.Disks)
+			if disks, err := r.lookUpReplicas(lookupContext, id); err == nil {
+				r.locations.setDisks(id, disks)
 			}
 		}
 		cancel()

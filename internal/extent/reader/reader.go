@@ -155,12 +155,12 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 	if ctx.Err() != nil {
 		return fetchResult{}, ctx.Err()
 	}
-	row, tableError := r.config.Table.GetExtent(ctx, id)
+	current, tableError := r.lookUpReplicas(ctx, id)
 	if errors.Is(tableError, extent.ErrNotFound) {
 		return fetchResult{}, fmt.Errorf("extent %v: %w", id, extent.ErrLocationGone)
 	}
-	if tableError == nil && !slices.Equal(row.Disks, disks) {
-		disks = row.Disks
+	if tableError == nil && !slices.Equal(current, disks) {
+		disks = current
 		r.locations.setDisks(id, disks)
 	}
 	if err = r.readReplicas(ctx, blocks, disks, &verified, len(disks)+1); err == nil {
@@ -169,6 +169,8 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 	// Compaction may have deleted the extent since the lookup.
 	if _, tableError = r.config.Table.GetExtent(ctx, id); errors.Is(tableError, extent.ErrNotFound) {
 		err = extent.ErrLocationGone
+	} else if errors.Is(tableError, extent.ErrUnknownFormat) {
+		err = errors.Join(extent.ErrUnavailable, tableError)
 	} else if tableError != nil && errors.Is(err, extent.ErrCorrupt) {
 		err = extent.ErrUnavailable
 	}

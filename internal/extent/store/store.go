@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -247,7 +246,7 @@ func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent
 	if err != nil && !errors.Is(err, extent.ErrNotFound) {
 		return errors.Join(extent.ErrUnavailable, err)
 	}
-	if slices.Contains(row.GetDisks(), request.Disk) || slices.Contains(row.GetUnexaminedDisks(), request.Disk) {
+	if row != nil && row.GetLayout().NeedsFile(row, request.Disk) {
 		return errReferenced
 	}
 	// This follows the lookup, so that it covers the history from which the row was read.

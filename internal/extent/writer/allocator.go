@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	// standbysPerPair lets every foreground lane fail over at once, and lets the standbys of a pair
+	// standbysPerPair lets every foreground append stream fail over at once, and lets the standbys of a pair
 	// avoid each node in turn.
-	standbysPerPair = 1 + bulkLaneCount
+	standbysPerPair = 1 + bulkStreamCount
 	maxStandbys     = 3 * topology.ZoneCount * standbysPerPair
 	// standbyLifetime bounds the time for which an idle writer holds back the oldest active epoch.
 	standbyLifetime = 3 * time.Minute
@@ -39,7 +39,7 @@ const (
 	penaltyUnusable       = math.MaxInt32
 )
 
-// allocator keeps standby extents for each pair of zones, so that a lane changes disks without
+// allocator keeps standby extents for each pair of zones, so that an append stream changes disks without
 // waiting for the extent table.
 type allocator struct {
 	writer *Writer

@@ -24,7 +24,7 @@ type asyncReplica struct {
 	writer *Writer
 	id     extent.ID
 	disk   topology.DiskID
-	// signal wakes the sender, and drained the lane.
+	// signal wakes the sender, and drained the append stream.
 	signal, drained chan struct{}
 	sender          sync.WaitGroup
 	// acknowledgedLength is the length that disk has synced.
@@ -37,8 +37,8 @@ type asyncReplica struct {
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// add queues a copy of batch. Only the lane that owns the extent calls it.
-func (f *asyncReplica) add(batch []byte, profile *laneProfile) {
+// add queues a copy of batch. Only the append stream that owns the extent calls it.
+func (f *asyncReplica) add(batch []byte, profile *streamProfile) {
 	if !f.tryAdd(batch, profile, false) {
 		// A short back pressure costs less than repair, which reads the bytes again.
 		timer := time.NewTimer(profile.asyncReplicaTimeout)
@@ -54,7 +54,7 @@ func (f *asyncReplica) add(batch []byte, profile *laneProfile) {
 }
 
 // tryAdd returns false if the backlog is full, unless isLastTry makes it give up on the copy.
-func (f *asyncReplica) tryAdd(batch []byte, profile *laneProfile, isLastTry bool) bool {
+func (f *asyncReplica) tryAdd(batch []byte, profile *streamProfile, isLastTry bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isBroken {

@@ -33,7 +33,7 @@ const (
 var errForeignRow = errors.New("the row belongs to another writer")
 
 // openExtent is the writer's state of one extent, from its allocation until it is closed. It belongs
-// in turn to the allocator, to one lane, and to the goroutine that retire starts.
+// in turn to the allocator, to one append stream, and to the goroutine that retire starts.
 type openExtent struct {
 	writer       *Writer
 	row          *extent.Row // As created; immutable.

@@ -12,14 +12,14 @@ import (
 
 var errWriterClosed = fmt.Errorf("writer is closed: %w", extent.ErrUnavailable)
 
-// appendRequest is one frame on its way through a lane.
+// appendRequest is one frame on its way through an append stream.
 type appendRequest struct {
 	owner  extent.Owner
 	start  uint64
-	blocks [][]byte // The lane may still read them after a caller has given up.
+	blocks [][]byte // The append stream may still read them after a caller has given up.
 	length int
 
-	// isComplete is set by whichever comes first: the lane with a result, or the caller giving up.
+	// isComplete is set by whichever comes first: the append stream with a result, or the caller giving up.
 	isComplete atomic.Bool
 	done       chan struct{}
 	// The result, valid after done is closed. The caller owns one reference to extent.
@@ -62,7 +62,7 @@ func (r *appendRequest) wait(ctx context.Context) error {
 	return r.err
 }
 
-// appendQueue feeds one or more lanes. The callers' memory budgets bound the requests that are not
+// appendQueue feeds one or more append streams. The callers' memory budgets bound the requests that are not
 // complete, and take drops the others.
 type appendQueue struct {
 	signal chan struct{} // Holds a token whenever requests may be nonempty.

@@ -23,22 +23,22 @@ func getNeededReserve(entry *topology.Disk) uint64 {
 }
 
 // hasUsedReserveShare spreads compaction over the disks. Two exhausted disks of three would leave their zone without a placement.
-func (l *lane) hasUsedReserveShare() bool {
-	snapshot := l.writer.config.View.Snapshot()
-	return slices.ContainsFunc(l.extent.row.WriteDisks, func(id topology.DiskID) bool {
+func (s *appendStream) hasUsedReserveShare() bool {
+	snapshot := s.writer.config.View.Snapshot()
+	return slices.ContainsFunc(s.extent.row.WriteDisks, func(id topology.DiskID) bool {
 		entry, _ := snapshot.FindDisk(id)
 		reserve := getNeededReserve(entry)
-		return reserve > 0 && l.extent.length >= reserve/extentsPerReserve
+		return reserve > 0 && s.extent.length >= reserve/extentsPerReserve
 	})
 }
 
 // getMaxBatchBytes bounds the reserve that is wasted on the other disks when one refuses a batch.
-func (l *lane) getMaxBatchBytes() int {
-	maxBytes := l.profile.maxBatchBytes
-	if !l.isBackground() {
+func (s *appendStream) getMaxBatchBytes() int {
+	maxBytes := s.profile.maxBatchBytes
+	if !s.isBackground() {
 		return maxBytes
 	}
-	for _, node := range l.writer.config.View.Snapshot().Nodes {
+	for _, node := range s.writer.config.View.Snapshot().Nodes {
 		for _, entry := range node.Disks {
 			if reserve := getNeededReserve(entry); reserve > 0 {
 				maxBytes = min(maxBytes, int(reserve/batchesPerReserve))

@@ -86,7 +86,7 @@ func (w *Writer) relocateRequests(ctx context.Context, requests []*appendRequest
 	for _, request := range requests {
 		segment := request.segment
 		id, disks := extent.ID(segment.ExtentId), w.client.SortByDistance(w.config.View.SelfID(), segment.Disks)
-		frame, err := w.client.ReadFrame(ctx, id, disks, &extent.Frame{Owner: request.owner, Offset: segment.Offset, Length: segment.Length})
+		frame, err := w.client.ReadFrame(ctx, &extent.Replicated, id, disks, &extent.Frame{Owner: request.owner, Offset: segment.Offset, Length: segment.Length})
 		if err != nil {
 			return fmt.Errorf("read extent %v at offset %d: %w", id, segment.Offset, err)
 		}

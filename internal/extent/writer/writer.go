@@ -39,8 +39,8 @@ const (
 	smallBudgetTimeout = time.Second
 	bulkBudgetTimeout  = 30 * time.Second
 
-	bulkLaneCount = 2
-	closeTimeout  = time.Second
+	bulkStreamCount = 2
+	closeTimeout    = time.Second
 )
 
 // Config configures a Writer. The fields from Cache on are optional.
@@ -82,7 +82,7 @@ type Writer struct {
 	// lastBulkAppend is when a batch of large bodies last became durable.
 	lastBulkAppend atomic.Pointer[time.Time]
 
-	// Lanes stop with ctx. Extents are closed under finishContext, which ends a little later.
+	// Append streams stop with ctx. Extents are closed under finishContext, which ends a little later.
 	ctx, finishContext   context.Context
 	cancel, cancelFinish context.CancelFunc
 	workers, finishers   sync.WaitGroup
@@ -120,10 +120,10 @@ func New(config Config) *Writer {
 	w.health = health.NewTracker(w.client, config.View)
 	w.allocator = newAllocator(w)
 	w.workers.Go(w.allocator.run)
-	w.workers.Go(newLane(w, w.smallQueue, &smallProfile).run)
-	w.workers.Go(newLane(w, w.backgroundQueue, &backgroundProfile).run)
-	for range bulkLaneCount {
-		w.workers.Go(newLane(w, w.bulkQueue, &bulkProfile).run)
+	w.workers.Go(newAppendStream(w, w.smallQueue, &smallProfile).run)
+	w.workers.Go(newAppendStream(w, w.backgroundQueue, &backgroundProfile).run)
+	for range bulkStreamCount {
+		w.workers.Go(newAppendStream(w, w.bulkQueue, &bulkProfile).run)
 	}
 	return w
 }

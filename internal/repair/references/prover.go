@@ -114,7 +114,7 @@ func (p *Prover) checkOwners(ctx context.Context, id extent.ID, disks []topology
 		frames = nil
 		return err
 	}
-	damageEnd, err = p.config.Client.ScanOwners(ctx, id, disks, start, end, func(frame *extent.Frame) error {
+	damageEnd, err = p.config.Client.ScanOwners(ctx, &extent.Replicated, id, disks, start, end, func(frame *extent.Frame) error {
 		if frames = append(frames, frame); len(frames) < maxCheckedFrames {
 			return nil
 		}

@@ -64,7 +64,10 @@ func (e *Editor) HasConfirmedCopies(ctx context.Context, row *extent.Row) bool {
 		return row.HasFinalLength()
 	}
 	lengths, _ := e.FindCopies(ctx, extent.ID(row.Id), topology.SubtractDisks(row.Disks, row.IncompleteDisks))
-	return row.GetLayout().CountPlacedCopies(e.View.Snapshot(), ListDisksReaching(lengths, row.Length)) >= row.GetLayout().CopyCount
+	layout := row.GetLayout()
+	return layout.IsFullyPlaced(e.View.Snapshot(), topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool {
+		return lengths[disk] >= layout.GetFileLength(disk, row.Length)
+	}))
 }
 
 // ListWorkingDisks returns the disks of the map that have not failed.

@@ -43,7 +43,14 @@ func (e *Extents) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, err
 	if version == 0 {
 		return nil, extent.ErrNotFound
 	}
-	return decodeExtentRow(payload, version)
+	row, err := decodeExtentRow(payload, version)
+	if err == nil {
+		err = row.CheckFormat()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return row, nil
 }
 
 // UpdateExtent implements extent.Table.
@@ -88,7 +95,7 @@ func (e *Extents) GetExtentSample(ctx context.Context, id extent.ID) (*extent.Sa
 }
 
 // ScanExtents visits the extent rows in the range of shard, or all of them if shard is nil. It reads
-// one page at a time, so visit may block and may use the client.
+// one page at a time, so visit may block and may use the client. It must call Row.CheckFormat.
 func (e *Extents) ScanExtents(ctx context.Context, shard *topology.Shard, visit func(*extent.Row) error) error {
 	span := keys.GetExtentSpan().Intersect(keys.Span{Start: shard.GetStartKey(), End: shard.GetEndKey()})
 	return ScanRows(ctx, e.shards, span, func(payload []byte, version uint64) error {

@@ -15,31 +15,31 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// laneProfile holds what differs between the lanes for small bodies, large bodies and compaction.
-type laneProfile struct {
+// streamProfile holds what differs between the append streams for small bodies, large bodies and compaction.
+type streamProfile struct {
 	class         rpc.Class
 	maxBatchBytes int
 	// minHedgeDelay is the least time for which an append waits for a lagging replica.
 	minHedgeDelay time.Duration
-	// earlyHedgeDelay, if not 0, shortens that time to this plus earlyHedgeFactor times the lane's mean latency.
+	// earlyHedgeDelay, if not 0, shortens that time to this plus earlyHedgeFactor times the append stream's mean latency.
 	earlyHedgeDelay time.Duration
 	// After a batch of n frames, the next starts no earlier than (n-1) * lingerPerFrame after it did.
-	// A lone writer never waits, and a busy lane amortizes its fsyncs; see journal/decisions/append-batching.md.
+	// A lone writer never waits, and a busy append stream amortizes its fsyncs; see journal/decisions/append-batching.md.
 	lingerPerFrame time.Duration
-	// asyncReplicaTimeout is how long the lane waits for a fifth copy that has fallen far behind.
+	// asyncReplicaTimeout is how long the append stream waits for a fifth copy that has fallen far behind.
 	asyncReplicaTimeout time.Duration
 }
 
 var (
-	smallProfile = laneProfile{
+	smallProfile = streamProfile{
 		class: rpc.ClassData, maxBatchBytes: 2 << 20, minHedgeDelay: 150 * time.Millisecond,
 		earlyHedgeDelay: 20 * time.Millisecond, lingerPerFrame: time.Millisecond,
 	}
-	bulkProfile = laneProfile{
+	bulkProfile = streamProfile{
 		class: rpc.ClassBulk, maxBatchBytes: extent.MaxSegmentSize + extent.BlockSize, minHedgeDelay: 400 * time.Millisecond, asyncReplicaTimeout: 500 * time.Millisecond,
 	}
 	// Compaction does not hedge: its delays come from the throttle, and each piece has a timeout.
-	backgroundProfile = laneProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: extentLease, asyncReplicaTimeout: 2 * time.Second}
+	backgroundProfile = streamProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: extentLease, asyncReplicaTimeout: 2 * time.Second}
 )
 
 const (
@@ -61,16 +61,16 @@ const (
 	lagFactor       = 2
 	mildLagMargin   = 2 * time.Millisecond
 	severeLagMargin = 5 * time.Millisecond
-	// A disk may delay a lane by 1/toleratedWaitDivisor of the appends' time without becoming slow.
+	// A disk may delay an append stream by 1/toleratedWaitDivisor of the appends' time without becoming slow.
 	toleratedWaitDivisor = 32
 )
 
-// lane sends the requests of a queue in batches to one extent at a time, with one batch in flight.
+// appendStream sends the requests of a queue in batches to one extent at a time, with one batch in flight.
 // All its fields belong to its goroutine.
-type lane struct {
+type appendStream struct {
 	writer  *Writer
 	queue   *appendQueue
-	profile *laneProfile
+	profile *streamProfile
 
 	extent   *openExtent // May be nil.
 	requests []*appendRequest
@@ -99,75 +99,75 @@ type appendResult struct {
 	err     error
 }
 
-func newLane(writer *Writer, queue *appendQueue, profile *laneProfile) *lane {
-	return &lane{writer: writer, queue: queue, profile: profile, timer: time.NewTimer(0), meanLatency: profile.minHedgeDelay / earlyHedgeFactor}
+func newAppendStream(writer *Writer, queue *appendQueue, profile *streamProfile) *appendStream {
+	return &appendStream{writer: writer, queue: queue, profile: profile, timer: time.NewTimer(0), meanLatency: profile.minHedgeDelay / earlyHedgeFactor}
 }
 
-func (l *lane) isBackground() bool { return l.profile.class == rpc.ClassBackground }
+func (s *appendStream) isBackground() bool { return s.profile.class == rpc.ClassBackground }
 
-func (l *lane) run() {
-	defer l.timer.Stop()
-	defer l.queue.close()
-	defer l.retireExtent()
+func (s *appendStream) run() {
+	defer s.timer.Stop()
+	defer s.queue.close()
+	defer s.retireExtent()
 	idleTicker := time.NewTicker(idleCheckInterval)
 	defer idleTicker.Stop()
 	for {
 		select {
-		case <-l.queue.signal:
-			l.sendBatch()
+		case <-s.queue.signal:
+			s.sendBatch()
 		case <-idleTicker.C:
-			if l.extent != nil && (l.extent.isExhausted() || l.extent.needsRepair()) {
-				l.retireExtent()
-				l.batch = nil
+			if s.extent != nil && (s.extent.isExhausted() || s.extent.needsRepair()) {
+				s.retireExtent()
+				s.batch = nil
 			}
-		case <-l.writer.ctx.Done():
+		case <-s.writer.ctx.Done():
 			return
 		}
 	}
 }
 
-func (l *lane) retireExtent() {
-	if l.extent != nil {
-		l.extent.retire()
-		l.extent = nil
+func (s *appendStream) retireExtent() {
+	if s.extent != nil {
+		s.extent.retire()
+		s.extent = nil
 	}
 }
 
-func (l *lane) sendBatch() {
-	l.requests = l.queue.take(l.requests[:0], l.getMaxBatchBytes())
-	if len(l.requests) == 0 {
+func (s *appendStream) sendBatch() {
+	s.requests = s.queue.take(s.requests[:0], s.getMaxBatchBytes())
+	if len(s.requests) == 0 {
 		return
 	}
-	defer clear(l.requests)
+	defer clear(s.requests)
 	startedAt := time.Now()
-	l.batch = l.batch[:0]
-	for _, request := range l.requests {
-		l.batch = extent.AppendFrame(l.batch, &request.owner, request.start, request.blocks)
+	s.batch = s.batch[:0]
+	for _, request := range s.requests {
+		s.batch = extent.AppendFrame(s.batch, &request.owner, request.start, request.blocks)
 	}
-	l.batch = extent.PadBatch(l.batch)
-	if err := l.replicateBatch(); err != nil {
-		for _, request := range l.requests {
+	s.batch = extent.PadBatch(s.batch)
+	if err := s.replicateBatch(); err != nil {
+		for _, request := range s.requests {
 			request.completeRequest(nil, nil, err)
 		}
 		return
 	}
-	l.acknowledgeBatch()
-	if len(l.batch) < l.profile.maxBatchBytes/4 {
-		linger := min(time.Duration(len(l.requests)-1)*l.profile.lingerPerFrame, maxLinger)
+	s.acknowledgeBatch()
+	if len(s.batch) < s.profile.maxBatchBytes/4 {
+		linger := min(time.Duration(len(s.requests)-1)*s.profile.lingerPerFrame, maxLinger)
 		time.Sleep(time.Until(startedAt.Add(linger)))
 	}
 }
 
-// acknowledgeBatch completes the requests of a batch that is durable at the end of l.extent.
-func (l *lane) acknowledgeBatch() {
-	target := l.extent
+// acknowledgeBatch completes the requests of a batch that is durable at the end of s.extent.
+func (s *appendStream) acknowledgeBatch() {
+	target := s.extent
 	offset := target.length
-	target.length += uint64(len(l.batch))
+	target.length += uint64(len(s.batch))
 	if target.acknowledgedLength.Store(target.length); offset == 0 {
-		l.writer.currentExtents.Store(target, nil)
+		s.writer.currentExtents.Store(target, nil)
 	}
-	target.references.Add(int64(len(l.requests)))
-	for _, request := range l.requests {
+	target.references.Add(int64(len(s.requests)))
+	for _, request := range s.requests {
 		segment := &extent.Segment{ExtentId: target.row.Id, Offset: offset, Length: uint32(request.length), Disks: target.row.Disks, Start: request.start}
 		target.sampler.add(&request.owner, offset, uint64(request.getFrameSize()))
 		offset += uint64(request.getFrameSize())
@@ -176,28 +176,28 @@ func (l *lane) acknowledgeBatch() {
 			target.releaseFrame(request.getFrameSize())
 		}
 	}
-	if l.profile.class == rpc.ClassBulk {
-		l.writer.lastBulkAppend.Store(new(time.Now()))
+	if s.profile.class == rpc.ClassBulk {
+		s.writer.lastBulkAppend.Store(new(time.Now()))
 	}
-	metrics := &l.writer.metrics
+	metrics := &s.writer.metrics
 	metrics.batches.Inc()
-	metrics.frames.Add(float64(len(l.requests)))
-	metrics.bytes.Add(float64(len(l.batch)))
-	target.asyncReplica.add(l.batch, l.profile)
+	metrics.frames.Add(float64(len(s.requests)))
+	metrics.bytes.Add(float64(len(s.batch)))
+	target.asyncReplica.add(s.batch, s.profile)
 }
 
-// replicateBatch returns when the four write replicas of one extent have synced l.batch (I9), and
-// leaves that extent in l.extent. After an error or a delay it sends the batch to a standby too, and
+// replicateBatch returns when the four write replicas of one extent have synced s.batch (I9), and
+// leaves that extent in s.extent. After an error or a delay it sends the batch to a standby too, and
 // the first extent to complete wins. Every other extent is retired, so no offset is reused (I10).
-func (l *lane) replicateBatch() error {
+func (s *appendStream) replicateBatch() error {
 	var pending []*attempt
 	attemptCount := 0
 	defer func() {
 		for _, loser := range pending {
 			loser.extent.retire()
 		}
-		if attemptCount > 1 || l.extent == nil {
-			l.results = nil
+		if attemptCount > 1 || s.extent == nil {
+			s.results = nil
 		}
 	}()
 	var lastError error
@@ -208,11 +208,11 @@ func (l *lane) replicateBatch() error {
 			delay = time.Until(pending[len(pending)-1].hedgeAt)
 		} else if attemptCount == maxAttempts {
 			deadline = time.Time{}
-		} else if target, err := l.chooseExtent(pending); err == nil {
+		} else if target, err := s.chooseExtent(pending); err == nil {
 			if attemptCount++; attemptCount > 1 {
-				l.writer.metrics.failovers.Inc()
+				s.writer.metrics.failovers.Inc()
 			}
-			pending = append(pending, l.startAttempt(target))
+			pending = append(pending, s.startAttempt(target))
 			continue
 		} else if len(pending) == 0 && errors.Is(err, extent.ErrClusterFull) {
 			return err
@@ -225,26 +225,26 @@ func (l *lane) replicateBatch() error {
 			if extent.IsQueueFull(lastError) {
 				failure = extent.ErrOverloaded
 			}
-			return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", len(l.batch), attemptCount, failure), lastError)
+			return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", len(s.batch), attemptCount, failure), lastError)
 		}
-		l.timer.Reset(delay)
+		s.timer.Reset(delay)
 		select {
-		case result := <-l.results:
+		case result := <-s.results:
 			if result.err != nil {
-				l.recordError(result)
+				s.recordError(result)
 			}
 			index := slices.Index(pending, result.attempt)
 			if index < 0 {
 				continue
 			}
-			isDurable, err := l.recordResult(result)
+			isDurable, err := s.recordResult(result)
 			if isDurable || err != nil {
 				pending = slices.Delete(pending, index, index+1)
 			}
 			if isDurable {
-				if l.extent = result.attempt.extent; attemptCount > 1 {
+				if s.extent = result.attempt.extent; attemptCount > 1 {
 					// The fifth copy is made from the batch, which a later attempt may have stamped.
-					extent.StampBatch(l.batch, extent.ID(l.extent.row.Id), l.extent.length)
+					extent.StampBatch(s.batch, extent.ID(s.extent.row.Id), s.extent.length)
 				}
 				return nil
 			}
@@ -252,58 +252,58 @@ func (l *lane) replicateBatch() error {
 				result.attempt.extent.retire()
 				lastError, deadline = err, time.Now().Add(allocationTimeout)
 			}
-		case <-l.timer.C:
-			if !slices.ContainsFunc(l.requests, func(request *appendRequest) bool { return !request.isComplete.Load() }) {
+		case <-s.timer.C:
+			if !slices.ContainsFunc(s.requests, func(request *appendRequest) bool { return !request.isComplete.Load() }) {
 				return extent.ErrUnavailable // Every caller has given up.
 			}
 			if len(pending) > 0 {
-				l.markLate(pending[len(pending)-1])
+				s.markLate(pending[len(pending)-1])
 			}
-		case <-l.writer.ctx.Done():
+		case <-s.writer.ctx.Done():
 			return errWriterClosed
 		}
 	}
 }
 
-// chooseExtent returns the lane's extent unless a standby is on healthier disks. It avoids the disks
+// chooseExtent returns the append stream's extent unless a standby is on healthier disks. It avoids the disks
 // that pending attempts still wait for.
-func (l *lane) chooseExtent(pending []*attempt) (*openExtent, error) {
-	if l.extent != nil && (l.extent.isExhausted() || l.isBackground() && l.hasUsedReserveShare()) {
-		l.retireExtent()
+func (s *appendStream) chooseExtent(pending []*attempt) (*openExtent, error) {
+	if s.extent != nil && (s.extent.isExhausted() || s.isBackground() && s.hasUsedReserveShare()) {
+		s.retireExtent()
 	}
-	current := l.extent
-	l.extent = nil
+	current := s.extent
+	s.extent = nil
 	var excluded []topology.DiskID
 	for _, attempt := range pending {
 		excluded = append(excluded, attempt.getMissingDisks()...)
 	}
-	return l.writer.allocator.exchange(current, excluded, l.isBackground())
+	return s.writer.allocator.exchange(current, excluded, s.isBackground())
 }
 
-func (l *lane) startAttempt(target *openExtent) *attempt {
-	if l.results == nil {
-		l.results = make(chan appendResult, maxAttempts*extent.Replicated.WriteCopyCount)
+func (s *appendStream) startAttempt(target *openExtent) *attempt {
+	if s.results == nil {
+		s.results = make(chan appendResult, maxAttempts*extent.Replicated.WriteCopyCount)
 	}
-	results, now := l.results, time.Now()
-	started := &attempt{extent: target, startedAt: now, hedgeAt: now.Add(max(silentHedgeDelay, l.profile.minHedgeDelay))}
+	results, now := s.results, time.Now()
+	started := &attempt{extent: target, startedAt: now, hedgeAt: now.Add(max(silentHedgeDelay, s.profile.minHedgeDelay))}
 	if target.firstAppendAt.IsZero() {
-		target.firstAppendAt, target.rotationCount = now, l.writer.rotationCount.Load()
+		target.firstAppendAt, target.rotationCount = now, s.writer.rotationCount.Load()
 	}
-	extent.StampBatch(l.batch, extent.ID(target.row.Id), target.length)
-	if l.isBackground() {
-		request := &extent.AppendRequest{ExtentId: target.row.Id, Offset: target.length, Data: bytes.Clone(l.batch)}
+	extent.StampBatch(s.batch, extent.ID(target.row.Id), target.length)
+	if s.isBackground() {
+		request := &extent.AppendRequest{ExtentId: target.row.Id, Offset: target.length, Data: bytes.Clone(s.batch)}
 		for _, disk := range target.row.WriteDisks {
-			l.writer.workers.Go(func() { results <- appendResult{started, disk, l.writer.appendPaced(l.writer.ctx, disk, request)} })
+			s.writer.workers.Go(func() { results <- appendResult{started, disk, s.writer.appendPaced(s.writer.ctx, disk, request)} })
 		}
 		return started
 	}
 	request := &extent.AppendRequest{
-		ExtentId: target.row.Id, Offset: target.length, Data: l.batch,
-		KeepInMemory: l.profile.class == rpc.ClassData,
+		ExtentId: target.row.Id, Offset: target.length, Data: s.batch,
+		KeepInMemory: s.profile.class == rpc.ClassData,
 	}
 	for _, disk := range target.row.WriteDisks {
 		request.Disk = disk
-		extent.AppendMethod.WithClass(l.profile.class).Go(l.writer.config.Transport, l.writer.client.FindAddress(disk), request, appendTimeout,
+		extent.AppendMethod.WithClass(s.profile.class).Go(s.writer.config.Transport, s.writer.client.FindAddress(disk), request, appendTimeout,
 			func(response *extent.ReplicaResponse, err error) {
 				results <- appendResult{started, disk, extent.CheckStatus(disk, response.GetStatus(), err)}
 			})
@@ -311,18 +311,18 @@ func (l *lane) startAttempt(target *openExtent) *attempt {
 	return started
 }
 
-func (l *lane) recordError(result appendResult) {
-	l.writer.health.RecordError(result.disk, result.err)
-	if l.isBackground() && extent.HasStatus(result.err, extent.Status_STATUS_DISK_FULL) {
-		l.writer.health.MarkDisk(result.disk, health.Exhausted, timeoutPenalty)
+func (s *appendStream) recordError(result appendResult) {
+	s.writer.health.RecordError(result.disk, result.err)
+	if s.isBackground() && extent.HasStatus(result.err, extent.Status_STATUS_DISK_FULL) {
+		s.writer.health.MarkDisk(result.disk, health.Exhausted, timeoutPenalty)
 	}
 	if extent.HasStatus(result.err, extent.Status_STATUS_FENCED) {
-		l.writer.allocator.dropStandbys()
+		s.writer.allocator.dropStandbys()
 	}
 }
 
-func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
-	attempt, health := result.attempt, l.writer.health
+func (s *appendStream) recordResult(result appendResult) (isDurable bool, err error) {
+	attempt, health := result.attempt, s.writer.health
 	if result.err != nil {
 		return false, result.err
 	}
@@ -334,20 +334,20 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	}
 	if len(attempt.acknowledged) < extent.Replicated.WriteCopyCount {
 		// The replicas that have answered show what the current load allows.
-		attempt.hedgeAt = attempt.startedAt.Add(max(l.getMinHedgeDelay(), 4*latency))
+		attempt.hedgeAt = attempt.startedAt.Add(max(s.getMinHedgeDelay(), 4*latency))
 		return false, nil
 	}
 	if attempt.extent.hasOutlivedLease() {
 		return false, fmt.Errorf("extent %v is older than %v", extent.ID(attempt.extent.row.Id), extentLease)
 	}
-	flow.UpdateMean(&l.meanLatency, latency, 32)
-	if l.profile.class == rpc.ClassData {
-		l.writer.config.Throttle.Observe(flow.SignalAppend, latency)
+	flow.UpdateMean(&s.meanLatency, latency, 32)
+	if s.profile.class == rpc.ClassData {
+		s.writer.config.Throttle.Observe(flow.SignalAppend, latency)
 		for index, disk := range attempt.acknowledged {
 			health.AddWaitTime(disk, attempt.getWaitTimeChange(index), lagPenalty)
 		}
 	}
-	if !l.isBackground() {
+	if !s.isBackground() {
 		for index, disk := range attempt.acknowledged {
 			health.RecordLag(disk, attempt.getLag(index), lagPenalty)
 		}
@@ -355,11 +355,11 @@ func (l *lane) recordResult(result appendResult) (isDurable bool, err error) {
 	return true, nil
 }
 
-func (l *lane) getMinHedgeDelay() time.Duration {
-	if l.profile.earlyHedgeDelay == 0 {
-		return l.profile.minHedgeDelay
+func (s *appendStream) getMinHedgeDelay() time.Duration {
+	if s.profile.earlyHedgeDelay == 0 {
+		return s.profile.minHedgeDelay
 	}
-	return min(l.profile.earlyHedgeDelay+earlyHedgeFactor*l.meanLatency, l.profile.minHedgeDelay)
+	return min(s.profile.earlyHedgeDelay+earlyHedgeFactor*s.meanLatency, s.profile.minHedgeDelay)
 }
 
 // getExcessLatency returns the latency of the last response, less lagFactor times that of the one before.
@@ -400,21 +400,21 @@ func (a *attempt) getMissingDisks() []topology.DiskID {
 
 // markLate marks the nodes that an attempt still waits for as slow, and their whole zone if both
 // of its replicas are silent while the other zone has answered.
-func (l *lane) markLate(late *attempt) {
+func (s *appendStream) markLate(late *attempt) {
 	if late.isLate || time.Now().Before(late.hedgeAt) {
 		return
 	}
 	late.isLate = true
-	snapshot := l.writer.config.View.Snapshot()
+	snapshot := s.writer.config.View.Snapshot()
 	missingByZone := make(map[string]int)
 	for _, disk := range late.getMissingDisks() {
 		_, node := snapshot.FindDisk(disk)
-		l.writer.health.RecordTimeout(node, timeoutPenalty)
+		s.writer.health.RecordTimeout(node, timeoutPenalty)
 		missingByZone[node.GetZone()]++
 	}
 	for _, node := range snapshot.Nodes {
 		if len(missingByZone) == 1 && missingByZone[node.Zone] == extent.Replicated.CopiesPerZone {
-			l.writer.health.RecordTimeout(node, timeoutPenalty)
+			s.writer.health.RecordTimeout(node, timeoutPenalty)
 		}
 	}
 }

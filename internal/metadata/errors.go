@@ -24,6 +24,9 @@ var (
 	// ErrExtentFenced means that the bytes are in an extent that compaction may delete (I12). The
 	// caller must write them again.
 	ErrExtentFenced = errors.New("extent is fenced")
+	// ErrUpgradePending means that a node of the cluster runs a release without the feature.
+	ErrUpgradePending        = errors.New("not every node is upgraded")
+	ErrConfigurationTooLarge = errors.New("bucket configuration is too large")
 	// ErrUnavailable means that no leader answered before the context ended.
 	ErrUnavailable = errors.New("shard is unavailable")
 	ErrOverloaded  = errors.New("shard is overloaded")

@@ -391,11 +391,13 @@ type Bucket struct {
 	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Wall time in Unix milliseconds.
 	CreatedTime int64 `protobuf:"varint,3,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
-	// Odd during an attempt to delete the bucket, and even otherwise. A shard that an attempt has
-	// closed serves only requests with a higher generation (I13).
+	// Odd during an attempt to delete the bucket or to change its configuration, and even otherwise. A shard
+	// that an attempt has closed serves only requests with a higher generation (I13).
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// No version in an earlier bucket of this name had a later modified_time.
-	TimeFloor     int64 `protobuf:"varint,5,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	TimeFloor int64 `protobuf:"varint,5,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	// The encoding belongs to the caller. It changes only with generation, once every shard refuses the earlier ones.
+	Configuration []byte `protobuf:"bytes,6,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *Bucket) GetTimeFloor() int64 {
 		return x.TimeFloor
 	}
 	return 0
+}
+
+func (x *Bucket) GetConfiguration() []byte {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
 }
 
 // ETag is an entity tag in a condition.
@@ -657,7 +666,7 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\aheaders\x18\x03 \x01(\fR\aheaders\x12\x12\n" +
 	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\fR\bchecksum\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"\x8e\x01\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"\xb4\x01\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
@@ -666,7 +675,8 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x1d\n" +
 	"\n" +
-	"time_floor\x18\x05 \x01(\x03R\ttimeFloor\"I\n" +
+	"time_floor\x18\x05 \x01(\x03R\ttimeFloor\x12$\n" +
+	"\rconfiguration\x18\x06 \x01(\fR\rconfiguration\"I\n" +
 	"\x04ETag\x12\x10\n" +
 	"\x03any\x18\x01 \x01(\bR\x03any\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +

@@ -181,6 +181,11 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.CreatedTime = m.CreatedTime
 	r.Generation = m.Generation
 	r.TimeFloor = m.TimeFloor
+	if rhs := m.Configuration; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Configuration = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -443,6 +448,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.TimeFloor != that.TimeFloor {
+		return false
+	}
+	if string(this.Configuration) != string(that.Configuration) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -875,6 +883,13 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Configuration) > 0 {
+		i -= len(m.Configuration)
+		copy(dAtA[i:], m.Configuration)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Configuration)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.TimeFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeFloor))
 		i--
@@ -1211,6 +1226,10 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.TimeFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeFloor))
+	}
+	l = len(m.Configuration)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2353,6 +2372,40 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Configuration", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Configuration = append(m.Configuration[:0], dAtA[iNdEx:postIndex]...)
+			if m.Configuration == nil {
+				m.Configuration = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3768,6 +3821,37 @@ func (m *Bucket) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Configuration", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Configuration = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,6 +57,8 @@ const (
 	Query_QUERY_REFERENCE_PAGE Query = 12
 	// Uses end_key and limit. Returns extent_ids and resume_key. It needs protocol version 3.
 	Query_QUERY_REFERENCED_EXTENTS Query = 13
+	// Checks that the shard is closed for bucket_generation. Uses end_key, and returns resume_key. It needs protocol version 4.
+	Query_QUERY_BUCKET_IS_CLOSED Query = 14
 	// Uses request_id. Returns completed, if the shard has a result. It needs topology.FeatureRequestIDs.
 	Query_QUERY_REQUEST_RESULT Query = 16
 )
@@ -78,6 +80,7 @@ var (
 		11: "QUERY_UNUSED_LAYOUTS",
 		12: "QUERY_REFERENCE_PAGE",
 		13: "QUERY_REFERENCED_EXTENTS",
+		14: "QUERY_BUCKET_IS_CLOSED",
 		16: "QUERY_REQUEST_RESULT",
 	}
 	Query_value = map[string]int32{
@@ -95,6 +98,7 @@ var (
 		"QUERY_UNUSED_LAYOUTS":     11,
 		"QUERY_REFERENCE_PAGE":     12,
 		"QUERY_REFERENCED_EXTENTS": 13,
+		"QUERY_BUCKET_IS_CLOSED":   14,
 		"QUERY_REQUEST_RESULT":     16,
 	}
 )
@@ -872,7 +876,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.tyto.extent.SegmentR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\xdf\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xfb\x02\n" +
 	"\x05Query\x12\x15\n" +
 	"\x11QUERY_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tQUERY_ROW\x10\x01\x12\x12\n" +
@@ -888,7 +892,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x12\x18\n" +
 	"\x14QUERY_UNUSED_LAYOUTS\x10\v\x12\x18\n" +
 	"\x14QUERY_REFERENCE_PAGE\x10\f\x12\x1c\n" +
-	"\x18QUERY_REFERENCED_EXTENTS\x10\r\x12\x18\n" +
+	"\x18QUERY_REFERENCED_EXTENTS\x10\r\x12\x1a\n" +
+	"\x16QUERY_BUCKET_IS_CLOSED\x10\x0e\x12\x18\n" +
 	"\x14QUERY_REQUEST_RESULT\x10\x10B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (

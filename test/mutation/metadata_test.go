@@ -17,6 +17,9 @@ func TestExactlyOnceRules(t *testing.T) {
 // I13
 func TestBucketMarkerRules(t *testing.T) {
 	checkMutants(t, []mutant{
+		{failpoint: "configure-open-bucket", directory: "internal/metadata/client", run: "TestI13ConfigurationOfACrashedGateway"},
+		{failpoint: "confirm-only-bucket-id", directory: "internal/metadata/client", run: "TestI13WriteToARebuiltShard"},
+		{failpoint: "reuse-lost-bucket-generation", directory: "internal/metadata/client", run: "ThatTheRootShardHasLost"},
 		{failpoint: "never-prune-markers", directory: "internal/metadata/client", run: "AfterMarkersArePruned"},
 		{failpoint: "always-prune-markers", directory: "internal/metadata/state"},
 		{failpoint: "lower-bucket-floor", directory: "internal/metadata/state"},

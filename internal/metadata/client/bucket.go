@@ -19,10 +19,10 @@ import (
 
 const (
 	maxCachedBuckets = 4096
-	// A request that finds its bucket being deleted polls this often. If it reads the same row this many
+	// A request that finds its bucket being closed polls this often. If it reads the same row this many
 	// times, it cancels the attempt, whose gateway may have died.
-	deletionPollInterval = 20 * time.Millisecond
-	deletionPollCount    = 25
+	closurePollInterval = 20 * time.Millisecond
+	closurePollCount    = 25
 	// A reopened bucket gets at least the epoch times this as its generation, which passes the floor of
 	// any shard in one step, or a few.
 	generationsPerEpoch = 1 << 16
@@ -52,9 +52,9 @@ func (c *bucketCache) findEntry(name string) cachedBucket {
 
 func (c *bucketCache) find(name string) *metadata.Bucket { return c.findEntry(name).bucket }
 
-// getRebuildCount returns 0 unless the cache has the ID of bucket.
+// getRebuildCount returns 0 unless the cache has the ID and the configuration of bucket.
 func (c *bucketCache) getRebuildCount(bucket *metadata.Bucket) int {
-	if entry := c.findEntry(bucket.Name); entry.bucket.GetId() == bucket.Id {
+	if entry := c.findEntry(bucket.Name); hasSameConfiguration(entry.bucket, bucket) {
 		return entry.rebuildCount
 	}
 	return 0
@@ -104,7 +104,7 @@ func (c *Client) InvalidateBuckets() {
 // ForgetRoutes discards what the client has learned about shards and their leaders.
 func (c *Client) ForgetRoutes() { c.router.Reset() }
 
-func isBeingDeleted(bucket *metadata.Bucket) bool { return bucket.Generation%2 == 1 }
+func isBeingClosed(bucket *metadata.Bucket) bool { return bucket.Generation%2 == 1 }
 
 // CreateBucket returns ErrBucketExists if the name is taken. Like every *Bucket that the client
 // returns, the result must not be modified.
@@ -178,7 +178,15 @@ func newRead(bucket *metadata.Bucket, query metadata.Query, key string) *metadat
 }
 
 func newCommand(bucket *metadata.Bucket, operation metadata.Operation, key string) *metadata.Command {
-	return &metadata.Command{Operation: operation, Key: keys.EncodeObject(bucket.Id, key), BucketGeneration: bucket.Generation, TimeFloor: bucket.TimeFloor}
+	command := &metadata.Command{Operation: operation, Key: keys.EncodeObject(bucket.Id, key)}
+	setBucketFields(command, bucket)
+	return command
+}
+
+// setBucketFields precedes each attempt of a client's write. Every field that depends on bucket.Configuration belongs
+// here, so that a write that a shard has refused is repeated under the new configuration.
+func setBucketFields(command *metadata.Command, bucket *metadata.Bucket) {
+	command.BucketGeneration, command.TimeFloor = bucket.Generation, bucket.TimeFloor
 }
 
 func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Bucket, uint64, error) {
@@ -194,14 +202,14 @@ func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Buck
 	return bucket, version, bucket.UnmarshalVT(payload)
 }
 
-// advanceGeneration starts or cancels an attempt to delete bucket, and updates it.
+// advanceGeneration starts or cancels a closure of bucket, and updates it.
 func (c *Client) advanceGeneration(ctx context.Context, bucket *metadata.Bucket, version uint64) (newVersion uint64, err error) {
 	bucket.Generation++
 	command := table.NewSwap(keys.EncodeBucket(bucket.Name), version, bucket)
 	return command.NewVersion, c.Commit(ctx, command)
 }
 
-// refreshBucket reads the bucket from the root shard, once no attempt to delete it is in progress.
+// refreshBucket reads the bucket from the root shard, once no closure of it is in progress.
 func (c *Client) refreshBucket(ctx context.Context, name string) (*metadata.Bucket, error) {
 	var lastVersion uint64
 	for pollCount := 0; ; pollCount++ {
@@ -210,23 +218,28 @@ func (c *Client) refreshBucket(ctx context.Context, name string) (*metadata.Buck
 		if err != nil {
 			return nil, err
 		}
-		if !isBeingDeleted(bucket) {
+		if !isBeingClosed(bucket) {
 			c.buckets.set(name, bucket, rebuildCount)
 			return bucket, nil
 		}
 		if version != lastVersion {
 			lastVersion, pollCount = version, 0
 		}
-		if pollCount < deletionPollCount {
-			clock.Sleep(ctx, deletionPollInterval)
+		if pollCount < closurePollCount {
+			clock.Sleep(ctx, closurePollInterval)
 		} else if _, err := c.advanceGeneration(ctx, bucket, version); err != nil && !errors.Is(err, metadata.ErrConflict) {
-			return nil, fmt.Errorf("%w: cancel the deletion of bucket %q: %s", metadata.ErrUnavailable, name, err.Error())
+			return nil, fmt.Errorf("%w: cancel the closure of bucket %q: %s", metadata.ErrUnavailable, name, err.Error())
 		}
 	}
 }
 
+// getEpochGeneration returns the first generation of the current epoch, which is even.
+func (c *Client) getEpochGeneration() uint64 {
+	return uint64(c.view.Snapshot().Epoch) * generationsPerEpoch
+}
+
 // reopenBucket is like refreshBucket, after a shard has refused the given bucket. If the root shard still
-// has that generation, the cause is the shard's floor, or a deletion attempt that a rebuild of the root
+// has that generation, the cause is the shard's floor, or a closure that a rebuild of the root
 // shard has lost. Then it raises the generation.
 func (c *Client) reopenBucket(ctx context.Context, refused *metadata.Bucket) (*metadata.Bucket, error) {
 	bucket, version, err := c.readBucketRow(ctx, refused.Name)
@@ -234,7 +247,7 @@ func (c *Client) reopenBucket(ctx context.Context, refused *metadata.Bucket) (*m
 		return nil, err
 	}
 	if bucket.EqualVT(refused) {
-		bucket.Generation = max(bucket.Generation+2, uint64(c.view.Snapshot().Epoch)*generationsPerEpoch)
+		bucket.Generation = max(bucket.Generation+2, c.getEpochGeneration())
 		if err := c.Commit(ctx, table.NewSwap(keys.EncodeBucket(bucket.Name), version, bucket)); err != nil && !errors.Is(err, metadata.ErrConflict) {
 			return nil, fmt.Errorf("%w: reopen bucket %q: %s", metadata.ErrUnavailable, bucket.Name, err.Error())
 		}
@@ -268,6 +281,7 @@ func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, co
 		if current.Id != bucket.Id {
 			return 0, metadata.ErrBucketReplaced
 		}
-		bucket, command.BucketGeneration = current, current.Generation
+		bucket = current
+		setBucketFields(command, bucket)
 	}
 }

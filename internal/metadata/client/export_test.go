@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/client/floor"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/state"
 )
@@ -25,7 +26,7 @@ func (c *Client) StartBucketDeletion(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	_, err = attempt.drainShards(ctx)
+	_, err = attempt.closeShards(ctx, metadata.Query_QUERY_BUCKET_IS_DRAINED)
 	return err
 }
 
@@ -52,8 +53,7 @@ func (c *Client) FillBucketMarkers(ctx context.Context, firstID uint64) error {
 		return err
 	}
 	span := keys.GetBucketContentSpan(firstID + state.MaxBucketMarkers)
-	_, err := c.drainSpan(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_BUCKET_IS_DRAINED, Key: span.Start, EndKey: span.End, BucketGeneration: 1})
-	return err
+	return floor.Raise(ctx, c, span, newBucketFloor(&metadata.Bucket{Generation: 1}, metadata.Query_QUERY_BUCKET_IS_DRAINED))
 }
 
 // PutEmptyParts adds count parts to an upload in a few batches.

@@ -63,7 +63,8 @@ func (c *Client) commitByName(ctx context.Context, bucketName, key string, comma
 
 func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string, command *metadata.Command) (storedTime int64, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
-		command.Key, command.BucketGeneration, command.TimeFloor = keys.EncodeObject(bucket.Id, key), bucket.Generation, bucket.TimeFloor
+		command.Key = keys.EncodeObject(bucket.Id, key)
+		setBucketFields(command, bucket)
 		storedTime, err = c.commitVersion(ctx, bucket, command)
 		return err
 	})
@@ -97,7 +98,8 @@ func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions
 		for index, deletion := range deletions {
 			if errors.Is(results[index], metadata.ErrBucketClosed) {
 				command := c.newDeleteCommand(deletion.Conditions)
-				command.Key, command.BucketGeneration = keys.EncodeObject(bucket.Id, deletion.Key), bucket.Generation
+				command.Key = keys.EncodeObject(bucket.Id, deletion.Key)
+				setBucketFields(command, bucket)
 				commands, indexes = append(commands, command), append(indexes, index)
 			}
 		}

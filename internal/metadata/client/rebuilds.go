@@ -77,18 +77,19 @@ func (c *Client) selectHistory(w *write, route *routing.Route) bool {
 }
 
 // needsBucketConfirmation is true if the client read w.bucket before it knew of w.history. The root shard may have been
-// rebuilt too, and no shard refuses a bucket whose creation that has lost.
+// rebuilt too, and no shard refuses a bucket whose creation that has lost. Or the rebuild has lost the marker
+// of a change of its configuration.
 func (w *write) needsBucketConfirmation() bool {
 	return w.bucket != nil && w.bucketRebuildCount < w.minBucketRebuildCount
 }
 
-// confirmBucket reads w.bucket again. If the root shard lacks it, the commands without a final status are refused.
+// confirmBucket reads w.bucket again. If the root shard lacks it or has another configuration, the commands without a final status are refused.
 func (c *Client) confirmBucket(ctx context.Context, w *write) error {
 	current, err := c.refreshBucket(ctx, w.bucket.Name)
 	switch {
 	case err != nil && !errors.Is(err, metadata.ErrNoSuchBucket):
 		return err
-	case err == nil && current.Id == w.bucket.Id:
+	case err == nil && hasSameConfiguration(current, w.bucket):
 		w.bucketRebuildCount = w.minBucketRebuildCount
 	case w.mayBeApplied:
 		return metadata.ErrBucketReplaced
@@ -104,7 +105,7 @@ func (c *Client) confirmBucket(ctx context.Context, w *write) error {
 
 // confirmAbsence takes the outcome of a read in bucket that reports rows as absent, as a shard also does for a bucket that
 // its history never had. If the client has learned of a rebuild since it read bucket, it reads the bucket again.
-// It returns readErr if the ID is current, and ErrBucketClosed if the name has another.
+// It returns readErr if the ID and the configuration are current, and otherwise ErrBucketClosed.
 func (c *Client) confirmAbsence(ctx context.Context, bucket *metadata.Bucket, readErr error) error {
 	if count := c.rebuilds.getCount(); count == 0 || c.buckets.getRebuildCount(bucket) >= count ||
 		errors.Is(readErr, metadata.ErrUnavailable) || errors.Is(readErr, metadata.ErrBucketClosed) {
@@ -114,7 +115,7 @@ func (c *Client) confirmAbsence(ctx context.Context, bucket *metadata.Bucket, re
 	switch {
 	case err != nil:
 		return err
-	case current.Id != bucket.Id:
+	case !hasSameConfiguration(current, bucket):
 		return metadata.ErrBucketClosed
 	}
 	return readErr

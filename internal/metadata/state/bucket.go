@@ -131,18 +131,24 @@ func isClosureStored(reader journal.Reader, id, generation uint64) (bool, error)
 	return generation < floor, err
 }
 
-// readBucketIsDrained reads the stored marker before the objects, so that it sees every object
-// that the shard accepted before it was closed.
-func readBucketIsDrained(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+func readBucketIsClosed(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
 	id, _ := keys.GetBucketID(request.Key)
 	if isClosed, err := isClosureStored(reader, id, request.BucketGeneration); !isClosed {
 		return &metadata.ReadResponse{Status: metadata.Status_STATUS_CONFLICT}, err
 	}
-	timeFloor, err := readBucketTimeFloor(reader, request.Key)
-	if err != nil {
+	return &metadata.ReadResponse{ResumeKey: getResumeKey(reader, request, nil)}, nil
+}
+
+// readBucketIsDrained reads the stored marker before the objects, so that it sees every object
+// that the shard accepted before it was closed.
+func readBucketIsDrained(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	response, err := readBucketIsClosed(reader, request)
+	if err != nil || response.Status != metadata.Status_STATUS_OK {
+		return response, err
+	}
+	if response.TimeFloor, err = readBucketTimeFloor(reader, request.Key); err != nil {
 		return nil, err
 	}
-	response := &metadata.ReadResponse{ResumeKey: getResumeKey(reader, request, nil), TimeFloor: timeFloor}
 	return response, scanRows(reader, metadata.MainTable, request.GetSpan(), func(_, _ []byte) error {
 		response.Status = metadata.Status_STATUS_BUCKET_NOT_EMPTY
 		return errStopScan

@@ -32,6 +32,8 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 		return readReferencedExtents(reader, request)
 	case metadata.Query_QUERY_UNUSED_LAYOUTS:
 		return readUnusedLayouts(reader, request)
+	case metadata.Query_QUERY_BUCKET_IS_CLOSED:
+		return readBucketIsClosed(reader, request)
 	case metadata.Query_QUERY_BUCKET_IS_DRAINED:
 		return readBucketIsDrained(reader, request)
 	}

@@ -210,7 +210,7 @@ func (c *coordinator) finishTask(id extent.ID, err error) {
 		return
 	}
 	previous := c.failures[id]
-	delay := min(max(2*previous.delay, minRetryDelay), maxRetryDelay)
+	delay := flow.Backoff{Min: minRetryDelay, Max: maxRetryDelay}.GetNextDelay(previous.delay)
 	current := failure{retryAt: time.Now().Add(delay), delay: delay, isUnrecoverable: extent.HasStatus(err, extent.Status_STATUS_CORRUPT)}
 	c.failures[id] = current
 	if current.isUnrecoverable && !previous.isUnrecoverable {

@@ -3,7 +3,6 @@ package reclaim
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,7 +44,7 @@ func (r *Reclaimer) fenceShards(ctx context.Context, span keys.Span, id extent.I
 // shard owns the key by then is fenced up to that end.
 func (r *Reclaimer) fenceSpan(ctx context.Context, span keys.Span, id extent.ID, watermark uint32) error {
 	for len(span.Start) > 0 {
-		span.Start = padToBucketPrefix(span.Start)
+		span.Start = keys.PadToBucketPrefix(span.Start)
 		check := &metadata.ReadRequest{Query: metadata.Query_QUERY_LIVENESS, Key: span.Start, ExtentId: uint64(id), RequiresFence: true}
 		if _, err := r.readWithFence(ctx, check, watermark); err != nil {
 			return err
@@ -58,11 +57,6 @@ func (r *Reclaimer) fenceSpan(ctx context.Context, span keys.Span, id extent.ID,
 		span.Start = page.ResumeKey
 	}
 	return nil
-}
-
-// padToBucketPrefix makes a shard boundary a valid key for a command, which needs a whole bucket ID.
-func padToBucketPrefix(key []byte) []byte {
-	return slices.Concat(key, make([]byte, max(0, keys.BucketPrefixSize-len(key))))
 }
 
 // readWithFence sends a fence only to a shard that lacks it. The shard checks the fence in the same

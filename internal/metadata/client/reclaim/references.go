@@ -14,7 +14,7 @@ const partsPerReferencePage = 4096
 
 func newReferenceRequest(query metadata.Query, startKey []byte) *metadata.ReadRequest {
 	span := keys.GetObjectSpan().Intersect(keys.Span{Start: startKey})
-	return &metadata.ReadRequest{Query: query, Key: padToBucketPrefix(span.Start), EndKey: span.End, Limit: partsPerReferencePage}
+	return &metadata.ReadRequest{Query: query, Key: keys.PadToBucketPrefix(span.Start), EndKey: span.End, Limit: partsPerReferencePage}
 }
 
 // ListReferencedExtents returns the sorted IDs of the extents that one page of FenceAndFindReferences references.

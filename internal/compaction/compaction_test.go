@@ -65,6 +65,21 @@ func TestI12MostlyDeadExtentIsReclaimedAndEveryKindOfReferenceMoves(t *testing.T
 	})
 }
 
+func TestExtentIsNotCopiedDuringADeletionHold(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		id := f.fillExtent(18)
+		f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.DeletionHold = &topology.DeletionHold{Epoch: id.Epoch() + 1} })
+		f.startCompaction()
+		time.Sleep(10 * testInterval)
+		require.True(t, f.hasRow(id))
+
+		f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.DeletionHold = nil })
+		f.waitUntilReclaimed(id)
+		f.requireContent()
+	})
+}
+
 func TestThresholdIsLowerWhileADiskIsFull(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {

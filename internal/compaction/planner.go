@@ -56,7 +56,8 @@ func (s *Service) runPass() {
 			}
 			next, err := s.examineExtent(shard.Id, row)
 			// The worker would refuse the deletion, so only the repair of a lost move is worth an evacuation.
-			if next == nil || isUnchecked && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
+			isHeld := s.config.View.Snapshot().DeletionHold.Covers(extent.ID(row.Id).Epoch())
+			if next == nil || (isUnchecked || isHeld) && row.Length > 0 && !s.garbage.hasLostMove(extent.ID(row.Id)) {
 				return err
 			}
 			if s.fitsShare(*next, s.getCapacity(disk.GetReserve)) {

@@ -94,6 +94,9 @@ func (b *balancer) addRow(row *extent.Row) {
 		row.State == extent.State_STATE_OPEN || row.Length == 0 || row.ClosedTime > b.maxClosedTime {
 		return
 	}
+	if b.plan.snapshot.DeletionHold.Covers(extent.ID(row.Id).Epoch()) {
+		return // The move could not delete its source.
+	}
 	if b.sample = append(b.sample, sampledRow{row, rand.ExpFloat64() / float64(row.Length)}); len(b.sample) >= 2*maxSampledRows {
 		b.trimSample()
 	}

@@ -143,6 +143,18 @@ func TestDisksFillInProportionToTheirSizesAsFarAsTheLayoutAllows(t *testing.T) {
 	require.Greater(t, m.getUtilizationRatio(zoneNames...), 2.0, "zone a cannot take more than two copies in five")
 }
 
+func TestNoMoveIsPlannedDuringADeletionHold(t *testing.T) {
+	m := &placementModel{}
+	m.addNodes(9, 1)
+	m.addRows(rand.New(rand.NewPCG(1, 0)), 100, getFullLength)
+	m.addNode("a", terabyte)
+	moves, _ := m.scan().planMoves(testShardID)
+	require.NotEmpty(t, moves)
+	m.clusterMap.DeletionHold = &topology.DeletionHold{Epoch: 1}
+	moves, _ = m.scan().planMoves(testShardID)
+	require.Empty(t, moves)
+}
+
 func TestNoMoveIsPlanned(t *testing.T) {
 	for name, change := range map[string]func(added *topology.Node, row *extent.Row){
 		"to a full disk":             func(added *topology.Node, _ *extent.Row) { added.Disks[0].State = topology.DiskState_DISK_STATE_FULL },

@@ -101,7 +101,9 @@ type machine struct {
 	hasRebooted bool
 	// injectedFailures has a bit for each index of disks that failDisk has failed.
 	injectedFailures uint
-	// hasRefusedStart is true if the last start failed because injectedFailures covered all disks.
+	// injectedLabelDamage has a bit for each index of disks whose labels corruptDisk has damaged.
+	injectedLabelDamage uint
+	// hasRefusedStart is true if the last start failed because injected faults had left no usable disk.
 	hasRefusedStart bool
 	// process is nil while the machine is down.
 	process atomic.Pointer[process]
@@ -191,7 +193,7 @@ func (c *cluster) start(target *machine) {
 	if c.settings.HasJournalDisk && len(target.disks) > 0 {
 		config.JournalDisk, config.Disks = config.Disks[0], config.Disks[1:]
 	}
-	target.hasRefusedStart = len(target.disks) > 0 && target.injectedFailures == 1<<len(target.disks)-1
+	target.hasRefusedStart = target.hasOnlyUnusableDisks()
 	var err error
 	started.node, err = node.Start(config)
 	if target.hasRefusedStart {

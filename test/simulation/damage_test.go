@@ -86,6 +86,7 @@ func (s *simulation) emptyDisk(target *machine, diskIndex int) {
 	restart := s.kill([]*machine{target})
 	target.disks[diskIndex] = disk.NewMemory()
 	target.injectedFailures &^= 1 << diskIndex
+	target.injectedLabelDamage &^= 1 << diskIndex
 	restart()
 }
 
@@ -95,9 +96,27 @@ func (s *simulation) corruptDisk(target *machine, diskIndex int) {
 	// Half the time the labels are spared, since the node refuses a disk without one at its next start.
 	if choice, directories := s.random.Float64(), listDirectories(damaged); choice < 0.5 && len(directories) > 0 {
 		path = damaged.Join(directories[int(2*choice*float64(len(directories)))])
+	} else {
+		target.injectedLabelDamage |= 1 << diskIndex
 	}
 	_, err := damaged.Corrupt(path, pick[int64](s.random, 2000, 50_000), s.random.Uint64())
 	require.NoError(s.t, err)
+}
+
+// hasOnlyUnusableDisks reports whether the injected faults must make the node refuse to start. A running node may
+// have rewritten damaged labels, so they are read again.
+func (m *machine) hasOnlyUnusableDisks() bool {
+	for diskIndex, installed := range m.disks {
+		isIntact := func(name string) bool {
+			_, err := installed.ReadChecksummedFile(installed.Join(name))
+			return err == nil
+		}
+		hasLostLabels := m.injectedLabelDamage&(1<<diskIndex) != 0 && !isIntact("label") && !isIntact("label.copy")
+		if m.injectedFailures&(1<<diskIndex) == 0 && !hasLostLabels {
+			return false
+		}
+	}
+	return len(m.disks) > 0
 }
 
 func listDirectories(target *disk.Disk) []string {

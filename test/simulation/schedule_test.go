@@ -89,10 +89,13 @@ func (s *simulation) extendFaultPhase(duration time.Duration) {
 func (s *simulation) startFault(chosen fault, targets []*machine) (undo func()) {
 	s.cluster.logger.Warn("FAULT "+chosen.name, "targets", getNames(targets))
 	endFault := chosen.inject(s, targets)
-	undo = sync.OnceFunc(func() {
-		s.cluster.logger.Warn("FAULT end of "+chosen.name, "targets", getNames(targets))
-		endFault()
-	})
+	var once sync.Once // sync.OnceFunc would turn a failed assertion into a panic without its message.
+	undo = func() {
+		once.Do(func() {
+			s.cluster.logger.Warn("FAULT end of "+chosen.name, "targets", getNames(targets))
+			endFault()
+		})
+	}
 	s.undoFunctions = append(s.undoFunctions, undo)
 	return undo
 }

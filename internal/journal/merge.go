@@ -126,6 +126,14 @@ func isMergedInto(shard, other *topology.Shard) bool {
 
 func (g *group) removeMergedReplica() {
 	if !g.mayHaveDiverged() {
+		g.startMergedRemoval()
+	}
+}
+
+// startMergedRemoval does nothing until the committed entries are applied, so the caller must compare the histories again.
+// After a restart, those entries can hold the term gap that shows that the shard has continued without the merge.
+func (g *group) startMergedRemoval() {
+	if !g.hasEntriesToApply() || failpoint.IsEnabled("remove-merged-replica-before-apply") {
 		g.startRemoval(math.MaxUint64)
 	}
 }
@@ -153,13 +161,14 @@ func (g *group) tickMerge() {
 	}
 	g.offerAfter = math.MaxInt64
 	state, candidates, isLeader := g.getCommittedState(), g.listNeighborVoters(listed), g.leadership != nil
-	state.IsFrozen = true // Protocol version 1 answers no other probe.
+	state.IsFrozen = true // handleMerge answers no other probe.
 	store.startWorker(func() error {
 		response := store.offerMerge(state, candidates, isLeader)
 		store.update(func() {
 			g.offerAfter = store.now.Add(retryDelay)
 			g.divergence.isLineageExcluded = g.divergence.isLineageExcluded || response.GetIsDiverged()
-			if response.GetSuccessor() != nil && (g.state.IsFrozen || !response.LacksTermGap) {
+			// The response does not cover a gap that the replica has applied since the probe.
+			if response.GetSuccessor() != nil && (g.state.IsFrozen || !response.LacksTermGap && len(g.state.TermGaps) == len(state.TermGaps)) {
 				g.removeMergedReplica()
 			}
 		})
@@ -341,7 +350,7 @@ func (w *worker) claimRange(merged *ShardState, absorbed topology.ShardID) (isCl
 				g.state = g.state.CloneVT()
 				g.state.Shard, isClaimed = merged.Shard, true
 			case other.compareLineage(merged) && (other.id == absorbed || isMergedInto(other.state.Shard, merged.Shard)) && other.acceptMerge(merged):
-				other.startRemoval(math.MaxUint64)
+				other.startMergedRemoval()
 				changed = other.getChangeSignal()
 			default:
 				if g.needsSnapshot = true; g.leadership != nil {

@@ -328,7 +328,7 @@ func (g *group) processReady(cause *Message) {
 			g.dropReadLease()
 		}
 		if ready.SoftState != nil && ready.RaftState == raft.StateLeader && g.role != raft.StateLeader {
-			g.assignHistoryID(ready.Entries[0])
+			g.assignHistoryID(&ready)
 		}
 		g.noteReceived(ready.Entries)
 		// A new commit index alone is not worth an fsync. It is stored with the next entries.

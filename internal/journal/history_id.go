@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -22,14 +23,28 @@ const (
 	historyEntryBytes = 1 + 8
 )
 
-// assignHistoryID fills a new leader's empty entry if it starts a history. The library has no way to set that data,
-// but shares the entry between its log and its messages, none of which is written or sent yet.
-func (g *group) assignHistoryID(first *raftpb.Entry) {
-	previous := g.log.getLast()
+// assignHistoryID replaces a new leader's empty entry if it starts a history. The library has no way to set that data,
+// and forbids changes to its entries. So ready gets a copy, which the library reads from raftStorage once ready is processed.
+func (g *group) assignHistoryID(ready *raft.Ready) {
+	first, previous := ready.Entries[0], g.log.getLast()
 	isNewHistory := first.GetTerm() >= previous.term+minTermGap || previous == getRebuildStart(g.state.getRebuildNumber())
-	if isNewHistory && g.store.config.View.Snapshot().HasProtocolVersion(3) && !failpoint.IsEnabled("rebuild-without-fence") {
-		historyID := uint64(g.store.config.Clock.Wall().Unix())<<32 | uint64(rand.Uint32())
-		first.Data = binary.BigEndian.AppendUint64([]byte{historyEntry}, max(1, historyID))
+	if !isNewHistory || failpoint.IsEnabled("rebuild-without-fence") {
+		return
+	}
+	historyID := uint64(g.store.config.Clock.Wall().Unix())<<32 | uint64(rand.Uint32())
+	data := binary.BigEndian.AppendUint64([]byte{historyEntry}, max(1, historyID))
+	replaceFirst := func(entries []*raftpb.Entry) []*raftpb.Entry {
+		if index := slices.Index(entries, first); index >= 0 {
+			entries = slices.Clone(entries)
+			entries[index] = &raftpb.Entry{Term: first.Term, Index: first.Index, Type: first.Type, Data: data}
+		}
+		return entries
+	}
+	ready.Entries = replaceFirst(ready.Entries)
+	for _, message := range ready.Messages {
+		if message.GetType() == raftpb.MsgApp {
+			message.Entries = replaceFirst(message.Entries)
+		}
 	}
 }
 

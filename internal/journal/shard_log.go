@@ -148,8 +148,8 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 		}, nil
 }
 
-// Entries returns nothing if the first entry is evicted, and loads it in the background. Only
-// replication to a follower that is behind can ask for such an entry, and that tolerates the delay.
+// Entries returns ErrCompacted if the first entry is evicted, and loads it in the background. Only replication to a
+// follower that is behind can ask for such an entry. The library then gets no Snapshot either, and waits for resumeReplication.
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	log := s.group.log
 	if low <= log.base.index {
@@ -163,7 +163,9 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 			return nil, raft.ErrUnavailable
 		}
 		if slot.entry == nil {
-			s.group.startLoad(index)
+			if s.group.startLoad(index); index == low {
+				return nil, raft.ErrCompacted
+			}
 			break
 		}
 		if totalBytes += uint64(len(slot.entry.Data)); totalBytes > maxBytes && index > low {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A recovery that gives up on silent voters skips at least minTermGap terms, and at most termGapRange more.
+	// A recovery that cannot exclude a loss skips at least minTermGap terms, and a random number below termGapRange more.
 	minTermGap   = 1 << 10
 	termGapRange = 1 << 15
 )
@@ -40,13 +40,18 @@ type divergence struct {
 // isKnown reports whether a rebuild must treat the replica as diverged. The log stores that value.
 func (d *divergence) isKnown() bool { return d.isReported || d.wasReportedBeforeStart }
 
-// drawTermGap keeps a new history from reusing a term of one that only silent voters know. Raft takes
+// addTermGap keeps a new history from reusing a term of one that only absent stores know. Raft takes
 // two entries with the same term and index to be equal.
-func drawTermGap() uint64 {
+func addTermGap(term uint64) uint64 {
 	if failpoint.IsEnabled("recovery-reuses-terms") {
-		return 0
+		return term
 	}
-	return minTermGap + rand.Uint64N(termGapRange)
+	term += minTermGap + rand.Uint64N(termGapRange)
+	// A gap that ends at a multiple of rebuildTermStep counts as a rebuild, so the elections must not reach one.
+	if rebuildTermStep-term%rebuildTermStep < minTermGap {
+		term += minTermGap
+	}
+	return term
 }
 
 func (s *ShardState) getApplied() position { return position{s.AppliedTerm, s.AppliedIndex} }
@@ -73,6 +78,9 @@ func isInTermGap(entry position, gaps []*TermGap) bool {
 // haveConflictingGaps reports whether a gap that only first has conflicts with one that only second has. The
 // later entries of the two histories can have the same terms.
 func haveConflictingGaps(first, second []*TermGap) bool {
+	if commonCount := min(len(first), len(second)); slices.EqualFunc(first[:commonCount], second[:commonCount], (*TermGap).hasSameNextEntry) {
+		return false // Replicas of one history are compared in linear time.
+	}
 	return slices.ContainsFunc(first, func(gap *TermGap) bool {
 		return !slices.ContainsFunc(second, gap.hasSameNextEntry) && slices.ContainsFunc(second, func(other *TermGap) bool {
 			return gap.conflictsWith(other) && !slices.ContainsFunc(first, other.hasSameNextEntry)

@@ -170,8 +170,7 @@ func (g *group) acceptVoteResponse(from topology.StoreID, message *Message) bool
 }
 
 // isTooOld reports whether a voter may have answered a request sent at start, restarted without
-// that answer on its disk, and finished waiting (I3). Boot IDs detect that without a clock, but voters
-// of protocol version 1 have none.
+// that answer on its disk, and finished waiting (I3). Boot IDs also detect that, without a clock.
 func (g *group) isTooOld(start clock.Instant) bool {
 	return g.store.now.Sub(start) >= clock.SubtractDriftMargin(g.getTiming().RecoveryWait)
 }

@@ -285,8 +285,11 @@ func (g *group) completeRecovery(basis floorBasis) {
 		}
 		if g.isLeaderless() {
 			_ = g.node.ForgetLeader() // Otherwise the library ignores the new term.
-			term += drawTermGap()
+			term = addTermGap(term)
 		}
+	} else if g.needsRollbackTermGap(term) {
+		_ = g.node.ForgetLeader()
+		term = addTermGap(term)
 	}
 	_ = g.node.Step(&raftpb.Message{
 		Type: raftpb.MsgVote.Enum(), From: &self, To: &self, Term: &term, LogTerm: new(uint64(math.MaxUint64)),
@@ -294,6 +297,21 @@ func (g *group) completeRecovery(basis floorBasis) {
 	g.processReady(nil)
 	g.recovery.isComplete, g.recovery.isIntact = true, false
 	g.scheduleFirstCampaign()
+}
+
+// needsRollbackTermGap reports whether a recovery that has reached term must start a new history, although every voter
+// has answered. Unless a majority is known to have lost nothing, all holders of an entry may have been rolled back,
+// and a later voter or a delayed request may still know that entry. See journal/decisions/rollback-term-gaps.md.
+func (g *group) needsRollbackTermGap(term uint64) bool {
+	recovery, last := &g.recovery, findHighestPosition(g.recovery.floor, g.log.getLast())
+	isLossExcluded := g.getNewestState().hasMajority(func(voter topology.StoreID) bool {
+		answer := recovery.evidence.answers[voter]
+		return answer.isRestored || answer.isIntact || voter == g.store.ID() && recovery.isIntact
+	})
+	// The first voter's gap serves all of them, before and after the election. The first entry after a rebuild has a history ID anyway.
+	isNewHistory := term >= last.term+minTermGap || last == getRebuildStart(last.index/rebuildIndexStep) ||
+		!g.isLeaderless() && recovery.evidence.answers[recovery.lastSender].last.term >= g.log.term+minTermGap
+	return !isLossExcluded && !isNewHistory && term > initialTerm && !failpoint.IsEnabled("rollback-without-term-gap")
 }
 
 func (g *group) scheduleFirstCampaign() {

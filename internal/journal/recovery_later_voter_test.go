@@ -1,18 +1,18 @@
 package journal_test
 
 import (
-	"errors"
+	"context"
 	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/knownissue"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
 )
 
-// All nine restored voters answer, so the shard has no term gap, and the two histories use the same terms.
-func TestKnownIssueSnapshotReplacesAVoterThatJoinedAfterTheBackup(t *testing.T) {
+// All nine restored voters answer, so no recovery times out.
+func TestVoterThatJoinedAfterTheBackupKeepsItsReplica(t *testing.T) {
 	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
 		c.put(1, "key", "old")
 		time.Sleep(time.Second)
@@ -37,12 +37,40 @@ func TestKnownIssueSnapshotReplacesAVoterThatJoinedAfterTheBackup(t *testing.T) 
 		// A leader that has started from a snapshot has no log entry to compare.
 		c.moveLeaderToNode(1, c.Nodes[10])
 		c.Restart(later)
-		c.replaceVoter(1, replaced.StoreID, later.StoreID)
-		time.Sleep(time.Second)
-		var violation error
-		if c.dump(later.Store.Replica(1))["key"] != "lost" {
-			violation = errors.New("the only replica with the acknowledged write was replaced")
+		ctx, cancel := context.WithTimeout(t.Context(), 3*recoveryWait)
+		defer cancel()
+		require.Error(t, c.getLeaderReplica(1).ReplaceVoter(ctx, replaced.StoreID, later.StoreID))
+		time.Sleep(3 * recoveryWait)
+		require.NotNil(t, later.Store.Replica(1), "the only replica with the acknowledged write was removed")
+		c.requireDivergedValue([]*node{later}, "lost")
+		c.requireValue(1, "key", "old")
+	})
+}
+
+func TestOnlyARebootOfAMajorityAddsOneTermGap(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		const maxTermIncrease = 1<<15 + 1<<11 + 10
+		requireGapCount := func(expected int) {
+			time.Sleep(2 * recoveryWait)
+			c.put(1, "key", "value")
+			require.Len(t, c.WaitForLeader(1).Store.GetLineages(nil)[1].TermGaps, expected)
 		}
-		knownissue.ExpectFailure(t, violation)
+		requireGapCount(0)
+		c.killEach(c.Nodes)
+		c.restartEach(c.Nodes)
+		requireGapCount(0)
+		c.crashEach(c.Nodes[:4])
+		c.restartEach(c.Nodes[:4])
+		requireGapCount(0)
+		for index, rebootedCount := range []int{5, 9} {
+			previousTerm := c.getLeaderReplica(1).Status().Term
+			c.crashEach(c.Nodes[:rebootedCount])
+			for _, node := range c.Nodes[:rebootedCount] {
+				c.Restart(node)
+				time.Sleep(3 * time.Millisecond)
+			}
+			requireGapCount(index + 1)
+			require.Less(t, c.getLeaderReplica(1).Status().Term, previousTerm+maxTermIncrease)
+		}
 	})
 }

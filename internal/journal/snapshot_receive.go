@@ -64,8 +64,7 @@ func (r *snapshotReceiver) handleRequest(ctx context.Context, _ rpc.Peer, reques
 	response := &SnapshotResponse{}
 	var err error
 	if response.IsInstalled, err = r.checkSnapshot(request.State, nil); response.IsInstalled || err != nil {
-		// An older sender would ignore IsBlocked, and send all files again and again.
-		if err != nil && store.config.View.Snapshot().HasProtocolVersion(3) && len(store.ListBlockedShards([]*topology.Shard{request.State.Shard})) > 0 {
+		if err != nil && len(store.ListBlockedShards([]*topology.Shard{request.State.Shard})) > 0 {
 			return &SnapshotResponse{IsBlocked: true}, nil
 		}
 		return response, err

@@ -100,3 +100,10 @@ func TestKnownIssueAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged(t *test
 	}
 	knownissue.ExpectFailure(t, violation)
 }
+
+func TestTermGapDoesNotEndAtTheTermOfARebuild(t *testing.T) {
+	for range 10_000 {
+		term := addTermGap(rebuildTermStep - termGapRange/2)
+		require.Equal(t, term/rebuildTermStep, (term+minTermGap-1)/rebuildTermStep, "term %d", term)
+	}
+}

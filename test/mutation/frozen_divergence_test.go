@@ -8,5 +8,7 @@ func TestLateDivergenceRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "confirm-merge-without-majority", directory: "internal/journal", run: "DivergedHistoryDeletesNoShardThat"},
 		{failpoint: "floor-falls-without-term-gap", directory: "internal/journal", run: "FloorThatFallsAfterTheRecovery"},
+		{failpoint: "rollback-without-term-gap", directory: "internal/journal", run: "VoterThatJoinedAfterTheBackup"},
+		{failpoint: "remove-merged-replica-before-apply", directory: "internal/journal", run: "MergeRemovesNoReplicaWhoseLog"},
 	})
 }

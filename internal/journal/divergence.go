@@ -35,6 +35,7 @@ type divergence struct {
 	// wasReportedBeforeStart is true if the log recorded a divergence at the store's start, until the replica
 	// has an entry of a current leader. The stores of the other history may be unreachable after the start.
 	wasReportedBeforeStart bool
+	suffixSave             suffixSave
 }
 
 // isKnown reports whether a rebuild must treat the replica as diverged. The log stores that value.
@@ -181,7 +182,7 @@ func (g *group) acceptHistory(from topology.StoreID, message *Message) bool {
 	}
 	lastIndex := message.Index + uint64(len(message.Entries))
 	if !isBelowCommit || lastIndex >= g.log.commit || message.Term < g.getCommitted().term+minTermGap {
-		return true
+		return g.saveReplacedEntries(message)
 	}
 	// The histories may part between lastIndex and the commit index.
 	if message.Term == g.log.term {
@@ -254,22 +255,6 @@ func (g *group) tickDivergence() {
 	d.isReported, d.wasReportedBeforeStart = isDiverged, d.wasReportedBeforeStart && !g.isCurrent()
 	if g.node != nil && g.log.isDiverged != d.isKnown() {
 		g.enqueueRecord(nil, false)
-	}
-}
-
-// logReplacedEntries must precede the addition of entries to the log.
-func (g *group) logReplacedEntries(entries []*raftpb.Entry) {
-	if last := g.log.getLast(); len(entries) > 0 && entries[0].GetIndex() <= last.index && g.log.term >= last.term+minTermGap {
-		g.logDiscardedSuffix(&TermGap{NextTerm: g.log.term})
-	}
-}
-
-// logDiscardedSuffix reports the loss of the entries after the commit index, if the log ends in one of gaps.
-// Usually they were in flight at a crash, and nothing distinguishes them from ones whose commit the replica missed.
-func (g *group) logDiscardedSuffix(gaps ...*TermGap) {
-	if last := g.log.getLast(); isInTermGap(last, gaps) {
-		g.logger.Warn("discarding entries that are not known to be committed, because the shard recovered without them",
-			"commit_index", g.log.commit, "last_term", last.term, "last_index", last.index)
 	}
 }
 

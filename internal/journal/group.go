@@ -333,7 +333,6 @@ func (g *group) processReady(cause *Message) {
 		g.noteReceived(ready.Entries)
 		// A new commit index alone is not worth an fsync. It is stored with the next entries.
 		if isVoteChanged || len(ready.Entries) > 0 {
-			g.logReplacedEntries(ready.Entries)
 			g.enqueueRecord(ready.Entries, false)
 		}
 		if ready.SoftState != nil {

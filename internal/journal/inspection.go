@@ -16,6 +16,7 @@ func (s *Store) runInspections() error {
 		case <-ticker.C:
 		}
 		s.snapshots.removeAbandoned()
+		s.countDiscardedFiles()
 		if err := s.estimateSizes(); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ type metrics struct {
 	splits, merges, waitingReads           prometheus.Counter
 	syncSeconds                            prometheus.Histogram
 	roundTripSeconds, divergedReplicas     prometheus.Gauge
-	unverifiedAgeSeconds                   prometheus.Gauge
+	unverifiedAgeSeconds, discardedFiles   prometheus.Gauge
 	registerer                             prometheus.Registerer
 	collectors                             []prometheus.Collector
 }
@@ -51,7 +51,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "tyto_journal_unverified_age_seconds",
 		Help: "Time since the start of the store's last complete periodic scrub.",
 	})
-	m.collectors = append(m.collectors, m.syncSeconds, m.unverifiedAgeSeconds, m.roundTripSeconds, m.divergedReplicas)
+	m.discardedFiles = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "tyto_journal_discarded_files",
+		Help: "Files with entries that a shard has recovered without, and that a rollback of other disks may have lost.",
+	})
+	m.collectors = append(m.collectors, m.syncSeconds, m.unverifiedAgeSeconds, m.discardedFiles, m.roundTripSeconds, m.divergedReplicas)
 	return m
 }
 

@@ -210,7 +210,7 @@ func (g *group) tickRecovery() {
 		// The entries that were applied since the report, as after a restart, can show that it is of another history.
 		if newest := g.getNewestState(); newest != g.state && g.contradictsState(newest) {
 			g.recovery.newest = nil
-		} else {
+		} else if g.saveEntriesInGaps(newest.TermGaps) {
 			g.startRemoval(newest.Shard.Generation)
 		}
 	}

@@ -105,6 +105,8 @@ func (r *snapshotReceiver) checkSnapshot(state *ShardState, complete *incomingSn
 			isInstalled = true
 		case store.isFenced(state):
 			err = fmt.Errorf("%w: the snapshot of shard %d precedes a rebuild", ErrBusy, state.Shard.Id)
+		case g != nil && !g.saveEntriesInGaps(state.TermGaps):
+			err = fmt.Errorf("%w: shard %d is saving the entries that the snapshot replaces", ErrBusy, g.id)
 		case overlap != nil:
 			// That replica has yet to apply a split, or to learn of its removal.
 			if overlap.compareLineage(state) && isMergedInto(overlap.state.Shard, state.Shard) && overlap.acceptMerge(state) {
@@ -185,7 +187,6 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 		// The entries applied since checkSnapshot may have split off a shard that the snapshot has merged
 		// back. Removing that replica later would delete keys of this one.
 		if isInstallable = snapshot.state.AppliedIndex > previous.AppliedIndex && store.findOverlap(snapshot.state.Shard, g) == nil; isInstallable {
-			g.logDiscardedSuffix(snapshot.state.TermGaps...)
 			g.closeNode()
 			// The sender may have resigned and applied unreleased entries, so no earlier request may yield a read lease (I16).
 			g.leaseNonce = newLeaseNonce()

@@ -10,5 +10,6 @@ func TestLateDivergenceRules(t *testing.T) {
 		{failpoint: "floor-falls-without-term-gap", directory: "internal/journal", run: "FloorThatFallsAfterTheRecovery"},
 		{failpoint: "rollback-without-term-gap", directory: "internal/journal", run: "VoterThatJoinedAfterTheBackup"},
 		{failpoint: "remove-merged-replica-before-apply", directory: "internal/journal", run: "MergeRemovesNoReplicaWhoseLog"},
+		{failpoint: "discard-unsaved-entries", directory: "internal/journal", run: "SavesTheEntriesThatItGivesUp/append"},
 	})
 }

@@ -101,6 +101,25 @@ func (g *group) findHistoryID(term uint64) uint64 {
 	return historyID
 }
 
+// InitialHistoryHash is the history hash of a shard without a term gap.
+const InitialHistoryHash = 1
+
+// GetLeaderHistory returns LeaderTerm, and a hash that is the same for all leaders of one history until the next term
+// gap, split or merge. A leader that may have lost a committed entry has a new hash. It takes no lock.
+func (r *Replica) GetLeaderHistory() (term, historyHash uint64) {
+	lease := r.lease.Load()
+	return lease.term, lease.historyHash
+}
+
+// hashHistory covers a gap that the leader of term has not applied yet, because it already accepts proposals.
+func (g *group) hashHistory(term uint64) uint64 {
+	hash := g.findHistoryID(term)
+	for _, gap := range g.state.InheritedTermGaps {
+		hash += gap.HistoryId
+	}
+	return max(InitialHistoryHash, hash)
+}
+
 // hasCollidingEntry reports whether the library would take other for an entry of this replica, although that one's
 // ID is not historyID. It does not compare the terms of committed entries.
 func (g *group) hasCollidingEntry(other position, historyID uint64) bool {

@@ -10,6 +10,8 @@ type leaseState struct {
 	// term is 0 if the replica does not lead.
 	term       uint64
 	leaderHint topology.NodeID
+	// historyHash is that of GetLeaderHistory.
+	historyHash uint64
 	// isReadable is true if the leader has satisfied I4 and has not suspended reads.
 	isReadable bool
 	readEpoch  uint64
@@ -39,6 +41,7 @@ func (g *group) publishLease() {
 	state := leaseState{leaderHint: g.getLeaderHint()}
 	if l := g.leadership; l != nil {
 		state.term, state.readEpoch, state.round = l.term, l.readEpoch, l.confirmedRound
+		state.historyHash = g.hashHistory(l.term)
 		state.isReadable = g.isEstablished() && l.suspension == nil && l.confirmedRound != 0
 		state.start = l.confirmedRound.Add(-l.maxRoundLead)
 		state.expiry = state.start.Add(clock.SubtractDriftMargin(g.getTiming().LeaseDuration))

@@ -135,8 +135,11 @@ type CommitRequest struct {
 	// A CommandBatch, for the shard that owns its first key.
 	Batch []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The hash of the journal.RebuildSet for which the batch is meant. A shard with another refuses it with
-	// STATUS_NOT_LEADER. Protocol version 2 omits and ignores it.
-	RebuildsHash  uint64 `protobuf:"fixed64,2,opt,name=rebuilds_hash,json=rebuildsHash,proto3" json:"rebuilds_hash,omitempty"`
+	// STATUS_NOT_LEADER.
+	RebuildsHash uint64 `protobuf:"fixed64,2,opt,name=rebuilds_hash,json=rebuildsHash,proto3" json:"rebuilds_hash,omitempty"`
+	// The hash of journal.Replica.GetLeaderHistory for which the batch is meant. A leader with another refuses it in
+	// the same way. Protocol version 3 omits and ignores it.
+	HistoryHash   uint64 `protobuf:"fixed64,3,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +184,13 @@ func (x *CommitRequest) GetBatch() []byte {
 func (x *CommitRequest) GetRebuildsHash() uint64 {
 	if x != nil {
 		return x.RebuildsHash
+	}
+	return 0
+}
+
+func (x *CommitRequest) GetHistoryHash() uint64 {
+	if x != nil {
+		return x.HistoryHash
 	}
 	return 0
 }
@@ -269,8 +279,10 @@ func (x *CommitResponse) GetRebuilds() *ShardRebuilds {
 
 // ShardRebuilds is a journal.RebuildSet.
 type ShardRebuilds struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Ids   []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// The CommitRequest.history_hash that the leader accepts.
+	HistoryHash   uint64 `protobuf:"fixed64,2,opt,name=history_hash,json=historyHash,proto3" json:"history_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +322,13 @@ func (x *ShardRebuilds) GetIds() []uint64 {
 		return x.Ids
 	}
 	return nil
+}
+
+func (x *ShardRebuilds) GetHistoryHash() uint64 {
+	if x != nil {
+		return x.HistoryHash
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -805,19 +824,21 @@ var File_internal_metadata_service_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"J\n" +
+	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"m\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12#\n" +
-	"\rrebuilds_hash\x18\x02 \x01(\x06R\frebuildsHash\"\xf6\x01\n" +
+	"\rrebuilds_hash\x18\x02 \x01(\x06R\frebuildsHash\x12!\n" +
+	"\fhistory_hash\x18\x03 \x01(\x06R\vhistoryHash\"\xf6\x01\n" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12!\n" +
 	"\fstored_times\x18\n" +
 	" \x03(\x03R\vstoredTimes\x128\n" +
-	"\brebuilds\x18\v \x01(\v2\x1c.tyto.metadata.ShardRebuildsR\brebuilds\"!\n" +
+	"\brebuilds\x18\v \x01(\v2\x1c.tyto.metadata.ShardRebuildsR\brebuilds\"D\n" +
 	"\rShardRebuilds\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x06R\x03ids\"\x84\x05\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12!\n" +
+	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\x84\x05\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +

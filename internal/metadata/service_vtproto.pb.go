@@ -28,6 +28,7 @@ func (m *CommitRequest) CloneVT() *CommitRequest {
 	}
 	r := new(CommitRequest)
 	r.RebuildsHash = m.RebuildsHash
+	r.HistoryHash = m.HistoryHash
 	if rhs := m.Batch; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -84,6 +85,7 @@ func (m *ShardRebuilds) CloneVT() *ShardRebuilds {
 		return (*ShardRebuilds)(nil)
 	}
 	r := new(ShardRebuilds)
+	r.HistoryHash = m.HistoryHash
 	if rhs := m.Ids; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -315,6 +317,9 @@ func (this *CommitRequest) EqualVT(that *CommitRequest) bool {
 	if this.RebuildsHash != that.RebuildsHash {
 		return false
 	}
+	if this.HistoryHash != that.HistoryHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -386,6 +391,9 @@ func (this *ShardRebuilds) EqualVT(that *ShardRebuilds) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HistoryHash != that.HistoryHash {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -705,6 +713,12 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryHash))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.RebuildsHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RebuildsHash))
@@ -862,6 +876,12 @@ func (m *ShardRebuilds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryHash))
+		i--
+		dAtA[i] = 0x11
 	}
 	if len(m.Ids) > 0 {
 		for iNdEx := len(m.Ids) - 1; iNdEx >= 0; iNdEx-- {
@@ -1386,6 +1406,9 @@ func (m *CommitRequest) SizeVT() (n int) {
 	if m.RebuildsHash != 0 {
 		n += 9
 	}
+	if m.HistoryHash != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1439,6 +1462,9 @@ func (m *ShardRebuilds) SizeVT() (n int) {
 	_ = l
 	if len(m.Ids) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Ids)*8)) + len(m.Ids)*8
+	}
+	if m.HistoryHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1730,6 +1756,16 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RebuildsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryHash", wireType)
+			}
+			m.HistoryHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2129,6 +2165,16 @@ func (m *ShardRebuilds) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryHash", wireType)
+			}
+			m.HistoryHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3777,6 +3823,16 @@ func (m *CommitRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RebuildsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryHash", wireType)
+			}
+			m.HistoryHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4175,6 +4231,16 @@ func (m *ShardRebuilds) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Ids", wireType)
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryHash", wireType)
+			}
+			m.HistoryHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,10 +11,8 @@ import (
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
-	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -47,7 +45,9 @@ func (c *testCluster) delayDeletionAcrossRollback(restarted []string, restoreSer
 	}
 	header, err := (&metadata.CommandBatch{FormatVersion: metadata.FormatVersion, SessionId: 1}).MarshalVT()
 	require.NoError(c.t, err)
-	request := &metadata.CommitRequest{Batch: metadata.AppendCommand(header, deletion), RebuildsHash: journal.RebuildSet{}.Hash()}
+	request := &metadata.CommitRequest{
+		Batch: metadata.AppendCommand(header, deletion), RebuildsHash: journal.RebuildSet{}.Hash(), HistoryHash: journal.InitialHistoryHash,
+	}
 	isAcknowledgedBy := func(name string) bool {
 		response, err := metadata.CommitMethod.Call(c.t.Context(), c.nodes["a1"].transport, name, request)
 		require.NoError(c.t, err)
@@ -90,13 +90,8 @@ func TestDelayedWriteIsRefusedAfterARebuildFromRolledBackDisks(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDelayedWriteAppliesAgainAfterARollbackOfAllItsJournals(t *testing.T) {
+func TestDelayedWriteIsRefusedAfterARollbackOfAllItsJournals(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		var violation error
-		if content := cluster.delayDeletionAcrossRollback(nineNodes[:8], func() {}); content != "newer" {
-			require.Contains(t, content, object.ErrNoSuchKey.Error())
-			violation = fmt.Errorf("c3 returned %q after the PUT of a newer version", content)
-		}
-		knownissue.ExpectFailure(t, violation)
+		require.Equal(t, "newer", cluster.delayDeletionAcrossRollback(nineNodes[:8], func() {}))
 	})
 }

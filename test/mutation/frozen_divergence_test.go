@@ -11,5 +11,6 @@ func TestLateDivergenceRules(t *testing.T) {
 		{failpoint: "rollback-without-term-gap", directory: "internal/journal", run: "VoterThatJoinedAfterTheBackup"},
 		{failpoint: "remove-merged-replica-before-apply", directory: "internal/journal", run: "MergeRemovesNoReplicaWhoseLog"},
 		{failpoint: "discard-unsaved-entries", directory: "internal/journal", run: "SavesTheEntriesThatItGivesUp/append"},
+		{failpoint: "commit-across-term-gap", directory: "internal/node", run: "DelayedWriteIsRefusedAfterARollback"},
 	})
 }

@@ -211,7 +211,7 @@ func (c *Client) sendDirectly(ctx context.Context, leader *routing.Leader, w *wr
 			batch, indexes = metadata.AppendCommand(batch, command), append(indexes, index)
 		}
 	}
-	response, err := metadata.CommitMethod.Call(ctx, c.transport, leader.GetAddress(), &metadata.CommitRequest{Batch: batch, RebuildsHash: w.history.rebuilds.Hash()})
+	response, err := metadata.CommitMethod.Call(ctx, c.transport, leader.GetAddress(), w.history.newCommitRequest(batch))
 	for position, status := range c.getStatuses(leader.Route, response, err, len(indexes)) {
 		w.setStatus(indexes[position], status)
 	}
@@ -240,7 +240,7 @@ func (c *Client) getStatuses(route *routing.Route, response *metadata.CommitResp
 	}
 	c.router.Observe(response.Hint)
 	if response.Rebuilds != nil {
-		getRouteState(route).history.Store(c.rebuilds.addHistory(response.Rebuilds.Ids))
+		getRouteState(route).history.Store(c.rebuilds.addHistory(response.Rebuilds))
 	}
 	for floor := c.sessionFloor.Load(); floor < response.SessionFloor; floor = c.sessionFloor.Load() {
 		c.sessionFloor.CompareAndSwap(floor, response.SessionFloor)

@@ -147,7 +147,7 @@ func (q *commitQueue) sendBatch(commands []*queuedCommand) {
 	for _, command := range commands {
 		size += len(command.encoded)
 	}
-	request := &metadata.CommitRequest{Batch: encodeBatchHeader(commands[0].session, size), RebuildsHash: commands[0].history.rebuilds.Hash()}
+	request := commands[0].history.newCommitRequest(encodeBatchHeader(commands[0].session, size))
 	for _, command := range commands {
 		request.Batch = append(request.Batch, command.encoded...)
 	}

@@ -21,12 +21,19 @@ var errHistoryChanged = errors.New("an earlier attempt was sent to another rebui
 // shardHistory is what a leader has reported of its shard. It is immutable.
 type shardHistory struct {
 	rebuilds journal.RebuildSet
+	// hash is that of journal.Replica.GetLeaderHistory, or 0 if no leader has reported it.
+	hash uint64
 	// minRebuildCount is the lowest rebuildRegistry.getCount that covered all of rebuilds.
 	minRebuildCount int
 }
 
-// initialHistory is that of a shard that was never rebuilt.
+// initialHistory is that of a shard that has no term gap.
 var initialHistory = &shardHistory{}
+
+// newCommitRequest returns a request that only a leader of h accepts.
+func (h *shardHistory) newCommitRequest(batch []byte) *metadata.CommitRequest {
+	return &metadata.CommitRequest{Batch: batch, RebuildsHash: h.rebuilds.Hash(), HistoryHash: max(journal.InitialHistoryHash, h.hash)}
+}
 
 // rebuildRegistry numbers the rebuilds of all shards from 1, in the order in which the client learns of them.
 type rebuildRegistry struct {
@@ -54,8 +61,8 @@ func (r *rebuildRegistry) addRebuilds(rebuilds journal.RebuildSet) (highestNumbe
 	return highestNumber
 }
 
-func (r *rebuildRegistry) addHistory(rebuilds journal.RebuildSet) *shardHistory {
-	return &shardHistory{rebuilds: slices.Clone(rebuilds), minRebuildCount: r.addRebuilds(rebuilds)}
+func (r *rebuildRegistry) addHistory(reported *metadata.ShardRebuilds) *shardHistory {
+	return &shardHistory{rebuilds: slices.Clone(reported.Ids), hash: reported.HistoryHash, minRebuildCount: r.addRebuilds(reported.Ids)}
 }
 
 // mayUseHistory is false unless rebuilds descends from the history of every attempt with an unknown outcome. Otherwise it may be

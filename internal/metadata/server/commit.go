@@ -39,10 +39,14 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		finish(nil, &journal.NotLeaderError{})
 		return
 	}
-	if rebuilds, isKnown := shard.replica.GetRebuilds(); request.RebuildsHash != 0 && (!isKnown || request.RebuildsHash != rebuilds.Hash()) {
+	term, historyHash := shard.replica.GetLeaderHistory()
+	rebuilds, isKnown := shard.replica.GetRebuilds()
+	isOtherRebuild := request.RebuildsHash != 0 && (!isKnown || request.RebuildsHash != rebuilds.Hash())
+	isOtherHistory := request.HistoryHash != 0 && request.HistoryHash != historyHash && !failpoint.IsEnabled("commit-across-term-gap")
+	if term == 0 || isOtherRebuild || isOtherHistory {
 		// Another history may have acknowledged a later attempt, of which the sessions of this one know nothing (I2).
-		if isKnown && shard.replica.LeaderTerm() != 0 {
-			leaderRebuilds = &metadata.ShardRebuilds{Ids: rebuilds}
+		if isKnown && term != 0 {
+			leaderRebuilds = &metadata.ShardRebuilds{Ids: rebuilds, HistoryHash: historyHash}
 		}
 		finish(nil, &journal.NotLeaderError{})
 		return
@@ -52,7 +56,7 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		finish(nil, journal.ErrOverloaded)
 		return
 	}
-	s.gate.propose(shard.replica, summary.KeyHashes, request.Batch, finish)
+	s.gate.propose(shard.replica, term, summary.KeyHashes, request.Batch, finish)
 }
 
 func (s *Server) isSupportedByAllNodes(protocolVersion uint32) bool {

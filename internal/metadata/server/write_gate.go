@@ -106,13 +106,13 @@ func (g *writeGate) watchTerm(id termID, wasAbsent bool) {
 
 // propose is Replica.Propose for a command that may change the objects with keyHashes. Later
 // commands can overtake one that is held, and done can run before propose returns.
-func (g *writeGate) propose(replica *journal.Replica, keyHashes []uint64, command []byte, done func(any, error)) {
+func (g *writeGate) propose(replica *journal.Replica, expectedTerm uint64, keyHashes []uint64, command []byte, done func(any, error)) {
 	if len(keyHashes) == 0 {
-		replica.Propose(0, command, done)
+		replica.Propose(expectedTerm, command, done)
 		return
 	}
 	term := g.findTerm(replica)
-	if term == nil {
+	if term == nil || term.Term() != expectedTerm {
 		done(nil, &journal.NotLeaderError{})
 		return
 	}

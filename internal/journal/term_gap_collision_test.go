@@ -13,7 +13,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -61,10 +60,11 @@ func (s *script) logHistoryWithoutID(firstTerm uint64) {
 	s.logOwnHistory(makeEntry(firstTerm, 2, "key=first"), 3)
 }
 
-func TestKnownIssueHistoriesOfTheLastReleaseWithTheSameTermGapPassAsOne(t *testing.T) {
+// Release 0.2 wrote no history IDs.
+func TestLimitHistoriesWithoutIDsAndWithTheSameTermGapPassAsOne(t *testing.T) {
 	runScript(t, func(t *testing.T, s *script) {
 		s.logHistoryWithoutID(collidingTerm)
-		knownissue.ExpectFailure(t, s.checkHistoriesStayApart(10, 0))
+		require.Error(t, s.checkHistoriesStayApart(10, 0))
 	})
 }
 

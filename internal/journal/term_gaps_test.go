@@ -1,12 +1,10 @@
 package journal
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -86,7 +84,8 @@ func TestTruncatedTermGapsAgreeWithEveryStateOfTheirHistory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged(t *testing.T) {
+// Release 0.2 has dropped the gap, so the states equal those of a shard that has continued without the merge.
+func TestLimitAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged(t *testing.T) {
 	merged, absorbed := makeStateWithTerms(1), makeStateWithTerms(2, 5000)
 	merged.inheritTermGaps(absorbed)
 	for count := range uint64(releasedMaxTermGaps) {
@@ -94,11 +93,7 @@ func TestKnownIssueAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged(t *test
 	}
 	require.False(t, merged.lacksTermGapOf(absorbed))
 	merged.InheritedTermGaps = merged.InheritedTermGaps[1:]
-	var violation error
-	if merged.lacksTermGapOf(absorbed) {
-		violation = errors.New("a replica that has only missed the merge counts as revived")
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.True(t, merged.lacksTermGapOf(absorbed))
 }
 
 func TestTermGapDoesNotEndAtTheTermOfARebuild(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/disk"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
@@ -137,7 +136,8 @@ func TestZoneWithoutAControllerRefusesACopyThatHasReplacedItsSeed(t *testing.T) 
 	})
 }
 
-func TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove(t *testing.T) {
+// See journal/decisions/undetectable-rollbacks.md.
+func TestLimitCopyWithTheOriginalJoinListCountsAsAMove(t *testing.T) {
 	t.Parallel()
 	for _, seeds := range []string{"a1,b1,c1", "copy-a3,b1,c1"} {
 		t.Run(seeds, func(t *testing.T) {
@@ -148,7 +148,6 @@ func TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove(t *testing.T) {
 				cluster.waitUntil(cluster.startNode(config).CheckReady)
 				restarted := cluster.startNode(original)
 				requireRefusal(t, restarted, "in use by the running node at copy-a3")
-				knownissue.ExpectFailure(t, restarted.Err())
 			})
 		})
 	}
@@ -161,7 +160,6 @@ func TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove(t *testing.T) {
 			cluster.startAtNewAddresses(configs[6:], "", "a1", "b1", "c1")
 			restarted := cluster.startNode(original)
 			requireRefusal(t, restarted, "in use by the running node at copy-a3")
-			knownissue.ExpectFailure(t, restarted.Err())
 		})
 	})
 }

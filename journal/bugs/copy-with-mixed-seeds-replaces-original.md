@@ -1,4 +1,4 @@
-# A copy with its own seed and seeds of the original replaces its stopped original (open)
+# A copy with its own seed and seeds of the original replaces its stopped original (a limit)
 
 **Found by** an independent tester (a model), in a review of the [check of callers' seeds](restored-copy-joins-original.md).
 
@@ -14,4 +14,4 @@ Only the operator knows whether the original will return, and can say so with an
 
 **Change.** The README's known issue and docs/deployment.md now state the real condition: any `join` address of the original cluster.
 
-**Test.** `TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove` has a case for the mixed list, and one for two zones.
+**Test.** `TestLimitCopyWithTheOriginalJoinListCountsAsAMove` has a case for the mixed list, and one for two zones.

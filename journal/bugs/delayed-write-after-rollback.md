@@ -1,4 +1,4 @@
-# A delayed attempt of a write applies again after a rollback (open)
+# A delayed attempt of a write applies again after a rollback
 
 **Found by** a developer (a model), from the code of [the fix for rebuilds](delayed-write-after-rebuild.md). It was not shown on real processes.
 
@@ -11,9 +11,11 @@ After `tyto recover --assume-intact-disks`, the same request is refused, because
 **Limit of the test.** It sends the request again itself. With a gateway's own attempt in a blocked connection, the bug did not occur in one run,
 probably because a connection that owes an answer is closed after 3 s.
 
-| considered | why it was not built |
+| considered | why it was not built at first |
 |---|---|
 | Add the term gaps of recoveries to the hash | This recovery has no gap. |
 | Name the leader's term in each request, and refuse an older one | It should work. But a route forgets its term at each change of its shard, so every cluster would get refusals and retries in plain operation. There was no time to test that. |
 
-**Tests.** `TestDelayedWriteIsRefusedAfterARebuildFromRolledBackDisks`, `TestKnownIssueDelayedWriteAppliesAgainAfterARollbackOfAllItsJournals`.
+**Fix.** That recovery now [draws a term gap, and requests name the history](../decisions/rollback-term-gaps.md).
+
+**Tests.** `TestDelayedWriteIsRefusedAfterARebuildFromRolledBackDisks`, `TestDelayedWriteIsRefusedAfterARollbackOfAllItsJournals`.

@@ -11,7 +11,8 @@ the entry with the history ID was applied again, and became the newest membershi
 That alone still removed a replica that took over 4 s to apply the entry, as an in-process test showed. So the removal also waits until the committed entries are applied.
 It cannot wait for ever: the same worker applies and removes, and a replica that needs a snapshot to continue does not wait.
 
-**Open.** A removal after a merge in the other history has no such wait. That case is untested.
+A removal after a merge in the other history waits too, and then compares again (`TestMergeRemovesNoReplicaWhoseLogIsUnapplied`).
+The absorbing shard's worker waits with it. That cannot form a cycle, because a worker waits only for shards to its right.
 
 **Cost.** One comparison for each removal. A removed replica first applies its committed entries.
 

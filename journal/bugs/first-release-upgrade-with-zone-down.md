@@ -26,4 +26,4 @@ Protocol version 1 has neither field, and a zone is three silent voters.
 
 **Cost.** An operator of `b35770d` makes two rolling upgrades. Its disks still open directly.
 
-**Test.** `TestKnownIssueVotersOfTheFirstReleaseCannotConfirmAMarker`, with scripted peers that send the reports of protocol version 1.
+**Test.** It had scripted peers that sent the reports of protocol version 1, and was deleted when such peers came to be refused.

@@ -27,11 +27,11 @@ which leaves a gap without an ID.
 
 ## What remains
 
-If both histories began before the upgrade was complete, neither has an ID (`TestKnownIssueHistoriesOfTheLastReleaseWithTheSameTermGapPassAsOne`).
+If both histories began before the upgrade was complete, neither has an ID (`TestLimitHistoriesWithoutIDsAndWithTheSameTermGapPassAsOne`).
 An ID that is assigned later cannot tell the other history from a replica that only lags.
 
 A replica that missed a merge is reported as diverged if `b42705b` has since dropped its gap from a full inherited list
-(`TestKnownIssueAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged`, on states alone). It keeps its data. Its state and the list equal those of a revived shard,
+(`TestLimitAbsorbedReplicaWhoseTermGapWasDroppedCountsAsDiverged`, on states alone). It keeps its data. Its state and the list equal those of a revived shard,
 so exempting full lists, as that release did, would again delete one.
 
 A shard's own list is safe when cut to 32 gaps: two gaps of one history never conflict (`TestTruncatedTermGapsAgreeWithEveryStateOfTheirHistory`).

@@ -12,9 +12,9 @@ The leader raised its generation above the map's as soon as a majority of the li
 
 **Cost.** While such a node is neither erased nor removed, the status stays unhealthy, as it did before the correction.
 
-**Open**, and older than the regression. A snapshot can still replace such a replica if the node becomes a member again (`TestKnownIssueSnapshotReplacesAVoterThatJoinedAfterTheBackup`).
+**Fixed later**, and older than the regression. A snapshot could still replace such a replica if the node becomes a member again (`TestVoterThatJoinedAfterTheBackupKeepsItsReplica`).
 The histories differ only in the terms of some entries, and a leader that no longer has those in its log sees no conflict. A term gap after every restart of all voters would show it.
-That was not built, because it changes every ordinary recovery, while a rollback of all nine voters is beyond the guarantees and the restore procedure erases such a node.
+That was [built later](../decisions/rollback-term-gaps.md). At first it was not, because it changes every ordinary recovery, while a rollback of all nine voters is beyond the guarantees and the restore procedure erases such a node.
 
 **Tests.** `TestLeaderRaisesItsGenerationOnlyAboveLostMembers`. Two of its cases had demanded the raise although a listed voter's store was still registered; they now demand it for replaced stores, and forbid it for registered ones.
 Both scripts of the tester pass with the fix, as does that of the original bug (one run each).

@@ -65,7 +65,7 @@ was registered by some controller, and needs all: a copy of one zone may keep th
 **Cost.** One probe for each new or moved node that calls before the map lists it. If such a node has a seed that the receiver does not know, it is refused until that map arrives.
 
 **Limit.** A copy whose `join` list names only nodes of the original presents exactly what a node presents that was restored onto a new machine, which must be admitted.
-It counts as a move with a rollback (`TestKnownIssueCopyWithTheOriginalJoinListCountsAsAMove`). A caller of an older release cannot be asked, and is admitted.
+It counts as a move with a rollback (`TestLimitCopyWithTheOriginalJoinListCountsAsAMove`). A caller of an older release cannot be asked, and is admitted.
 One node of the original in the list [is enough](copy-with-mixed-seeds-replaces-original.md).
 
 **Tests.** `TestCopyThatLeavesItsIsolationDoesNotReplaceAStoppedOriginal` and `TestNodeThatJoinedAnIsolatedCopyCannotCallTheOriginal` failed in 3 of 3 runs without the fix.

@@ -1,6 +1,6 @@
 # Four stores that return to their markers hide a write
 
-**Found** by a model, by reading, during [another fix](marker-outlives-downgrade.md). It is open.
+**Found** by a model, by reading, during [another fix](marker-outlives-downgrade.md). It is a [limit](../decisions/undetectable-rollbacks.md).
 
 **Symptom.** All nine stores stop. Eight run with other runtime directories or on other machines, outwait the ninth and commit a write.
 Four of them return to their markers, with disks restored to the stop. They and the ninth serve the old value.
@@ -19,4 +19,4 @@ with a zone and a journal disk lost. So the first serves too.
 
 None was built. To avoid the case, delete the markers that a node leaves behind when it moves, or reboot that machine.
 
-**Test.** `TestKnownIssueFourStoresRestoredWithTheirMarkersHideAWrite`.
+**Test.** `TestLimitFourStoresRestoredWithTheirMarkersHideAWrite`.

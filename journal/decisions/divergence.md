@@ -74,5 +74,5 @@ protect a shard that it split off. A floor that falls by a timeout now draws a g
 A voter of protocol version 1 records no gaps, and confirms a merge by generation alone. If it drops a gap in a merge, a replica that
 missed the freeze stays until another shard needs its range.
 
-A commit that no returning voter had stored, from the last 600 ms before it stopped, is replaced with only a warning.
+A commit that no returning voter had stored, from the last 600 ms before it stopped, is [saved in a file](undetectable-rollbacks.md) and replaced.
 No tool lists or merges the lost writes.

@@ -1,13 +1,18 @@
 package admin
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -20,6 +25,7 @@ const recoverHint = "if this persists and the missing voters will not return, ru
 type Recoverer struct {
 	Transport *rpc.Transport
 	View      *topology.View
+	Clock     clock.Clock
 	// CheckDivergedStores returns an error if a rebuild with AcceptDataLoss could miss a diverged journal store.
 	CheckDivergedStores func(context.Context) error
 }
@@ -29,23 +35,39 @@ type RecoverOptions struct {
 	// Without Confirm, the call changes nothing.
 	Confirm bool `json:"confirm"`
 	// AssumeIntactDisks also rebuilds the shards that lose a write only if a survivor's disk was rolled back or damaged.
-	// It is omitted when false, because a node of protocol version 2 refuses unknown fields.
 	AssumeIntactDisks bool `json:"assume_intact_disks,omitempty"`
-	// AcceptDataLoss also rebuilds the shards that may lose acknowledged writes.
+	// AcceptDataLoss also rebuilds the shards that may lose acknowledged writes. If one needs an exclusion, it first
+	// excludes every node that does not answer.
 	AcceptDataLoss bool `json:"accept_data_loss"`
+	// DiscardLostRanges replaces each range without a replica with an empty shard. It requires AcceptDataLoss.
+	// It is omitted when false, because a node of release 0.3 refuses unknown fields.
+	DiscardLostRanges bool `json:"discard_lost_ranges,omitempty"`
 }
+
+// Recovery is the response of the recover route with the query reportQuery. Without it, the response is Shards.
+type Recovery struct {
+	Shards []LostShard `json:"shards"`
+	// Exclusion is nil unless a forced recovery is needed, or has run.
+	Exclusion *Exclusion `json:"exclusion,omitempty"`
+}
+
+const reportQuery = "report"
 
 // LostShard describes a shard with too few reachable voters, or too few restored ones, to elect a leader.
 type LostShard struct {
-	ID         topology.ShardID `json:"id"`
-	VoterCount int              `json:"voter_count"`
+	// ID is 0 for a range without survivors at which no shard of the cluster map starts.
+	ID       topology.ShardID `json:"id"`
+	StartKey []byte           `json:"start_key"`
+	// EndKey is empty for the last shard.
+	EndKey     []byte `json:"end_key"`
+	VoterCount int    `json:"voter_count"`
 	// Survivors are node names, the one with the most current log first.
 	Survivors []string `json:"survivors"`
 	NewVoters []string `json:"new_voters"`
 	// AbsentVoters are the nodes for which the shard waits.
 	AbsentVoters []string `json:"absent_voters"`
-	// SupersededNodes hold another history of the shard's keys, and do not serve it while a survivor runs.
-	SupersededNodes []string `json:"superseded_nodes,omitempty"`
+	// NeedsExclusion is true if only AcceptDataLoss rebuilds the shard.
+	NeedsExclusion bool `json:"needs_exclusion"`
 	// If HasMajority is true, a rebuild loses a write only if the disk of one of UnrestoredSurvivors has lost it.
 	HasMajority         bool     `json:"has_majority"`
 	UnrestoredSurvivors []string `json:"unrestored_survivors"`
@@ -58,47 +80,82 @@ type LostShard struct {
 	LeaderlessSeconds float64 `json:"leaderless_seconds"`
 	// IsRangeRolledBack is true if the shard has lost a split or a merge that the cluster map lists, and the writes since.
 	IsRangeRolledBack bool `json:"is_range_rolled_back"`
-	// OverlappingShard was rebuilt after this shard had absorbed it, and owns those keys. It implies IsRangeRolledBack.
-	OverlappingShard topology.ShardID `json:"overlapping_shard,omitempty"`
+	// IsSuperseded is true if another rebuild, by a release up to 0.3, has stopped a survivor.
+	IsSuperseded bool `json:"is_superseded,omitempty"`
 	// IsInterrupted is true if an earlier rebuild has fenced some voters and has not finished.
 	IsInterrupted bool   `json:"is_interrupted"`
 	IsRebuilt     bool   `json:"is_rebuilt"`
 	Error         string `json:"error,omitempty"`
 }
 
-func (s *server) recoverShards(request *http.Request, options RecoverOptions) ([]LostShard, error) {
+func (s *server) recoverShards(request *http.Request, options RecoverOptions) (any, error) {
 	recoverer, err := s.Backend.GetRecoverer()
 	if err != nil {
 		return nil, err
 	}
-	ctx, snapshot := request.Context(), recoverer.View.Snapshot()
-	if options.Confirm && options.AcceptDataLoss {
-		if err := recoverer.CheckDivergedStores(ctx); err != nil {
-			return nil, err
-		}
-		if hasRebuiltShard(snapshot.Map) {
-			journal.ReactivateSupersededReplicas(ctx, recoverer.Transport, recoverer.View)
+	recovery, err := recoverer.Recover(request.Context(), options)
+	if request.URL.Query().Has(reportQuery) {
+		return recovery, err
+	}
+	return recovery.Shards, err
+}
+
+// Recover lists the lost shards, and rebuilds those that options allows.
+func (r Recoverer) Recover(ctx context.Context, options RecoverOptions) (Recovery, error) {
+	if options.DiscardLostRanges && !options.AcceptDataLoss {
+		return Recovery{}, errDiscardWithoutLoss
+	}
+	mayForce := options.Confirm && options.AcceptDataLoss
+	plan, exclusion := r.planRecovery(ctx, options.DiscardLostRanges)
+	var outcomes []journal.LostShard
+	if exclusion == nil || !mayForce {
+		outcomes = plan.Execute(ctx, func(lost journal.LostShard) bool {
+			return options.Confirm && !lost.NeedsExclusion() && (options.AcceptDataLoss || options.AssumeIntactDisks || !lost.MayLoseWrites)
+		})
+		// A rebuild changes the plan: it applies the splits in a log, and gives their shards to the survivors.
+		if slices.ContainsFunc(outcomes, isRebuilt) {
+			_, exclusion = r.planRecovery(ctx, options.DiscardLostRanges)
 		}
 	}
-	listNames := func(stores []topology.StoreID) []string { return listNodeNames(snapshot, stores) }
+	if exclusion != nil && mayForce {
+		forced, err := r.forceRecovery(ctx, exclusion, options.DiscardLostRanges)
+		if err != nil {
+			return Recovery{}, err
+		}
+		outcomes = append(slices.DeleteFunc(outcomes, func(lost journal.LostShard) bool { return !lost.IsRebuilt }), forced...)
+	}
+	return Recovery{r.describeShards(outcomes), exclusion}, nil
+}
+
+func isRebuilt(lost journal.LostShard) bool { return lost.IsRebuilt }
+
+func (r Recoverer) planRecovery(ctx context.Context, discardsLostRanges bool) (*journal.RecoveryPlan, *Exclusion) {
+	var responses []incarnation.Response
+	var survey sync.WaitGroup
+	survey.Go(func() { responses = incarnation.Survey(ctx, r.Transport, r.View) })
+	plan := journal.PlanRecovery(ctx, r.Transport, r.View, nil)
+	survey.Wait()
+	return plan, r.planExclusion(plan, responses, discardsLostRanges)
+}
+
+func (r Recoverer) describeShards(outcomes []journal.LostShard) []LostShard {
+	listNames := func(stores []topology.StoreID) []string { return listNodeNames(r.View.Snapshot(), stores) }
 	shards := []LostShard{}
-	mayRebuild := func(lost journal.LostShard) bool {
-		return options.Confirm && (options.AcceptDataLoss || options.AssumeIntactDisks && lost.HasMajority && !lost.IsRangeRolledBack || !lost.MayLoseWrites)
-	}
-	for _, lost := range journal.RebuildLostShards(ctx, recoverer.Transport, recoverer.View, mayRebuild) {
+	for _, lost := range outcomes {
 		shard := LostShard{
-			ID: lost.Shard.Id, VoterCount: len(lost.Shard.Voters), Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters),
+			ID: lost.Shard.Id, StartKey: lost.Shard.StartKey, EndKey: lost.Shard.EndKey, VoterCount: len(lost.Shard.Voters),
+			Survivors: listNames(lost.Survivors), NewVoters: listNames(lost.NewVoters), AbsentVoters: listNames(lost.AbsentVoters),
 			MayLoseWrites: lost.MayLoseWrites, LastIndex: lost.LastIndex, LeaderlessSeconds: lost.LeaderlessFor.Seconds(),
-			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt, SupersededNodes: listNames(lost.SupersededStores),
-			AbsentVoters: listNames(lost.AbsentVoters), HasMajority: lost.HasMajority, UnrestoredSurvivors: listNames(lost.UnrestoredSurvivors),
-			RolledBackSurvivors: listNames(lost.RolledBackSurvivors), IsRangeRolledBack: lost.IsRangeRolledBack, OverlappingShard: lost.OverlappingShard,
+			IsInterrupted: lost.IsInterrupted, IsRebuilt: lost.IsRebuilt, NeedsExclusion: lost.NeedsExclusion(),
+			HasMajority: lost.HasMajority, UnrestoredSurvivors: listNames(lost.UnrestoredSurvivors),
+			RolledBackSurvivors: listNames(lost.RolledBackSurvivors), IsRangeRolledBack: lost.IsRangeRolledBack, IsSuperseded: lost.IsSuperseded,
 		}
 		if lost.Err != nil {
 			shard.Error = lost.Err.Error()
 		}
 		shards = append(shards, shard)
 	}
-	return shards, nil
+	return shards
 }
 
 func listNodeNames(snapshot *topology.Snapshot, stores []topology.StoreID) (names []string) {
@@ -111,21 +168,17 @@ func listNodeNames(snapshot *topology.Snapshot, stores []topology.StoreID) (name
 // describeAbsentVoters names the nodes or disks for which the lost shards wait, or returns "" if there are none.
 func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 	var shards []topology.ShardID
-	var voters, superseding, superseded, stopped []topology.StoreID
+	var voters []topology.StoreID
 	var descriptions []string
-	var survey sync.WaitGroup
-	if hasRebuiltShard(recoverer.View.Snapshot().Map) {
-		survey.Go(func() { stopped = journal.ListStoresAwaitingReactivation(ctx, recoverer.Transport, recoverer.View) })
-	}
 	for _, lost := range journal.FindLostShards(ctx, recoverer.Transport, recoverer.View) {
-		if lost.IsRangeRolledBack && lost.OverlappingShard == 0 {
+		if lost.IsRangeRolledBack {
 			descriptions = append(descriptions, fmt.Sprintf("shard %d was rolled back to before a split or a merge: "+
 				"bring back the newer journal disks, or run 'tyto recover'", lost.Shard.Id))
+		} else if lost.IsSuperseded {
+			descriptions = append(descriptions, fmt.Sprintf("another rebuild has superseded shard %d: "+
+				"run 'tyto recover' with only the nodes of the history to keep", lost.Shard.Id))
 		} else if len(lost.AbsentVoters) > 0 {
 			shards, voters = append(shards, lost.Shard.Id), append(voters, lost.AbsentVoters...)
-		}
-		if len(lost.SupersededStores) > 0 {
-			superseding, superseded = append(superseding, lost.Survivors...), append(superseded, lost.SupersededStores...)
 		}
 	}
 	listNames := func(stores []topology.StoreID) []string {
@@ -135,22 +188,7 @@ func describeAbsentVoters(ctx context.Context, recoverer Recoverer) string {
 		descriptions = append(descriptions,
 			fmt.Sprintf("shards %v wait for their voters on %s, which may hold acknowledged writes", shards, strings.Join(listNames(voters), ", ")))
 	}
-	if len(superseding) > 0 {
-		descriptions = append(descriptions, DescribeSupersededNodes(listNames(superseding), listNames(superseded)))
-	}
-	if survey.Wait(); len(stopped) > 0 {
-		descriptions = append(descriptions, fmt.Sprintf("a rebuild on unreachable nodes has superseded the replicas on %s: start those nodes, "+
-			"or give up their writes with 'tyto recover --confirm --accept-data-loss' (see \"Two rebuilds\" in docs/operations.md)",
-			strings.Join(listNames(stopped), ", ")))
-	}
 	return strings.Join(descriptions, "; ")
-}
-
-// DescribeSupersededNodes gives the operator's choices when survivors, which have no majority, stop the replicas on superseded.
-func DescribeSupersededNodes(survivors, superseded []string) string {
-	return fmt.Sprintf("a rebuild on %[1]s has superseded the replicas on %[2]s: to keep the writes of %[1]s, start the absent voters "+
-		"or run 'tyto recover --confirm --accept-data-loss'; to keep those of %[2]s, stop %[1]s (see \"Two rebuilds\" in docs/operations.md)",
-		strings.Join(survivors, ", "), strings.Join(superseded, ", "))
 }
 
 // addAbsentVoters extends the error of a call to the controller, whose own shard may be lost. This node cannot
@@ -185,15 +223,31 @@ func (s *Status) reportForkedShards(ctx context.Context, recoverer Recoverer, cl
 		return
 	}
 	survey := journal.SurveyCluster(ctx, recoverer.Transport, recoverer.View)
-	if overlapped := survey.ListOverlappedShards(topology.NewSnapshot(clusterMap)); len(overlapped) > 0 {
-		s.addProblem("shards %v overlap a shard that was rebuilt after they had absorbed it (see \"A partial rebuild\" in docs/operations.md)", overlapped)
-	}
 	if forked := survey.ListForkedShards(); len(forked) > 0 {
 		s.addProblem("shards that two groups serve since 'tyto recover --accept-data-loss': %v (stop the nodes of one group)", forked)
 	}
 }
 
 // Recover lists the lost shards, and rebuilds those that options allows.
-func (c Client) Recover(ctx context.Context, options RecoverOptions) ([]LostShard, error) {
-	return callJSON[[]LostShard](ctx, c, http.MethodPost, "/v1/recover", options)
+func (c Client) Recover(ctx context.Context, options RecoverOptions) (recovery Recovery, err error) {
+	// A node of release 0.3 ignores reportQuery, and would rebuild from a minority without an exclusion.
+	call := func(options RecoverOptions) (response json.RawMessage, isOlderBuild bool, err error) {
+		response, err = callJSON[json.RawMessage](ctx, c, http.MethodPost, "/v1/recover?"+reportQuery, options)
+		return response, bytes.HasPrefix(response, []byte("[")), err
+	}
+	if options.Confirm && options.AcceptDataLoss {
+		if _, isOlderBuild, err := call(RecoverOptions{}); err != nil || isOlderBuild {
+			return recovery, cmp.Or(err, fmt.Errorf("nothing was changed, because the node at %s runs an older release: upgrade it", c.Endpoint))
+		}
+	}
+	response, isOlderBuild, err := call(options)
+	if err != nil {
+		return recovery, err
+	}
+	if isOlderBuild {
+		err = json.Unmarshal(response, &recovery.Shards)
+	} else {
+		err = json.Unmarshal(response, &recovery)
+	}
+	return recovery, err
 }

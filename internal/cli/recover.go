@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,27 +22,33 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Rebuild the shards whose majority will not return soon",
 		Long: "Lists the shards that have too few reachable voters to elect a leader, or too few that can prove\n" +
 			"that their disks are intact. With --confirm, rebuilds each from its most current survivor. A shard\n" +
-			"heals by itself when its voters return, so confirm only if they will not return soon. Before\n" +
-			"--accept-data-loss, make sure that they are not running behind a partition.",
+			"heals by itself when its voters return, so confirm only if they will not return soon.\n\n" +
+			"If a shard needs --accept-data-loss, the command first excludes every node that does not answer.\n" +
+			"Such a node later rejoins without its journal. Make sure that none is serving behind a partition.",
 		Args: cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
-			shards, err := client.Recover(command.Context(), options)
+			recovery, err := client.Recover(command.Context(), options)
 			if err != nil {
 				return err
 			}
 			if asJSON {
-				err = printJSON(command.OutOrStdout(), shards)
+				err = printJSON(command.OutOrStdout(), recovery.Shards)
+				printExclusion(command.ErrOrStderr(), recovery.Exclusion)
 			} else {
-				printLostShards(command.OutOrStdout(), shards)
+				printLostShards(command.OutOrStdout(), recovery.Shards)
+				printExclusion(command.OutOrStdout(), recovery.Exclusion)
 			}
-			return errors.Join(err, checkRebuilt(shards, options.Confirm))
+			return errors.Join(err, checkRecovered(recovery, options.Confirm))
 		}),
 	}
 	connection.addFlags(command)
 	command.Flags().BoolVar(&options.Confirm, "confirm", false, "rebuild the shards whose survivors provably hold every acknowledged write")
 	command.Flags().BoolVar(&options.AssumeIntactDisks, "assume-intact-disks", false,
 		"with --confirm, also rebuild the shards that lose acknowledged writes only if a survivor's disk was restored from a copy or damaged")
-	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false, "with --confirm, also rebuild the shards that may lose acknowledged writes")
+	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false,
+		"with --confirm, also rebuild the shards that may lose acknowledged writes, and exclude the nodes that do not answer")
+	command.Flags().BoolVar(&options.DiscardLostRanges, "discard-lost-ranges", false,
+		"with --accept-data-loss, replace the key ranges of which no reachable node has a replica with empty ones")
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
 }
@@ -51,7 +58,11 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		fmt.Fprintf(output, "No shard has been without a majority for %v.\n", journal.LostShardDelay)
 	}
 	for _, shard := range shards {
-		fmt.Fprintf(output, "Shard %d: %d of %d voters are reachable (%s).\n", shard.ID, len(shard.Survivors), shard.VoterCount, strings.Join(shard.Survivors, ", "))
+		if shard.ID == 0 {
+			fmt.Fprintf(output, "Keys from %q to %q: no replica is reachable.\n", shard.StartKey, shard.EndKey)
+		} else {
+			fmt.Fprintf(output, "Shard %d: %d of %d voters are reachable (%s).\n", shard.ID, len(shard.Survivors), shard.VoterCount, strings.Join(shard.Survivors, ", "))
+		}
 		if len(shard.AbsentVoters) > 0 {
 			fmt.Fprintf(output, "  It waits for %s.\n", strings.Join(shard.AbsentVoters, ", "))
 		}
@@ -61,18 +72,14 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		if len(shard.RolledBackSurvivors) > 0 {
 			fmt.Fprintf(output, "  The journal disks of these nodes were rolled back or damaged: %s.\n", strings.Join(shard.RolledBackSurvivors, ", "))
 		}
-		if len(shard.SupersededNodes) > 0 && len(shard.Survivors) > 0 && !shard.IsRebuilt {
-			fmt.Fprintf(output, "  Note: %s.\n", admin.DescribeSupersededNodes(shard.Survivors, shard.SupersededNodes))
-		}
 		if shard.IsInterrupted {
 			fmt.Fprintln(output, "  An earlier rebuild has not finished.")
 		}
 		switch {
 		case len(shard.Survivors) == 0:
-			fmt.Fprintln(output, "  It cannot be rebuilt until one of them returns.")
-		case shard.OverlappingShard != 0:
-			fmt.Fprintf(output, "  It has absorbed shard %d, which was rebuilt without that merge. A rebuild deletes its own rows from that shard's first key on.\n",
-				shard.OverlappingShard)
+			fmt.Fprintf(output, "  Only --discard-lost-ranges recovers without them, and it deletes all keys from %q to %q.\n", shard.StartKey, shard.EndKey)
+		case shard.IsSuperseded:
+			fmt.Fprintln(output, "  Another rebuild has superseded it. The writes of that rebuild are missing.")
 		case shard.IsRangeRolledBack:
 			fmt.Fprintln(output, "  It was rolled back to before a split or a merge that the cluster map lists. The writes since then are missing.")
 		case shard.MayLoseWrites && shard.HasMajority:
@@ -81,11 +88,12 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		case shard.MayLoseWrites:
 			fmt.Fprintf(output, "  Writes after log entry %d may be missing. A survivor last heard from a leader, or restarted, %.0f s ago.\n",
 				shard.LastIndex, shard.LeaderlessSeconds)
-			fmt.Fprintln(output, "  A voter that returns with such writes after a rebuild keeps them, and is reported as diverged.")
 		default:
 			fmt.Fprintln(output, "  The survivors hold every acknowledged write.")
 		}
-		if shard.IsRebuilt {
+		if shard.IsRebuilt && len(shard.Survivors) == 0 {
+			fmt.Fprintf(output, "  Replaced with an empty shard, with the voters %s.\n", strings.Join(shard.NewVoters, ", "))
+		} else if shard.IsRebuilt {
 			fmt.Fprintf(output, "  Rebuilt from %s, with the voters %s.\n", shard.Survivors[0], strings.Join(shard.NewVoters, ", "))
 		} else if shard.Error != "" {
 			fmt.Fprintf(output, "  The rebuild failed: %s\n", shard.Error)
@@ -93,13 +101,45 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 	}
 }
 
-func checkRebuilt(shards []admin.LostShard, isConfirmed bool) error {
-	for _, shard := range shards {
+func printExclusion(output io.Writer, exclusion *admin.Exclusion) {
+	if exclusion == nil {
+		return
+	}
+	if exclusion.IsSuperseded {
+		fmt.Fprintln(output, "Another forced recovery has excluded this node. A new one here supersedes it, and gives up its writes.")
+	}
+	excluded := cmp.Or(strings.Join(exclusion.ExcludedNodes, ", "), "no node")
+	if exclusion.Incarnation != "" {
+		fmt.Fprintf(output, "Cluster incarnation %s has excluded %s.\n", exclusion.Incarnation, excluded)
+	} else {
+		fmt.Fprintf(output, "--accept-data-loss continues on %s, and excludes %s.\n", strings.Join(exclusion.MemberNodes, ", "), excluded)
+	}
+	if len(exclusion.ExcludedNodes) > 0 {
+		fmt.Fprintln(output, "  An excluded node rejoins by itself with a new journal store. If its old one has later writes, it is reported as diverged.")
+		if exclusion.StopsExcludedNodes {
+			fmt.Fprintln(output, "  Those that run behind a partition stop serving within 4.5 s, when their access key leases end.")
+		} else {
+			fmt.Fprintln(output, "  Those that run behind a partition can acknowledge writes until they reach another node. Stop them, or their clients.")
+		}
+	}
+	if len(exclusion.OutdatedNodes) > 0 {
+		fmt.Fprintf(output, "  These run an older release, and never stop or rejoin until they are upgraded: %s.\n", strings.Join(exclusion.OutdatedNodes, ", "))
+	}
+	if exclusion.Refusal != "" {
+		fmt.Fprintf(output, "  It would be refused: %s.\n", exclusion.Refusal)
+	}
+}
+
+func checkRecovered(recovery admin.Recovery, isConfirmed bool) error {
+	if exclusion := recovery.Exclusion; exclusion != nil && exclusion.IsSuperseded && exclusion.Incarnation == "" {
+		return errors.New("this node is excluded: it rejoins by itself once it reaches the cluster that continues")
+	}
+	for _, shard := range recovery.Shards {
 		switch {
 		case shard.IsRebuilt:
 		case !isConfirmed:
 			return errors.New("nothing was changed: add --confirm to rebuild")
-		case shard.Error == "" && shard.HasMajority && !shard.IsRangeRolledBack:
+		case shard.Error == "" && shard.HasMajority && !shard.IsRangeRolledBack && !shard.IsSuperseded:
 			return fmt.Errorf("shard %d was not rebuilt: it needs --assume-intact-disks or --accept-data-loss", shard.ID)
 		case shard.Error == "":
 			return fmt.Errorf("shard %d was not rebuilt: it needs --accept-data-loss", shard.ID)

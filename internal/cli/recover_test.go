@@ -17,3 +17,21 @@ func TestRecoverWarnsThatAnUnreachableMajorityMayServe(t *testing.T) {
 		require.Equal(t, expectsWarning, strings.Contains(output.String(), "may still serve it behind a partition"), output.String())
 	}
 }
+
+func TestRecoverDescribesTheExclusion(t *testing.T) {
+	t.Parallel()
+	exclusion := &admin.Exclusion{MemberNodes: []string{"a1"}, ExcludedNodes: []string{"b1", "c1"}, OutdatedNodes: []string{"c1"}, Refusal: "a reason"}
+	var output strings.Builder
+	printExclusion(&output, exclusion)
+	for _, expected := range []string{"continues on a1, and excludes b1, c1.", "can acknowledge writes", "until they are upgraded: c1.", "refused: a reason."} {
+		require.Contains(t, output.String(), expected)
+	}
+}
+
+func TestRecoverFailsOnAnExcludedNodeUnlessItStartsAnIncarnation(t *testing.T) {
+	t.Parallel()
+	recovery := admin.Recovery{Exclusion: &admin.Exclusion{IsSuperseded: true}}
+	require.ErrorContains(t, checkRecovered(recovery, true), "this node is excluded")
+	recovery.Exclusion.Incarnation = "2-01"
+	require.NoError(t, checkRecovered(recovery, true))
+}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -15,15 +14,19 @@ import (
 // ClusterSurvey is what the reachable stores know of all shards. Unlike the cluster map, it is current,
 // needs no controller, and includes the outgoing voters of joint configurations.
 type ClusterSurvey struct {
-	// stores have answered. outdatedStores are those of them whose build has no fences.
-	stores, outdatedStores []topology.StoreID
-	replicas               map[topology.ShardID][]surveyedReplica
-	fences                 map[topology.ShardID][]*RebuildFence
+	// stores have answered.
+	stores []topology.StoreID
+	// mergeTombstones has the stores that have seen each shard merged.
+	mergeTombstones map[topology.ShardID][]topology.StoreID
+	replicas        map[topology.ShardID][]surveyedReplica
+	fences          map[topology.ShardID][]*RebuildFence
 	// superseded are the replicas that a later rebuild has stopped. replicas and states omit them.
 	superseded []surveyedReplica
 	// diverged are the replicas that report a divergence. They are also in replicas or superseded.
 	diverged []surveyedReplica
-	// states holds the newest known state of each shard, in key order.
+	// newest holds the state with the highest generation of each shard. One from the directory has only a descriptor.
+	newest map[topology.ShardID]*ShardState
+	// states are those of them that no other has absorbed, in key order.
 	states []*ShardState
 }
 
@@ -40,14 +43,18 @@ func SurveyCluster(ctx context.Context, transport *rpc.Transport, view *topology
 }
 
 func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) *ClusterSurvey {
-	c := &ClusterSurvey{replicas: make(map[topology.ShardID][]surveyedReplica), fences: make(map[topology.ShardID][]*RebuildFence)}
+	c := &ClusterSurvey{
+		replicas: make(map[topology.ShardID][]surveyedReplica), fences: make(map[topology.ShardID][]*RebuildFence),
+		mergeTombstones: make(map[topology.ShardID][]topology.StoreID), newest: make(map[topology.ShardID]*ShardState),
+	}
 	for _, response := range responses {
 		// A node can answer twice, if it now has the former address of another.
 		if response == nil || slices.Contains(c.stores, response.Store) {
 			continue
 		}
-		if c.stores = append(c.stores, response.Store); !response.SupportsFences {
-			c.outdatedStores = append(c.outdatedStores, response.Store)
+		c.stores = append(c.stores, response.Store)
+		for _, shard := range response.MergedShards {
+			c.mergeTombstones[shard] = append(c.mergeTombstones[shard], response.Store)
 		}
 		for _, fence := range response.Fences {
 			c.fences[fence.ShardId] = append(c.fences[fence.ShardId], fence)
@@ -60,20 +67,19 @@ func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) 
 		}
 	}
 	c.separateSupersededReplicas()
-	newest := make(map[topology.ShardID]*ShardState)
 	for _, shard := range directory {
 		if !c.isSupersededEntry(shard) {
-			newest[shard.Id] = &ShardState{Shard: shard}
+			c.newest[shard.Id] = &ShardState{Shard: shard}
 		}
 	}
 	for id, replicas := range c.replicas {
 		for _, replica := range replicas {
-			if replica.State.Shard.Generation >= newest[id].GetShard().GetGeneration() {
-				newest[id] = replica.State
+			if replica.State.Shard.Generation >= c.newest[id].GetShard().GetGeneration() {
+				c.newest[id] = replica.State
 			}
 		}
 	}
-	states := slices.SortedFunc(maps.Values(newest), func(first, second *ShardState) int {
+	states := slices.SortedFunc(maps.Values(c.newest), func(first, second *ShardState) int {
 		return bytes.Compare(first.Shard.StartKey, second.Shard.StartKey)
 	})
 	c.states = slices.DeleteFunc(slices.Clone(states), func(state *ShardState) bool {
@@ -117,94 +123,30 @@ func (c *ClusterSurvey) isSupersededEntry(entry *topology.Shard) bool {
 	})
 }
 
-// listSupersededStores returns the sorted stores with a superseded replica in the range of shard.
-func (c *ClusterSurvey) listSupersededStores(shard *topology.Shard) (stores []topology.StoreID) {
-	for _, replica := range c.superseded {
-		if haveOverlap(replica.State.Shard, shard) {
-			stores = append(stores, replica.store)
-		}
-	}
-	slices.Sort(stores)
-	return slices.Compact(stores)
-}
-
-// omitDivergedStores removes the stores whose diverged replicas would refuse the result of a rebuild of shard from
-// stores[0], a survivor. Without a majority both histories can count as diverged, and then only their term gaps differ.
-func (c *ClusterSurvey) omitDivergedStores(stores []topology.StoreID, shard *topology.Shard) []topology.StoreID {
-	replicas := c.replicas[shard.Id]
-	origin := replicas[slices.IndexFunc(replicas, func(replica surveyedReplica) bool { return replica.store == stores[0] })]
-	return slices.DeleteFunc(stores, func(store topology.StoreID) bool {
-		return store != origin.store && slices.ContainsFunc(c.diverged, func(replica surveyedReplica) bool {
-			return replica.store == store && haveOverlap(replica.State.Shard, shard) &&
-				(!origin.IsDiverged || origin.State.excludesLineage(replica.State) || replica.State.excludesLineage(origin.State))
-		})
-	})
-}
-
-// omitOutdatedStores returns a survey of shard in which the stores that cannot be fenced are unreachable.
-func (c *ClusterSurvey) omitOutdatedStores(shard topology.ShardID) *ClusterSurvey {
-	isOutdated := func(store topology.StoreID) bool { return slices.Contains(c.outdatedStores, store) }
-	replicas := slices.DeleteFunc(slices.Clone(c.replicas[shard]), func(replica surveyedReplica) bool { return isOutdated(replica.store) })
-	return &ClusterSurvey{
-		stores: slices.DeleteFunc(slices.Clone(c.stores), isOutdated), replicas: map[topology.ShardID][]surveyedReplica{shard: replicas}, fences: c.fences,
-	}
-}
-
 func (c *ClusterSurvey) hasLeader(state *ShardState) bool {
 	return slices.ContainsFunc(c.replicas[state.Shard.Id], func(survey surveyedReplica) bool {
 		return survey.LeaderlessNanoseconds == 0 && state.isVoter(survey.store)
 	})
 }
 
-// ListForkedShards returns the shards that two groups serve, one of which excludes the leader of the
-// other. Only a rebuild from a minority causes that.
+// ListForkedShards returns the shards whose keys two groups serve. Only a rebuild from a minority by a release
+// up to 0.3 causes that.
 func (c *ClusterSurvey) ListForkedShards() (forked []topology.ShardID) {
 	for _, shard := range slices.Sorted(maps.Keys(c.replicas)) {
 		leaders := slices.DeleteFunc(slices.Clone(c.replicas[shard]), func(survey surveyedReplica) bool { return survey.LeaderlessNanoseconds != 0 })
 		hasSupersededLeader := len(leaders) > 0 && slices.ContainsFunc(c.superseded, func(replica surveyedReplica) bool {
 			return replica.LeaderlessNanoseconds == 0 && haveOverlap(replica.State.Shard, leaders[0].State.Shard)
 		})
-		if hasSupersededLeader || slices.ContainsFunc(leaders, func(leader surveyedReplica) bool {
+		hasOverlap := len(leaders) > 0 && slices.ContainsFunc(c.states, func(other *ShardState) bool {
+			return overlapsRebuiltShard(leaders[0].State.Shard, other.Shard) && c.hasLeader(other)
+		})
+		if hasSupersededLeader || hasOverlap || slices.ContainsFunc(leaders, func(leader surveyedReplica) bool {
 			return !leader.State.isMember(leaders[0].store) || !leaders[0].State.isMember(leader.store)
 		}) {
 			forked = append(forked, shard)
 		}
 	}
 	return forked
-}
-
-// checkDivergedRanges returns an error if only diverged replicas of a shard are reachable, and the newest states divide
-// its keys differently. correctRange would treat that as a missed split or merge, and delete keys of the diverged history.
-//
-// Protocol version 2 neither stores a divergence nor reports it in a survey. So unless isUpgraded, any replica may have
-// diverged from a state that only the directory has.
-func (c *ClusterSurvey) checkDivergedRanges(isUpgraded bool) error {
-	replicas := slices.Concat(slices.Collect(maps.Values(c.replicas))...)
-	for _, id := range slices.Sorted(maps.Keys(c.replicas)) {
-		shard := slices.MaxFunc(c.replicas[id], func(first, second surveyedReplica) int {
-			return cmp.Compare(first.State.Shard.Generation, second.State.Shard.Generation)
-		}).State.Shard
-		hasServingHistory := func(replica surveyedReplica) bool {
-			return !replica.IsDiverged && replica.State.Shard.Contains(shard.StartKey)
-		}
-		hasConflictingRange := func(state *ShardState) bool {
-			if state.Shard.Id == id {
-				return !bytes.Equal(state.Shard.EndKey, shard.EndKey)
-			}
-			return state.Shard.Contains(shard.StartKey) || shard.Contains(state.Shard.StartKey)
-		}
-		// The first condition avoids the two linear searches for a shard that has not diverged.
-		if !slices.ContainsFunc(c.replicas[id], hasServingHistory) && !slices.ContainsFunc(replicas, hasServingHistory) &&
-			slices.ContainsFunc(c.states, hasConflictingRange) {
-			return fmt.Errorf("journal: the two histories of diverged shard %d have different key ranges, so a rebuild would delete keys: "+
-				"start the other nodes and keep the serving history", id)
-		}
-		if !isUpgraded && slices.ContainsFunc(c.states, func(state *ShardState) bool { return state.AppliedIndex == 0 && hasConflictingRange(state) }) {
-			return fmt.Errorf("journal: shard %d and the cluster map have different key ranges, and until the upgrade is complete "+
-				"its replicas may have diverged, so a rebuild could delete keys: start the other nodes", id)
-		}
-	}
-	return nil
 }
 
 // hasUnknownShard reports whether some key belongs to no shard of the survey.

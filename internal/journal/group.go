@@ -70,7 +70,9 @@ type group struct {
 	offerAfter clock.Instant
 	// Until supersededUntil the replica is passive, because a rebuild or a merge has excluded it.
 	supersededUntil clock.Instant
-	supersession    supersession
+	// supersededRebuildsHash is the RebuildSet.Hash of a history that a leader of an independent rebuild has superseded,
+	// or 0. That leader may have acknowledged writes, so the log stores it, and only a forced recovery ends it.
+	supersededRebuildsHash uint64
 	// supersededGeneration is the highest generation that a replica which this one supersedes has reported.
 	supersededGeneration uint64
 	// formerVoters may have a replica of another history in the shard's range, and lastAnnouncement is their last poll.
@@ -103,7 +105,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	}
 	g.recovery.isRolledBack = log.isRolledBack || s.marker.marks[g.id].GetIsRolledBack()
 	g.divergence.wasReportedBeforeStart = log.isDiverged
-	g.supersession.rebuildsHash = log.supersededRebuildsHash
+	g.supersededRebuildsHash = log.supersededRebuildsHash
 	s.groups[g.id] = g
 	return g
 }

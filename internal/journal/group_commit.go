@@ -35,7 +35,7 @@ func (g *group) enqueueRecord(entries []*raftpb.Entry, isReset bool) {
 	}
 	log.isRolledBack, log.isDiverged = g.isRolledBack(), g.divergence.isKnown()
 	record.IsRolledBack, record.IsDiverged = log.isRolledBack, log.isDiverged
-	log.supersededRebuildsHash, record.SupersededRebuildsHash = g.supersession.rebuildsHash, g.supersession.rebuildsHash
+	log.supersededRebuildsHash, record.SupersededRebuildsHash = g.supersededRebuildsHash, g.supersededRebuildsHash
 	queue.records = append(queue.records, record)
 	g.enqueueMark()
 	if !queue.isWriting {

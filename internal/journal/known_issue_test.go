@@ -78,29 +78,6 @@ func TestKnownIssueVotersOfTheFirstReleaseCannotConfirmAMarker(t *testing.T) {
 	})
 }
 
-// A node creates a new store only if CanReplaceVoters is true.
-func TestKnownIssueShardWithoutASurvivorBlocksNewStores(t *testing.T) {
-	runCluster(t, journaltest.Config{SpareNodeCount: 9}, func(t *testing.T, c *testCluster) {
-		c.split(1, "m", 2)
-		for index, spare := range c.Nodes[9:] {
-			c.replaceVoter(2, c.Nodes[index].StoreID, spare.StoreID)
-		}
-		c.WaitForLeader(2)
-		c.publishDirectory()
-		time.Sleep(3 * recoveryWait)
-		c.crashEach(c.Nodes[9:])
-		admin := c.Nodes[0]
-		lost := c.findLostShards(admin)
-		require.Len(t, lost, 1)
-		require.Empty(t, lost[0].Survivors)
-		violation := lost[0].Rebuild(t.Context(), admin.Transport, admin.View)
-		if journal.SurveyCluster(t.Context(), admin.Transport, admin.View).CanReplaceVoters(c.Nodes[9].ID) {
-			violation = nil
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
-
 // The blocked goroutine never ends, so this test cannot run in virtual time.
 func TestKnownIssueStoreCannotCloseAfterAFatalErrorOfPebble(t *testing.T) {
 	t.Parallel()

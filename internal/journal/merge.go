@@ -300,9 +300,7 @@ func (w *worker) applyMerge(entry *raftpb.Entry) error {
 	}
 	right := command.Right.Shard
 	merged := w.advanceState(entry)
-	merged.Shard = merged.Shard.CloneVT()
-	merged.Shard.EndKey, merged.EndBoundary = bytes.Clone(right.EndKey), command.Right.EndBoundary
-	merged.Shard.Generation = max(merged.Shard.Generation, right.Generation) + 1
+	merged.absorbRange(command.Right)
 	merged.inheritTermGaps(command.Right)
 	if !w.claimRange(merged, right.Id) {
 		return nil

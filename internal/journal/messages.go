@@ -11,13 +11,14 @@ import (
 const maxEnvelopeBytes = 4 << 20
 
 var (
-	deliverMethod    = rpc.NewMethod[Envelope, rpc.Empty](0x0101, rpc.ClassControl)
-	snapshotMethod   = rpc.NewMethod[SnapshotRequest, SnapshotResponse](0x0102, rpc.ClassBulk)
-	mergeMethod      = rpc.NewMethod[MergeRequest, MergeResponse](0x0103, rpc.ClassBulk)
-	surveyMethod     = rpc.NewMethod[rpc.Empty, SurveyResponse](0x0104, rpc.ClassControl)
-	rebuildMethod    = rpc.NewMethod[RebuildRequest, rpc.Empty](0x0105, rpc.ClassControl)
-	fenceMethod      = rpc.NewMethod[FenceRequest, SurveyResponse](0x010A, rpc.ClassControl)
-	reactivateMethod = rpc.NewMethod[rpc.Empty, ReactivateResponse](0x010B, rpc.ClassControl)
+	deliverMethod  = rpc.NewMethod[Envelope, rpc.Empty](0x0101, rpc.ClassControl)
+	snapshotMethod = rpc.NewMethod[SnapshotRequest, SnapshotResponse](0x0102, rpc.ClassBulk)
+	mergeMethod    = rpc.NewMethod[MergeRequest, MergeResponse](0x0103, rpc.ClassBulk)
+	surveyMethod   = rpc.NewMethod[SurveyRequest, SurveyResponse](0x0104, rpc.ClassControl)
+	rebuildMethod  = rpc.NewMethod[RebuildRequest, rpc.Empty](0x0105, rpc.ClassControl)
+	fenceMethod    = rpc.NewMethod[FenceRequest, SurveyResponse](0x010A, rpc.ClassControl)
+	// Release 0.3 uses 0x010B.
+	createShardMethod = rpc.NewMethod[CreateShardRequest, rpc.Empty](0x010C, rpc.ClassControl)
 )
 
 // outbox collects the messages of one update, in one envelope per destination.

@@ -21,6 +21,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SurveyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also asks for ReplicaSurvey.projected and SurveyResponse.merged_shards.
+	IsPlanning    bool `protobuf:"varint,1,opt,name=is_planning,json=isPlanning,proto3" json:"is_planning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_internal_journal_rebuild_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_rebuild_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SurveyRequest) GetIsPlanning() bool {
+	if x != nil {
+		return x.IsPlanning
+	}
+	return false
+}
+
 type SurveyResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Store    uint64                 `protobuf:"varint,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -29,19 +74,19 @@ type SurveyResponse struct {
 	IsPassive bool `protobuf:"varint,3,opt,name=is_passive,json=isPassive,proto3" json:"is_passive,omitempty"`
 	// The fences of the rebuilds whose result the store has not received.
 	Fences []*RebuildFence `protobuf:"bytes,10,rep,name=fences,proto3" json:"fences,omitempty"`
-	// False for a build of protocol version 1.
+	// Always true. Release 0.3 rebuilds no shard from a store that omits it.
 	SupportsFences bool `protobuf:"varint,11,opt,name=supports_fences,json=supportsFences,proto3" json:"supports_fences,omitempty"`
 	// Why the store cannot write its marker, or empty.
 	MarkerFailure string `protobuf:"bytes,12,opt,name=marker_failure,json=markerFailure,proto3" json:"marker_failure,omitempty"`
-	// A leader of an independent rebuild has superseded a replica, which now reaches no replica of that rebuild.
-	IsAwaitingReactivation bool `protobuf:"varint,13,opt,name=is_awaiting_reactivation,json=isAwaitingReactivation,proto3" json:"is_awaiting_reactivation,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The shards for which the store has the tombstone of a merge.
+	MergedShards  []uint64 `protobuf:"varint,14,rep,packed,name=merged_shards,json=mergedShards,proto3" json:"merged_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_journal_rebuild_proto_msgTypes[0]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -53,7 +98,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_rebuild_proto_msgTypes[0]
+	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -66,7 +111,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{0}
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SurveyResponse) GetStore() uint64 {
@@ -111,56 +156,11 @@ func (x *SurveyResponse) GetMarkerFailure() string {
 	return ""
 }
 
-func (x *SurveyResponse) GetIsAwaitingReactivation() bool {
+func (x *SurveyResponse) GetMergedShards() []uint64 {
 	if x != nil {
-		return x.IsAwaitingReactivation
+		return x.MergedShards
 	}
-	return false
-}
-
-type ReactivateResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if the store had no replica that awaited reactivation.
-	HasReactivated bool `protobuf:"varint,1,opt,name=has_reactivated,json=hasReactivated,proto3" json:"has_reactivated,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *ReactivateResponse) Reset() {
-	*x = ReactivateResponse{}
-	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReactivateResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReactivateResponse) ProtoMessage() {}
-
-func (x *ReactivateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_rebuild_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReactivateResponse.ProtoReflect.Descriptor instead.
-func (*ReactivateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ReactivateResponse) GetHasReactivated() bool {
-	if x != nil {
-		return x.HasReactivated
-	}
-	return false
+	return nil
 }
 
 type ReplicaSurvey struct {
@@ -176,7 +176,12 @@ type ReplicaSurvey struct {
 	// The marker has shown that the store lost a promise, and the replica is not restored yet.
 	IsRolledBack bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// The replica holds committed entries that contradict those of other voters.
-	IsDiverged    bool `protobuf:"varint,8,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	IsDiverged bool `protobuf:"varint,8,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// The state that the whole log gives, and then the shards that its unapplied splits create. Empty if no
+	// unapplied entry changes the range or the members.
+	Projected []*ShardState `protobuf:"bytes,9,rep,name=projected,proto3" json:"projected,omitempty"`
+	// The log records that a leader of another rebuild has superseded the replica, which stays passive.
+	IsSuperseded  bool `protobuf:"varint,10,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,20 +272,36 @@ func (x *ReplicaSurvey) GetIsDiverged() bool {
 	return false
 }
 
+func (x *ReplicaSurvey) GetProjected() []*ShardState {
+	if x != nil {
+		return x.Projected
+	}
+	return nil
+}
+
+func (x *ReplicaSurvey) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
+}
+
 // RebuildRequest makes a replica the origin of a new membership.
 type RebuildRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ToStore uint64                 `protobuf:"varint,1,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
 	ShardId uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	Voters  []uint64               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	// The replica may have missed splits and merges. These are the newest known states of the next shard
-	// in key order, if there is one, and of the shard itself.
+	// The replica may have missed splits. Its range ends no later than the start of next, if there is one, and its
+	// generation exceeds that of newest.
 	Next   *ShardState `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	Newest *ShardState `protobuf:"bytes,5,opt,name=newest,proto3" json:"newest,omitempty"`
 	// The number of the rebuild, which must be that of the store's highest fence.
-	Number        uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Number uint64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	// If a local replica of another history blocks a merge in the log, the rebuild omits that entry and all later ones.
+	MayOmitBlockedMerge bool `protobuf:"varint,7,opt,name=may_omit_blocked_merge,json=mayOmitBlockedMerge,proto3" json:"may_omit_blocked_merge,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RebuildRequest) Reset() {
@@ -353,6 +374,13 @@ func (x *RebuildRequest) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *RebuildRequest) GetMayOmitBlockedMerge() bool {
+	if x != nil {
+		return x.MayOmitBlockedMerge
+	}
+	return false
 }
 
 // RebuildFence is a store's durable promise to take part in no Raft group of the shard that precedes
@@ -445,8 +473,10 @@ type FenceRequest struct {
 	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Set for the first fence of a shard, before which the rebuild can still be omitted.
 	RequiresNoLeader bool `protobuf:"varint,4,opt,name=requires_no_leader,json=requiresNoLeader,proto3" json:"requires_no_leader,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Every store that the sender has not surveyed is excluded, so no later generation of the shard can serve.
+	IsForced      bool `protobuf:"varint,5,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceRequest) Reset() {
@@ -507,11 +537,74 @@ func (x *FenceRequest) GetRequiresNoLeader() bool {
 	return false
 }
 
+func (x *FenceRequest) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
+}
+
+// CreateShardRequest gives a store an empty replica of a new shard, which replaces a range without any replica.
+type CreateShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ToStore       uint64                 `protobuf:"varint,1,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
+	State         *ShardState            `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateShardRequest) Reset() {
+	*x = CreateShardRequest{}
+	mi := &file_internal_journal_rebuild_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateShardRequest) ProtoMessage() {}
+
+func (x *CreateShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_rebuild_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateShardRequest.ProtoReflect.Descriptor instead.
+func (*CreateShardRequest) Descriptor() ([]byte, []int) {
+	return file_internal_journal_rebuild_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CreateShardRequest) GetToStore() uint64 {
+	if x != nil {
+		return x.ToStore
+	}
+	return 0
+}
+
+func (x *CreateShardRequest) GetState() *ShardState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 var File_internal_journal_rebuild_proto protoreflect.FileDescriptor
 
 const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"\xbc\x02\n" +
+	"\x1einternal/journal/rebuild.proto\x12\ftyto.journal\x1a\x1einternal/journal/journal.proto\"0\n" +
+	"\rSurveyRequest\x12\x1f\n" +
+	"\vis_planning\x18\x01 \x01(\bR\n" +
+	"isPlanning\"\xad\x02\n" +
 	"\x0eSurveyResponse\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x04R\x05store\x127\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1b.tyto.journal.ReplicaSurveyR\breplicas\x12\x1d\n" +
@@ -520,10 +613,8 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"\x06fences\x18\n" +
 	" \x03(\v2\x1a.tyto.journal.RebuildFenceR\x06fences\x12'\n" +
 	"\x0fsupports_fences\x18\v \x01(\bR\x0esupportsFences\x12%\n" +
-	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\x128\n" +
-	"\x18is_awaiting_reactivation\x18\r \x01(\bR\x16isAwaitingReactivation\"=\n" +
-	"\x12ReactivateResponse\x12'\n" +
-	"\x0fhas_reactivated\x18\x01 \x01(\bR\x0ehasReactivated\"\xae\x02\n" +
+	"\x0emarker_failure\x18\f \x01(\tR\rmarkerFailure\x12#\n" +
+	"\rmerged_shards\x18\x0e \x03(\x04R\fmergedShardsJ\x04\b\r\x10\x0e\"\x8b\x03\n" +
 	"\rReplicaSurvey\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -535,27 +626,35 @@ const file_internal_journal_rebuild_proto_rawDesc = "" +
 	"isRestored\x12$\n" +
 	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12\x1f\n" +
 	"\vis_diverged\x18\b \x01(\bR\n" +
-	"isDiverged\"\xd6\x01\n" +
+	"isDiverged\x126\n" +
+	"\tprojected\x18\t \x03(\v2\x18.tyto.journal.ShardStateR\tprojected\x12#\n" +
+	"\ris_superseded\x18\n" +
+	" \x01(\bR\fisSuperseded\"\x8b\x02\n" +
 	"\x0eRebuildRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12,\n" +
 	"\x04next\x18\x04 \x01(\v2\x18.tyto.journal.ShardStateR\x04next\x120\n" +
 	"\x06newest\x18\x05 \x01(\v2\x18.tyto.journal.ShardStateR\x06newest\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x04R\x06number\"\x99\x01\n" +
+	"\x06number\x18\x06 \x01(\x04R\x06number\x123\n" +
+	"\x16may_omit_blocked_merge\x18\a \x01(\bR\x13mayOmitBlockedMerge\"\x99\x01\n" +
 	"\fRebuildFence\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x04R\x05nonce\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12(\n" +
-	"\x10is_loss_accepted\x18\x05 \x01(\bR\x0eisLossAccepted\"\xa9\x01\n" +
+	"\x10is_loss_accepted\x18\x05 \x01(\bR\x0eisLossAccepted\"\xc6\x01\n" +
 	"\fFenceRequest\x12\x19\n" +
 	"\bto_store\x18\x01 \x01(\x04R\atoStore\x120\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1a.tyto.journal.RebuildFenceR\x05fence\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12,\n" +
-	"\x12requires_no_leader\x18\x04 \x01(\bR\x10requiresNoLeaderB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\x12requires_no_leader\x18\x04 \x01(\bR\x10requiresNoLeader\x12\x1b\n" +
+	"\tis_forced\x18\x05 \x01(\bR\bisForced\"_\n" +
+	"\x12CreateShardRequest\x12\x19\n" +
+	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12.\n" +
+	"\x05state\x18\x02 \x01(\v2\x18.tyto.journal.ShardStateR\x05stateB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_rebuild_proto_rawDescOnce sync.Once
@@ -569,28 +668,31 @@ func file_internal_journal_rebuild_proto_rawDescGZIP() []byte {
 	return file_internal_journal_rebuild_proto_rawDescData
 }
 
-var file_internal_journal_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_journal_rebuild_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_journal_rebuild_proto_goTypes = []any{
-	(*SurveyResponse)(nil),     // 0: tyto.journal.SurveyResponse
-	(*ReactivateResponse)(nil), // 1: tyto.journal.ReactivateResponse
+	(*SurveyRequest)(nil),      // 0: tyto.journal.SurveyRequest
+	(*SurveyResponse)(nil),     // 1: tyto.journal.SurveyResponse
 	(*ReplicaSurvey)(nil),      // 2: tyto.journal.ReplicaSurvey
 	(*RebuildRequest)(nil),     // 3: tyto.journal.RebuildRequest
 	(*RebuildFence)(nil),       // 4: tyto.journal.RebuildFence
 	(*FenceRequest)(nil),       // 5: tyto.journal.FenceRequest
-	(*ShardState)(nil),         // 6: tyto.journal.ShardState
+	(*CreateShardRequest)(nil), // 6: tyto.journal.CreateShardRequest
+	(*ShardState)(nil),         // 7: tyto.journal.ShardState
 }
 var file_internal_journal_rebuild_proto_depIdxs = []int32{
 	2, // 0: tyto.journal.SurveyResponse.replicas:type_name -> tyto.journal.ReplicaSurvey
 	4, // 1: tyto.journal.SurveyResponse.fences:type_name -> tyto.journal.RebuildFence
-	6, // 2: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
-	6, // 3: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
-	6, // 4: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
-	4, // 5: tyto.journal.FenceRequest.fence:type_name -> tyto.journal.RebuildFence
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 2: tyto.journal.ReplicaSurvey.state:type_name -> tyto.journal.ShardState
+	7, // 3: tyto.journal.ReplicaSurvey.projected:type_name -> tyto.journal.ShardState
+	7, // 4: tyto.journal.RebuildRequest.next:type_name -> tyto.journal.ShardState
+	7, // 5: tyto.journal.RebuildRequest.newest:type_name -> tyto.journal.ShardState
+	4, // 6: tyto.journal.FenceRequest.fence:type_name -> tyto.journal.RebuildFence
+	7, // 7: tyto.journal.CreateShardRequest.state:type_name -> tyto.journal.ShardState
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_rebuild_proto_init() }
@@ -605,7 +707,7 @@ func file_internal_journal_rebuild_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_rebuild_proto_rawDesc), len(file_internal_journal_rebuild_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

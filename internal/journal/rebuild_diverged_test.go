@@ -58,7 +58,7 @@ func (c *testCluster) splitSecondShard() { c.split(2, "p", 4) }
 
 func (c *testCluster) rebuildAllLostShards(admin *node) []journal.LostShard {
 	time.Sleep(2 * journal.LostShardDelay)
-	return journal.RebuildLostShards(c.test.Context(), admin.Transport, admin.View, func(journal.LostShard) bool { return true })
+	return journaltest.PlanRecovery(c.test.Context(), admin.Transport, admin.View).Execute(c.test.Context(), acceptEveryShard)
 }
 
 var rangeChanges = map[string]func(*testCluster){
@@ -73,78 +73,22 @@ var rangeChanges = map[string]func(*testCluster){
 	},
 }
 
-func TestRebuildIsRefusedIfTheRangeOfADivergedShardHasChanged(t *testing.T) {
+// After a restart the replica reaches no voter of the other history, and only its log shows the divergence.
+func TestRebuildKeepsTheRangeOfADivergedShard(t *testing.T) {
 	t.Parallel()
 	for name, changeRange := range rangeChanges {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
 				origin := c.divergeBeforeRangeChange(changeRange)
-				outcomes := c.rebuildAllLostShards(origin)
-				require.NotEmpty(t, outcomes)
-				for _, outcome := range outcomes {
-					require.ErrorContains(t, outcome.Err, "diverged shard 2")
+				if name == "split" {
+					c.Restart(origin)
 				}
-				c.restartEach(c.listOthers(origin))
-				c.requireKeptAndReported(origin)
-				c.requireValue(1, "key", "version 1")
+				require.NoError(t, c.forceRecovery(origin, false))
+				c.requireValue(2, "right", "version 2")
+				c.requireRanges("1:-m", "2:m-t", "3:t-")
 			})
 		})
 	}
-}
-
-// The restarted replica reaches no voter of the other history, so only its log shows the divergence.
-func TestRebuildAfterARestartKeepsTheRangeOfADivergedShard(t *testing.T) {
-	runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
-		origin := c.divergeBeforeRangeChange((*testCluster).splitSecondShard)
-		clusterMap := origin.View.Snapshot().CloneVT()
-		for range 3 {
-			c.Restart(origin)
-			origin.View.Update(clusterMap)
-			outcomes := c.rebuildAllLostShards(origin)
-			require.Contains(t, c.dump(origin.Store.Replica(2)), "right")
-			require.NotEmpty(t, outcomes)
-			for _, outcome := range outcomes {
-				require.ErrorContains(t, outcome.Err, "diverged shard 2")
-			}
-		}
-	})
-}
-
-// The origin has run protocol version 2, which logs no divergence, and has not reached a controller since its upgrade.
-func TestRebuildAfterAnUpgradeKeepsTheRangeOfADivergedShard(t *testing.T) {
-	t.Parallel()
-	for name, changeRange := range rangeChanges {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
-				origin := c.divergeBeforeRangeChange(changeRange)
-				clusterMap := origin.View.Snapshot().CloneVT()
-				clusterMap.Nodes[origin.ID-1].ProtocolVersion = 2
-				time.Sleep(time.Second) // No message of the other history is then in flight.
-				origin.Store.ClearDivergence()
-				time.Sleep(time.Second)
-				c.Restart(origin)
-				clusterMap.Version++
-				origin.View.Update(clusterMap)
-				outcomes := c.rebuildAllLostShards(origin)
-				require.NotNil(t, origin.Store.Replica(2))
-				require.Contains(t, c.dump(origin.Store.Replica(2)), "right")
-				require.NotEmpty(t, outcomes)
-				for _, outcome := range outcomes {
-					require.ErrorContains(t, outcome.Err, "different key ranges")
-				}
-			})
-		})
-	}
-}
-
-func TestRebuildDuringAnUpgradeKeepsADivergedHistoryWithTheSameRange(t *testing.T) {
-	runCluster(t, journaltest.Config{SpareNodeCount: 8}, func(t *testing.T, c *testCluster) {
-		origin := c.divergeBeforeRangeChange(func(*testCluster) {})
-		c.publishProtocolVersion(2)
-		outcomes := c.rebuildAllLostShards(origin)
-		require.Len(t, outcomes, 3)
-		c.requireValue(2, "right", "version 2")
-	})
 }
 
 func TestLoggedDivergenceEndsOnceTheReplicaHasALeader(t *testing.T) {

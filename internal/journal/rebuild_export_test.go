@@ -28,17 +28,6 @@ func (l LostShard) FenceSurvivors(ctx context.Context, transport *rpc.Transport,
 	return err
 }
 
-// ReportNoFenceSupport makes the store answer surveys as one of protocol version 1 does.
-func (s *Store) ReportNoFenceSupport() {
-	surveyMethod.Handle(s.config.Transport, func(ctx context.Context, peer rpc.Peer, request *rpc.Empty) (*SurveyResponse, error) {
-		response, err := s.handleSurvey(ctx, peer, request)
-		if err == nil {
-			response.SupportsFences = false
-		}
-		return response, err
-	})
-}
-
 // DelayMergeOffers waits for the offers in progress, and postpones each replica's next one.
 func (s *Store) DelayMergeOffers(delay time.Duration) {
 	for isOffering := true; isOffering; time.Sleep(time.Millisecond) {
@@ -53,15 +42,6 @@ func (s *Store) DelayMergeOffers(delay time.Duration) {
 			}
 		})
 	}
-}
-
-// ClearDivergence makes the log record no divergence, as that of release b42705b.
-func (s *Store) ClearDivergence() {
-	s.update(func() {
-		for _, g := range s.groups {
-			g.divergence = divergence{}
-		}
-	})
 }
 
 // AdoptNewestState has the effect of a report from sender that arrives before the replica of shard has applied its log.

@@ -89,11 +89,18 @@ func (s *Store) handleFence(ctx context.Context, _ rpc.Peer, request *FenceReque
 	defer s.db.release()
 	// A removal in a later generation proves that a membership exists of which the sender knows nothing.
 	err := checkTombstone(s.db, &topology.Shard{Id: shard, Generation: request.Generation + 1})
+	lowersTombstone := err != nil && request.IsForced
+	if lowersTombstone {
+		err = nil
+	}
 	if err == nil && !s.update(func() { err = s.addFence(fence, request.RequiresNoLeader) }) {
 		err = s.Err()
 	}
 	if err == nil {
 		err = s.writeFence(fence)
+	}
+	if err == nil && lowersTombstone {
+		err = s.lowerTombstone(shard, request.Generation)
 	}
 	s.update(func() {
 		if g := s.groups[shard]; err == nil && g != nil && g.node != nil {
@@ -112,6 +119,16 @@ func (s *Store) handleFence(ctx context.Context, _ rpc.Peer, request *FenceReque
 			return nil, errors.Join(s.Err(), ctx.Err())
 		}
 	}
+}
+
+// lowerTombstone lets the store accept a rebuild of shard from generation, whose later history is excluded. The
+// fence keeps out the snapshots of that history.
+func (s *Store) lowerTombstone(shard topology.ShardID, generation uint64) error {
+	err := s.db.writeDurably(func(batch *pebble.Batch) error { return setTombstone(batch, shard, generation) })
+	if err == nil {
+		s.update(func() { s.tombstones[shard] = generation })
+	}
+	return err
 }
 
 func (s *Store) addFence(fence *RebuildFence, requiresNoLeader bool) error {
@@ -138,7 +155,7 @@ func (s *Store) surveyFencedShard(shard topology.ShardID) *SurveyResponse {
 		if !g.isIdle() || g.hasEntriesToApply() {
 			return nil
 		}
-		g.addToSurvey(response)
+		g.addToSurvey(response, true)
 	}
 	return response
 }

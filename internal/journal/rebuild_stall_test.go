@@ -9,20 +9,6 @@ import (
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
 )
 
-func TestInterruptedRebuildResumesAfterVotersOfTheReleaseHaveReturned(t *testing.T) {
-	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
-		c.put(1, "key", "value")
-		lost, survivors, absent := c.restartBareMajority()
-		require.NoError(t, lost.FenceSurvivors(t.Context(), survivors[0].Transport, survivors[0].View))
-		for _, node := range absent {
-			c.Restart(node)
-			node.Store.ReportNoFenceSupport()
-		}
-		time.Sleep(20 * time.Second)
-		c.requireValue(1, "key", "value")
-	})
-}
-
 func TestFrozenShardThatIsAbsorbedDuringItsRebuildIsRemoved(t *testing.T) {
 	runCluster(t, journaltest.Config{SpareNodeCount: 3}, func(t *testing.T, c *testCluster) {
 		c.splitFirstShard("m", 2)

@@ -15,8 +15,10 @@ import (
 
 func (c *testCluster) findLostShards(from *node) []journal.LostShard {
 	time.Sleep(journal.LostShardDelay + time.Second)
-	return journal.FindLostShards(c.test.Context(), from.Transport, from.View)
+	return journaltest.PlanRecovery(c.test.Context(), from.Transport, from.View).ListLostShards()
 }
+
+func acceptEveryShard(journal.LostShard) bool { return true }
 
 func TestShardIsRebuiltFromItsMostCurrentSurvivor(t *testing.T) {
 	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
@@ -153,16 +155,16 @@ func TestRebuildDoesNotReportAShardWhoseLeaderItCannotReach(t *testing.T) {
 			c.replaceVoter(2, c.Nodes[index].StoreID, spare.StoreID)
 		}
 		time.Sleep(time.Second)
-		// Shard 1 keeps four voters. Shard 2 keeps seven, of which admin reaches five followers.
-		for _, node := range c.Nodes[:5] {
-			c.Crash(node)
-		}
+		// Shard 1 keeps five voters, one of them rebooted. Shard 2 keeps eight, of which admin reaches five followers.
+		c.moveLeaderToNode(2, c.Nodes[9])
+		c.crashEach(c.Nodes[:4])
+		c.Restart(c.Nodes[4])
 		time.Sleep(journal.LostShardDelay + time.Second)
-		admin, leader := c.Nodes[12], c.WaitForLeader(2)
-		for _, node := range []*node{leader, c.listOthers(append([]*node{leader}, c.Nodes[:5]...)...)[0]} {
+		admin := c.Nodes[12]
+		for _, node := range c.Nodes[9:12] {
 			c.Network.SetBlocked(admin.Name, node.Name, true)
 		}
-		outcomes := journal.RebuildLostShards(t.Context(), admin.Transport, admin.View, func(journal.LostShard) bool { return true })
+		outcomes := journal.RebuildLostShards(t.Context(), admin.Transport, admin.View, acceptEveryShard)
 		require.Len(t, outcomes, 1)
 		require.True(t, outcomes[0].IsRebuilt && outcomes[0].Shard.Id == 1, "%+v", outcomes[0])
 		c.put(2, "z", "value")
@@ -232,30 +234,6 @@ func (c *testCluster) rebuildAll(from *node) {
 	}
 }
 
-func TestRebuildFromBeforeAMergeOwnsTheMergedRange(t *testing.T) {
-	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
-		c.put(1, "a", "value")
-		c.split(1, "m", 2)
-		c.split(2, "t", 3)
-		stale := c.listOthers(c.WaitForLeader(1), c.WaitForLeader(2), c.WaitForLeader(3))[0]
-		c.Crash(stale)
-		c.merge(1, 2)
-		c.publishDirectory()
-		for _, node := range c.Nodes[:9] {
-			c.Crash(node)
-		}
-		c.Restart(stale)
-		c.rebuildAll(stale)
-		c.requireValue(1, "a", "value")
-		c.put(1, "n", "new")
-		c.WaitForLeader(3)
-		c.publishDirectory()
-		c.merge(1, 3)
-		c.requireValue(1, "n", "new")
-		c.requireConvergence(1)
-	})
-}
-
 func TestRebuildFromBeforeASplitAbsorbsTheFrozenHalf(t *testing.T) {
 	runCluster(t, withSpares, func(t *testing.T, c *testCluster) {
 		stale := c.getFollower()
@@ -294,7 +272,7 @@ func TestRebuildReportsALostShardWhoseSurvivorRestartsRepeatedly(t *testing.T) {
 		var outcomes []journal.LostShard
 		go func() {
 			defer cancel()
-			outcomes = journal.RebuildLostShards(ctx, c.Nodes[12].Transport, c.Nodes[12].View, func(journal.LostShard) bool { return true })
+			outcomes = journaltest.PlanRecovery(ctx, c.Nodes[12].Transport, c.Nodes[12].View).Execute(ctx, acceptEveryShard)
 		}()
 		for time.Sleep(2300 * time.Millisecond); ctx.Err() == nil; time.Sleep(2 * time.Second) {
 			restartSurvivor()

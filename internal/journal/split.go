@@ -47,6 +47,23 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 	})
 }
 
+// splitRange ends the range of s at the key of command, and returns the state of the new shard without its lineage.
+func (s *ShardState) splitRange(command *SplitCommand) *ShardState {
+	s.Shard = s.Shard.CloneVT()
+	s.Shard.Generation++
+	right := &ShardState{Shard: s.Shard.CloneVT(), AppliedIndex: initialIndex, AppliedTerm: initialTerm}
+	s.Shard.EndKey, right.Shard.StartKey, right.Shard.Id = command.Key, command.Key, command.ShardId
+	s.EndBoundary, right.StartBoundary, right.EndBoundary = command.ShardId, command.ShardId, s.EndBoundary
+	return right
+}
+
+// absorbRange extends the range of s to the end of right.
+func (s *ShardState) absorbRange(right *ShardState) {
+	s.Shard = s.Shard.CloneVT()
+	s.Shard.EndKey, s.EndBoundary = bytes.Clone(right.Shard.EndKey), right.EndBoundary
+	s.Shard.Generation = max(s.Shard.Generation, right.Shard.Generation) + 1
+}
+
 // applySplit moves no data: it stores two descriptors and copies the shard-local state.
 func (w *worker) applySplit(entry *raftpb.Entry) error {
 	g, store := w.group, w.group.store
@@ -55,11 +72,7 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	left := w.advanceState(entry)
-	left.Shard = left.Shard.CloneVT()
-	left.Shard.Generation++
-	right := &ShardState{Shard: left.Shard.CloneVT(), AppliedIndex: initialIndex, AppliedTerm: initialTerm}
-	left.Shard.EndKey, right.Shard.StartKey, right.Shard.Id = command.Key, command.Key, command.ShardId
-	left.EndBoundary, right.StartBoundary, right.EndBoundary = command.ShardId, command.ShardId, left.EndBoundary
+	right := left.splitRange(command)
 	right.Origin = &SplitOrigin{ParentId: g.id, Term: entry.GetTerm(), Index: entry.GetIndex()}
 	right.inheritTermGaps(left)
 	origins := left.listOrigins()

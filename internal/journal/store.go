@@ -175,7 +175,7 @@ func (s *Store) start() error {
 	mergeMethod.Handle(s.config.Transport, s.handleMerge)
 	surveyMethod.Handle(s.config.Transport, s.handleSurvey)
 	fenceMethod.Handle(s.config.Transport, s.handleFence)
-	reactivateMethod.Handle(s.config.Transport, s.handleReactivate)
+	createShardMethod.Handle(s.config.Transport, s.handleCreateShard)
 	rebuildMethod.Handle(s.config.Transport, s.handleRebuild)
 	return s.openGroups(groups)
 }

@@ -2,7 +2,6 @@ package journal_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
-	"github.com/tyto-store/tyto/internal/knownissue"
 )
 
 // rebuildTentatively leaves only survivors running, and returns the origin of a rebuild of shard 1 that no other voter receives.
@@ -163,26 +161,5 @@ func TestDivergedReplicaIsNotRemovedWhileItsLogIsUnapplied(t *testing.T) {
 		require.True(t, first[0].Store.HasGroup(1), "the replica was removed")
 		c.requireDivergedValue(first[:1], "first")
 		c.requireValue(1, "key", "second")
-	})
-}
-
-// Zone c has the fence of an interrupted rebuild, so its rebuild has number 2.
-func TestKnownIssueRebuildWithAHigherNumberRemovesATentativeReplica(t *testing.T) {
-	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
-		second := c.listZoneNodes('c')
-		c.putWithoutZone('c', "first")
-		origin := c.rebuildTentatively(c.listZoneNodes('a'))
-		c.killEach(c.Nodes)
-		c.restartEach(second)
-		time.Sleep(journal.LostShardDelay)
-		require.NoError(t, c.findLostShards(second[0])[0].FenceSurvivors(t.Context(), second[0].Transport, second[0].View))
-		c.rebuildOnNodes(second, "second")
-		c.Restart(origin)
-		time.Sleep(3 * journal.LostShardDelay)
-		var violation error
-		if origin.Store.Replica(1) == nil {
-			violation = errors.New("the replica was removed with an acknowledged write that the later rebuild lacks")
-		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

@@ -332,7 +332,7 @@ func (n *Node) GetInspector() (admin.Inspector, error) {
 // GetRecoverer implements admin.Backend.
 func (n *Node) GetRecoverer() (admin.Recoverer, error) {
 	if started := n.services.Load(); started != nil {
-		return admin.Recoverer{Transport: n.transport, View: started.view, CheckDivergedStores: n.stores.CheckDivergedStores}, nil
+		return admin.Recoverer{Transport: n.transport, View: started.view, Clock: n.config.Clock, CheckDivergedStores: n.stores.CheckDivergedStores}, nil
 	}
 	return admin.Recoverer{}, errNotJoined
 }

@@ -63,9 +63,9 @@ func TestRecoverRebuildsShardsThatLostTheirMajority(t *testing.T) {
 	client, err := cluster.FindLiveAdminClient(t.Context())
 	require.NoError(t, err)
 	countShards := func(options admin.RecoverOptions, isCounted func(admin.LostShard) bool) int {
-		shards, err := client.Recover(t.Context(), options)
+		recovery, err := client.Recover(t.Context(), options)
 		require.NoError(t, err)
-		return len(slices.DeleteFunc(shards, func(shard admin.LostShard) bool { return !isCounted(shard) }))
+		return len(slices.DeleteFunc(recovery.Shards, func(shard admin.LostShard) bool { return !isCounted(shard) }))
 	}
 	isRebuilt := func(shard admin.LostShard) bool { return shard.IsRebuilt }
 	clustertest.WaitUntil(t, func() error {
@@ -78,7 +78,7 @@ func TestRecoverRebuildsShardsThatLostTheirMajority(t *testing.T) {
 	require.Equal(t, shardCount, countShards(admin.RecoverOptions{Confirm: true, AcceptDataLoss: true}, isRebuilt))
 	load.Verify()
 
-	t.Log("the lost nodes return with their old replicas, which are replaced")
+	t.Log("the excluded nodes return, and rejoin with new journal stores")
 	cluster.Apply(cluster.Restart, "a", "b1", "c1")
 	cluster.WaitUntilHealthy()
 	load.Resume()

@@ -286,13 +286,13 @@ func (s *scenario) recoverShards() {
 	s.mayLackVoters = true
 	client := s.cluster.GetAdminClient(s.cluster.GetOtherNodes(s.lossZone)[0])
 	s.waitFor(promiseSurvival, func() error {
-		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true, AssumeIntactDisks: true})
+		recovery, err := client.Recover(s.t.Context(), admin.RecoverOptions{Confirm: true, AssumeIntactDisks: true})
 		if err != nil {
 			return err
 		}
 		status, err := client.GetStatus(s.t.Context())
 		if err != nil || slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.Leader == "" }) {
-			return errors.Join(fmt.Errorf("some shards have no leader; recovery reports %+v", lost), err)
+			return errors.Join(fmt.Errorf("some shards have no leader; recovery reports %+v", recovery), err)
 		}
 		return nil
 	})

@@ -47,7 +47,8 @@ func (s *scenario) runRebuildOfRestoredVoters() {
 	client := s.cluster.GetAdminClient(gateway)
 	var origin string
 	s.waitFor(promiseRecovery, func() error {
-		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{})
+		recovery, err := client.Recover(s.t.Context(), admin.RecoverOptions{})
+		lost := recovery.Shards
 		index := slices.IndexFunc(lost, func(shard admin.LostShard) bool { return !shard.MayLoseWrites && shard.Error == "" })
 		if index < 0 {
 			return errors.Join(fmt.Errorf("expected a shard that --confirm alone rebuilds, actual %+v", lost), err)

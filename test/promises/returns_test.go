@@ -100,7 +100,8 @@ func (s *scenario) runRebuildDuringReturn() {
 	client := s.cluster.GetAdminClient(survivors[0])
 	var origin string
 	s.waitFor(promiseRecovery, func() error {
-		lost, err := client.Recover(s.t.Context(), admin.RecoverOptions{})
+		recovery, err := client.Recover(s.t.Context(), admin.RecoverOptions{})
+		lost := recovery.Shards
 		if len(lost) == 0 || slices.ContainsFunc(lost, func(shard admin.LostShard) bool { return shard.Error != "" }) {
 			return errors.Join(fmt.Errorf("expected shards that can be rebuilt, actual %+v", lost), err)
 		}

@@ -2,13 +2,11 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/journal"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -43,19 +41,5 @@ func TestListingOmitsTheRowsThatTheDirectoryGivesToANewerShard(t *testing.T) {
 			cancel()
 			require.ErrorIs(f.t, err, metadata.ErrUnavailable, "prefix %q", prefix)
 		}
-	})
-}
-
-func TestKnownIssueAbsorberWithoutTheNewMapListsItsOwnRows(t *testing.T) {
-	runInCluster(t, nil, func(f *fixture) {
-		gateway := f.AddGateway()
-		gateway.View.Update(f.createOverlappingMap())
-		ctx, cancel := context.WithTimeout(f.ctx, requestTimeout)
-		defer cancel()
-		var violation error
-		if page, err := gateway.ListObjects(ctx, bucketName, metadata.ListQuery{Limit: 10}); err == nil && len(page.Entries) > 1 {
-			violation = fmt.Errorf("the listing has key %q of the rebuilt shard's range", page.Entries[1].Key)
-		}
-		knownissue.ExpectFailure(f.t, violation)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
 	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -55,7 +56,7 @@ func (f *fixture) rebuildShards() {
 	}
 	time.Sleep(2 * journal.LostShardDelay)
 	survivor := f.Nodes[5]
-	for _, outcome := range journal.RebuildLostShards(f.ctx, survivor.Transport, survivor.View, func(journal.LostShard) bool { return true }) {
+	for _, outcome := range journaltest.PlanRecovery(f.ctx, survivor.Transport, survivor.View).Execute(f.ctx, func(journal.LostShard) bool { return true }) {
 		require.NoError(f.t, outcome.Err)
 	}
 }

@@ -2,14 +2,12 @@ package journal
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
+// Releases up to 0.3 rebuilt a shard from a minority without excluding the other stores, so their disks can hold a fork.
 // A rebuild knows nothing of the splits and merges of the history that it supersedes, so two shards with different
 // IDs can claim one key, and their generations do not order them. The rebuilds in their term gaps do.
 // See journal/bugs/split-of-superseded-rebuild-serves.md.
@@ -146,29 +144,33 @@ func (s *Store) listOverlappingGroups(shard *topology.Shard) (groups []*group) {
 	return groups
 }
 
-// raiseGeneration makes the directory and the routers prefer the leader's shard to those that it supersedes, and to an
-// entry that a rollback has lost. It takes a committed change, so a former leader raises nothing.
-func (g *group) raiseGeneration() {
-	l, shard := g.leadership, g.state.Shard
-	minGeneration := max(g.getSupersedingGeneration(), g.getGenerationAfterLostMembers())
-	if minGeneration == 0 || !g.isMembershipSettled() ||
-		l.suspension != nil || l.isHandingOver || !g.store.config.View.Snapshot().HasProtocolVersion(3) {
-		return
-	}
-	// Adding the last voter again changes no member. An empty change would end a joint configuration.
-	addition := &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(shard.Voters[len(shard.Voters)-1])}
-	g.proposeChanges([]*raftpb.ConfChangeSingle{addition}, binary.AppendUvarint(nil, minGeneration))
+// supersedesIndependentRebuild reports whether s supersedes other, and lacks a rebuild from which other descends.
+func (s *ShardState) supersedesIndependentRebuild(other *ShardState) bool {
+	return other.descendsFromRebuild() && !other.isTentative() && !other.IsFrozen && s.supersedes(other) &&
+		s.excludesByRebuild(other) && !s.listRebuilds().Includes(*other.listRebuilds())
 }
 
-// getSupersedingGeneration returns 0 if the shard's generation is far enough above supersededGeneration. The step
-// of a rebuild also changes HashRebuilds, since other shards may keep the results of scans of the superseded history.
-func (g *group) getSupersedingGeneration() uint64 {
-	step := uint64(RebuildGenerationStep)
-	if g.id == topology.RootShardID {
-		step = 1 // After a rebuild's step, the controller would continue from the newest map, even from a superseded one.
+// compareIndependentRebuilds applies the state in message, which overlaps the replica's range.
+func (g *group) compareIndependentRebuilds(from topology.StoreID, message *Message) {
+	if g.leadership != nil && g.state.supersedesIndependentRebuild(message.State) {
+		g.store.send(from, &Message{ShardId: g.id, Kind: Kind_KIND_SUPERSEDED, State: g.state})
 	}
-	if g.supersededGeneration == 0 || g.state.Shard.Generation > g.supersededGeneration+step/2 {
-		return 0
+	if message.Kind == Kind_KIND_SUPERSEDED && message.State.supersedesIndependentRebuild(g.state) {
+		g.supersededRebuildsHash = g.state.listRebuilds().Hash()
+		g.enforceSupersession()
 	}
-	return g.supersededGeneration + step
+}
+
+// isDurablySuperseded is false once a rebuild or a snapshot has replaced the superseded history.
+func (g *group) isDurablySuperseded() bool {
+	return g.supersededRebuildsHash != 0 && !g.state.isTentative() && g.state.listRebuilds().Hash() == g.supersededRebuildsHash
+}
+
+func (g *group) enforceSupersession() {
+	if g.isDurablySuperseded() {
+		g.noteSuperseded(&topology.Shard{})
+	}
+	if g.node != nil && g.log.supersededRebuildsHash != g.supersededRebuildsHash {
+		g.enqueueRecord(nil, false)
+	}
 }

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -108,22 +107,18 @@ func (w *worker) rebuildShard(task *rebuildTask) error {
 	}
 	w.closeMachine()
 	previous, state := g.state, g.state.CloneVT()
-	state.correctRange(task.request.Newest, task.request.Next)
+	state.truncateRange(task.request.Next)
 	state.Shard.Voters, state.Shard.Learners, state.OutgoingVoters = slices.Clone(task.request.Voters), nil, nil
 	state.Shard.Generation = max(state.Shard.Generation, task.request.Newest.GetShard().GetGeneration()) +
 		(task.request.Number-previous.getRebuildNumber())*RebuildGenerationStep
 	start := getRebuildStart(task.request.Number)
 	state.AppliedTerm, state.AppliedIndex = start.term, start.index
 	state.recordRebuildGap(previous)
-	isExtended := endsBefore(previous.Shard, state.Shard)
-	if task.isRebuilt = !g.needsSnapshot && (!isExtended || w.claimRange(state, 0)); !task.isRebuilt {
+	if task.isRebuilt = !g.needsSnapshot || task.request.MayOmitBlockedMerge; !task.isRebuilt {
 		state = previous
 	} else {
 		err := store.db.writeDurably(func(batch *pebble.Batch) (err error) {
-			if isExtended {
-				g.logger.Warn("the replica missed a merge, and the merged keys are lost", "start_key", previous.Shard.EndKey, "end_key", state.Shard.EndKey)
-				err = deleteKeysFrom(batch, state.Shard, previous.Shard.EndKey)
-			} else if endsBefore(state.Shard, previous.Shard) {
+			if endsBefore(state.Shard, previous.Shard) {
 				err = deleteKeysFrom(batch, previous.Shard, state.Shard.EndKey)
 			}
 			return errors.Join(err, setShardState(batch, state))
@@ -153,19 +148,11 @@ func (s *ShardState) recordRebuildGap(origin *ShardState) {
 
 func (g *TermGap) isFromRebuild() bool { return g.NextTerm%rebuildTermStep == 0 }
 
-// correctRange moves the end of the range to where the splits and merges that s has missed left it, so
-// that every key has exactly one shard. newest and next may be nil.
-func (s *ShardState) correctRange(newest, next *ShardState) {
-	previousEnd := s.Shard.EndKey
-	if newest.GetShard().GetGeneration() > s.Shard.Generation && endsBefore(s.Shard, newest.Shard) {
-		s.Shard.EndKey, s.EndBoundary = slices.Clone(newest.Shard.EndKey), newest.EndBoundary
-	}
-	if next == nil {
-		return
-	}
-	if start := next.Shard.StartKey; s.Shard.Contains(start) || bytes.Equal(start, s.Shard.EndKey) && !bytes.Equal(start, previousEnd) {
-		// A state from the directory has no boundaries, but a split names its boundary after the new shard.
-		s.Shard.EndKey, s.EndBoundary = slices.Clone(start), next.Shard.Id
+// truncateRange ends the range of s at the start of next, which may be nil, if s has missed the split between them.
+func (s *ShardState) truncateRange(next *ShardState) {
+	if next != nil && s.Shard.Contains(next.Shard.StartKey) {
+		// A split names its boundary after the new shard.
+		s.Shard.EndKey, s.EndBoundary = slices.Clone(next.Shard.StartKey), next.Shard.Id
 	}
 }
 

@@ -115,52 +115,6 @@ func TestShardThatALaterRebuildHasAbsorbedStops(t *testing.T) {
 	})
 }
 
-// The first rebuild has the higher generations, and the cluster map lists its shards.
-func TestOneVoterOfALaterRebuildIsReportedAsTheSurvivor(t *testing.T) {
-	t.Parallel()
-	for _, remedy := range []string{"stop the voter", "start the other voters", "rebuild"} {
-		t.Run(remedy, func(t *testing.T) {
-			runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
-				first, second := c.listZoneNodes('a'), c.listZoneNodes('c')
-				c.requireConvergence(1)
-				c.rebuildOnNodes(first, "first")
-				c.split(1, "m", 2)
-				c.rebuildOnNodes(second, "second")
-				c.killEach(second)
-				c.restartEach(first)
-				c.requireValue(1, "key", "first")
-				c.requireValue(2, "other", "first")
-				c.Restart(second[0])
-				c.publishDirectory()
-				time.Sleep(2 * journal.LostShardDelay)
-				lost := c.findLostShards(first[0])
-				require.Len(t, lost, 1)
-				require.Equal(t, listStoreIDs(second[:1]), lost[0].Survivors)
-				require.ElementsMatch(t, listStoreIDs(second[1:]), lost[0].AbsentVoters)
-				require.Equal(t, slices.Sorted(slices.Values(listStoreIDs(first))), lost[0].SupersededStores)
-				require.True(t, lost[0].MayLoseWrites)
-				switch remedy {
-				case "stop the voter":
-					c.Kill(second[0])
-					time.Sleep(2 * journal.LostShardDelay)
-					c.requireValue(1, "key", "first")
-					c.requireValue(2, "other", "first")
-					require.Empty(t, first[0].Store.ListDivergedShards())
-					return
-				case "start the other voters":
-					c.restartEach(second[1:])
-				case "rebuild":
-					require.NoError(t, lost[0].Rebuild(t.Context(), first[0].Transport, first[0].View))
-				}
-				c.requireNoLeaderOn(first, 2*journal.LostShardDelay)
-				c.requireValue(1, "key", "second")
-				c.requireValue(1, "other", "second")
-				require.Equal(t, "first", c.dump(first[0].Store.Replica(2))["other"])
-			})
-		})
-	}
-}
-
 // The rebuilt shard 3 has no gap of shard 1, and shard 2 has none of shard 3.
 func TestShardSplitFromTheRangeThatAnExcludedMajorityHasMergedStops(t *testing.T) {
 	runCluster(t, journaltest.Config{}, func(_ *testing.T, c *testCluster) {

@@ -97,9 +97,6 @@ func TestKnownIssueRestoredMapKeepsLostVoters(t *testing.T) {
 	}{
 		"registered store": {listedGeneration: 4, replacedCount: 1},
 		"lost rebuild":     {listedGeneration: 1 + journal.RebuildGenerationStep + 3},
-		"upgrade in progress": {listedGeneration: 4, changeMap: func(clusterMap *topology.Map) {
-			clusterMap.Nodes[0].ProtocolVersion = 2
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, withFiveSpares, func(t *testing.T, c *testCluster) {

@@ -6,10 +6,18 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	surveyInterval    = time.Second
+	minSurveyDuration = 3 * time.Second
+	maxSurveyDuration = 15 * time.Second
 )
 
 var errDiscardWithoutLoss = errors.New("nothing was changed: --discard-lost-ranges requires --accept-data-loss")
@@ -32,6 +40,28 @@ type Exclusion struct {
 	next *topology.ClusterIncarnation
 }
 
+// waitForStablePlan repeats planRecovery for minSurveyDuration if it excludes a node, because one late answer must not
+// exclude a store for good. The exclusion is refused if a node that has answered is still missing after maxSurveyDuration.
+func (r Recoverer) waitForStablePlan(ctx context.Context, discardsLostRanges bool) (*journal.RecoveryPlan, *Exclusion) {
+	hasAnswered := make(map[string]bool)
+	for start := time.Now(); ; {
+		plan, exclusion := r.planRecovery(ctx, discardsLostRanges)
+		if exclusion == nil || len(exclusion.ExcludedNodes) == 0 {
+			return plan, exclusion
+		}
+		for _, name := range exclusion.MemberNodes {
+			hasAnswered[name] = true
+		}
+		index, elapsed := slices.IndexFunc(exclusion.ExcludedNodes, func(name string) bool { return hasAnswered[name] }), time.Since(start)
+		if index >= 0 {
+			exclusion.Refusal = fmt.Sprintf("node %s has stopped answering: run the command again", exclusion.ExcludedNodes[index])
+		}
+		if index < 0 && elapsed >= minSurveyDuration || elapsed >= maxSurveyDuration || !clock.Sleep(ctx, surveyInterval) {
+			return plan, exclusion
+		}
+	}
+}
+
 // planExclusion returns nil unless a shard needs a forced recovery or the local node is superseded.
 func (r Recoverer) planExclusion(plan *journal.RecoveryPlan, responses []incarnation.Response, discardsLostRanges bool) *Exclusion {
 	isSuperseded := slices.ContainsFunc(responses, func(response incarnation.Response) bool {
@@ -41,7 +71,7 @@ func (r Recoverer) planExclusion(plan *journal.RecoveryPlan, responses []incarna
 		return nil
 	}
 	next := incarnation.NewChild(r.View, responses, plan.ListStores(), r.Clock.Wall())
-	exclusion := describeExclusion(r.View.Snapshot(), next)
+	exclusion := describeExclusion(r.View.Snapshot(), plan.ListRootVoters(), next)
 	exclusion.IsSuperseded = isSuperseded
 	if err := checkForcedRecovery(plan, responses, discardsLostRanges); err != nil {
 		exclusion.Refusal = err.Error()
@@ -49,7 +79,7 @@ func (r Recoverer) planExclusion(plan *journal.RecoveryPlan, responses []incarna
 	return exclusion
 }
 
-func describeExclusion(snapshot *topology.Snapshot, next *topology.ClusterIncarnation) *Exclusion {
+func describeExclusion(snapshot *topology.Snapshot, rootVoters []topology.StoreID, next *topology.ClusterIncarnation) *Exclusion {
 	exclusion := &Exclusion{next: next}
 	storageNodeCount, storageMemberCount := 0, 0
 	for _, node := range snapshot.Nodes {
@@ -68,7 +98,6 @@ func describeExclusion(snapshot *topology.Snapshot, next *topology.ClusterIncarn
 	for _, names := range [][]string{exclusion.MemberNodes, exclusion.ExcludedNodes, exclusion.OutdatedNodes} {
 		slices.Sort(names)
 	}
-	rootVoters := snapshot.FindShard(nil).GetVoters()
 	excludedVoters := slices.DeleteFunc(slices.Clone(rootVoters), next.HasMember)
 	exclusion.StopsExcludedNodes = 2*storageMemberCount > storageNodeCount && 2*len(excludedVoters) < len(rootVoters)
 	return exclusion

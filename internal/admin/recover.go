@@ -106,7 +106,11 @@ func (r Recoverer) Recover(ctx context.Context, options RecoverOptions) (Recover
 		return Recovery{}, errDiscardWithoutLoss
 	}
 	mayForce := options.Confirm && options.AcceptDataLoss
-	plan, exclusion := r.planRecovery(ctx, options.DiscardLostRanges)
+	planRecovery := r.planRecovery
+	if mayForce {
+		planRecovery = r.waitForStablePlan
+	}
+	plan, exclusion := planRecovery(ctx, options.DiscardLostRanges)
 	var outcomes []journal.LostShard
 	if exclusion == nil || !mayForce {
 		outcomes = plan.Execute(ctx, func(lost journal.LostShard) bool {
@@ -114,7 +118,7 @@ func (r Recoverer) Recover(ctx context.Context, options RecoverOptions) (Recover
 		})
 		// A rebuild changes the plan: it applies the splits in a log, and gives their shards to the survivors.
 		if slices.ContainsFunc(outcomes, isRebuilt) {
-			_, exclusion = r.planRecovery(ctx, options.DiscardLostRanges)
+			_, exclusion = planRecovery(ctx, options.DiscardLostRanges)
 		}
 	}
 	if exclusion != nil && mayForce {

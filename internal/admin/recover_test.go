@@ -6,10 +6,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/control/incarnation"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -66,7 +70,7 @@ func TestExclusionSaysWhetherTheExcludedNodesStop(t *testing.T) {
 		for _, member := range members {
 			next.MemberStores = append(next.MemberStores, topology.MakeStoreID(member, 1))
 		}
-		return describeExclusion(topology.NewSnapshot(clusterMap), next)
+		return describeExclusion(topology.NewSnapshot(clusterMap), clusterMap.Shards[0].Voters, next)
 	}
 	exclusion := describe(1, 2, 4)
 	require.Equal(t, []string{"n1", "n2", "n4"}, exclusion.MemberNodes)
@@ -75,4 +79,37 @@ func TestExclusionSaysWhetherTheExcludedNodesStop(t *testing.T) {
 	require.True(t, exclusion.StopsExcludedNodes)
 	require.False(t, describe(1, 2, 6).StopsExcludedNodes, "the members are a minority of the storage nodes")
 	require.False(t, describe(1, 4, 5).StopsExcludedNodes, "the members are a minority of the root voters")
+}
+
+type emptyApplication struct{}
+
+func (emptyApplication) OpenShard(*journal.Replica, journal.Reader) (journal.StateMachine, error) {
+	return emptyMachine{}, nil
+}
+
+type emptyMachine struct{ journal.StateMachine }
+
+func (emptyMachine) Flush(journal.Batch) error { return nil }
+func (emptyMachine) Committed()                {}
+func (emptyMachine) Close()                    {}
+
+func TestOneLateAnswerExcludesNoStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := journaltest.Start(t, journaltest.Config{NewApplication: func(*journaltest.Node) journal.Application { return emptyApplication{} }})
+		for _, node := range c.Nodes[3:] {
+			c.Crash(node)
+		}
+		time.Sleep(2 * journal.LostShardDelay)
+		local, late := c.Nodes[0], c.Nodes[1]
+		recoverer := Recoverer{Transport: local.Transport, View: local.View, Clock: local.Clock}
+		c.Network.SetPaused(late.Name, true)
+		time.AfterFunc(2500*time.Millisecond, func() { c.Network.SetPaused(late.Name, false) })
+		_, exclusion := recoverer.waitForStablePlan(t.Context(), false)
+		require.Equal(t, []string{"a1", "b1", "c1"}, exclusion.MemberNodes)
+
+		time.AfterFunc(time.Second/2, func() { c.Network.SetPaused(late.Name, true) })
+		_, exclusion = recoverer.waitForStablePlan(t.Context(), false)
+		require.Contains(t, exclusion.Refusal, "node b1 has stopped answering")
+	})
 }

@@ -117,7 +117,7 @@ func printExclusion(output io.Writer, exclusion *admin.Exclusion) {
 	if len(exclusion.ExcludedNodes) > 0 {
 		fmt.Fprintln(output, "  An excluded node rejoins by itself with a new journal store. If its old one has later writes, it is reported as diverged.")
 		if exclusion.StopsExcludedNodes {
-			fmt.Fprintln(output, "  Those that run behind a partition stop serving within 4.5 s, when their access key leases end.")
+			fmt.Fprintln(output, "  Those that run behind a partition accept no new request after 4.5 s, when their access key leases end.")
 		} else {
 			fmt.Fprintln(output, "  Those that run behind a partition can acknowledge writes until they reach another node. Stop them, or their clients.")
 		}

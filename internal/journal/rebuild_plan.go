@@ -110,6 +110,11 @@ func (p *RecoveryPlan) ListLostShards() []LostShard {
 // ListStores returns the stores that have answered. They are the members of a forced recovery.
 func (p *RecoveryPlan) ListStores() []topology.StoreID { return slices.Clone(p.survey.stores) }
 
+// ListRootVoters returns the newest known voters of the root shard.
+func (p *RecoveryPlan) ListRootVoters() []topology.StoreID {
+	return p.survey.newest[topology.RootShardID].GetShard().GetVoters()
+}
+
 // NeedsExclusion reports whether LostShard.NeedsExclusion is true of any lost shard.
 func (p *RecoveryPlan) NeedsExclusion() bool {
 	return slices.ContainsFunc(p.ListLostShards(), LostShard.NeedsExclusion)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -216,7 +217,7 @@ func (c *cluster) crash(target *machine, getSurvivingDisk func(*disk.Disk) *disk
 	if crashed != nil {
 		crashed.host.Crash()
 		target.markerDisk = target.markerDisk.Clone() // The old process still runs, and the marker must not be newer than the disks.
-		if err := crashed.node.Err(); err != nil {
+		if err := crashed.node.Err(); err != nil && !errors.Is(err, node.ErrRestartRequired) {
 			c.t.Errorf("%s had stopped by itself: %v", target.name, err)
 		}
 	}

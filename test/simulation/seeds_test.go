@@ -37,7 +37,7 @@ const (
 
 func TestSeeds(t *testing.T) {
 	if *seedFlag != 0 {
-		runSeed(t, *seedFlag)
+		checkSimulation(t, *seedFlag, (*simulation).execute)
 		return
 	}
 	hasAnyFailed := t.Failed
@@ -85,7 +85,8 @@ func runSeedProcess(t *testing.T, seed uint64) {
 		seed, err, seed, strings.Join(lines[:min(len(lines), maxOutputLines)], "\n"))
 }
 
-func runSeed(t *testing.T, seed uint64) {
+// checkSimulation runs execute in virtual time, and then checks the history.
+func checkSimulation(t *testing.T, seed uint64, execute func(*simulation)) {
 	var run *simulation
 	defer func() {
 		// The check runs outside the bubble, because its timeout is real time.
@@ -101,7 +102,7 @@ func runSeed(t *testing.T, seed uint64) {
 	}()
 	synctest.Test(t, func(t *testing.T) {
 		run = newSimulation(t, seed)
-		run.execute()
+		execute(run)
 	})
 }
 

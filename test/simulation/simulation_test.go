@@ -109,7 +109,7 @@ func (s *simulation) waitUntil(description string, timeout time.Duration, attemp
 			s.cluster.logState()
 			s.t.Fatalf("timeout after %v waiting until %s: %v", timeout, description, err)
 		}
-		time.Sleep(250 * time.Millisecond)
+		s.runFor(250 * time.Millisecond)
 	}
 }
 

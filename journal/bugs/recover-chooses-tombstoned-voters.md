@@ -1,4 +1,4 @@
-# `tyto recover` chooses voters that have merged the shard (open)
+# `tyto recover` chooses voters that have merged the shard
 
 **Found by** an independent tester (a model), with processes.
 
@@ -13,6 +13,7 @@ The shard elected no leader, also after the two had returned. No data was delete
 - The coordinator sends each candidate an empty snapshot request first. A timeout would then reduce the voters of an ordinary recovery.
 - A rebuilt shard overrides the tombstone. Polls and merges treat it as proof that the shard has ended.
 
-**Workaround.** A rebuild while those nodes are stopped, as in [A partial rebuild](../../docs/operations.md#a-partial-rebuild). It was verified only in one process, by the test.
+**Fix.** A [forced recovery](../decisions/recovery-plan.md) excludes the stores that it does not reach, and its fence lowers the tombstone on the others.
+The test is now `TestForcedRecoveryRevivesAShardOnAStoreWithItsTombstone`.
 
 **Test.** `TestKnownIssueRebuildChoosesVotersThatHaveMergedTheShard` shows the bug, and then requires that the workaround succeeds.

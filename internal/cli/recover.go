@@ -63,10 +63,10 @@ func printLostShards(output io.Writer, shards []admin.LostShard) {
 		} else {
 			fmt.Fprintf(output, "Shard %d: %d of %d voters are reachable (%s).\n", shard.ID, len(shard.Survivors), shard.VoterCount, strings.Join(shard.Survivors, ", "))
 		}
-		if len(shard.AbsentVoters) > 0 {
+		if len(shard.AbsentVoters) > 0 && !shard.IsRebuilt {
 			fmt.Fprintf(output, "  It waits for %s.\n", strings.Join(shard.AbsentVoters, ", "))
 		}
-		if 2*len(shard.AbsentVoters) > shard.VoterCount {
+		if 2*len(shard.AbsentVoters) > shard.VoterCount && !shard.IsRebuilt {
 			fmt.Fprintln(output, "  They are a majority, and may still serve it behind a partition: check 'tyto status' on them.")
 		}
 		if len(shard.RolledBackSurvivors) > 0 {

@@ -189,19 +189,14 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	}
 	base := view.Snapshot().Map
 	changed := base.CloneSharingShards()
-	isLostHistory := lacksRootRebuild(base, loaded) || isViewOutdated && !stored.isIncludedIn(base) && !isRootRebuiltSince(loaded, root)
+	isLostHistory := isViewOutdated && !stored.isIncludedIn(base) && !isRootRebuiltSince(loaded, root)
 	if isLostHistory {
-		// The view is of a history that a rollback has lost or a rebuild has superseded, and lacks changes that the row has.
+		// The view is of a history that a rollback has lost, and lacks changes that the row has.
 		changed = loaded.CloneSharingShards()
 		keepLostRanges(changed, base)
 		supersedeLostMaps(changed, base.Version, base.Epoch)
 	}
-	// The view may be of an independent rebuild, whose root shard has about the same generation.
-	isOtherRebuild := !isLostHistory && isRootRebuiltSince(loaded, root) && lacksRootRebuild(loaded, base)
-	if isOtherRebuild {
-		keepCommonAccessKeys(changed, loaded)
-	}
-	if isOtherRebuild || isRootRebuiltSince(changed, root) {
+	if isRootRebuiltSince(changed, root) {
 		recordRootRebuild(changed, root)
 	} else if !isLostHistory {
 		c.config.KeyLease.recordLoad(term)

@@ -3,8 +3,6 @@ package control
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
-	"slices"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -41,24 +39,6 @@ func (c *Controller) fetchNewestMap(ctx context.Context) {
 func recordRootRebuild(clusterMap *topology.Map, root *topology.Shard) {
 	supersedeLostMaps(clusterMap, clusterMap.Version, clusterMap.Epoch)
 	updateDirectory(clusterMap, root)
-	if clusterMap.HasProtocolVersion(3) { // An older build would omit the IDs from its copies of the map.
-		clusterMap.RootRebuildIds = append(clusterMap.RootRebuildIds, rand.Uint64())
-	}
-}
-
-// lacksRootRebuild reports whether clusterMap does not descend from the last rebuild that other records. Unlike the
-// nonces, that distinguishes a superseded rebuild from lost versions of other, however many there are.
-func lacksRootRebuild(clusterMap, other *topology.Map) bool {
-	ids := other.RootRebuildIds
-	return len(ids) > 0 && !slices.Contains(clusterMap.RootRebuildIds, ids[len(ids)-1])
-}
-
-// keepCommonAccessKeys removes the keys of clusterMap that other lacks. Nothing shows whether the history of
-// clusterMap has created such a key, or that of other has revoked it.
-func keepCommonAccessKeys(clusterMap, other *topology.Map) {
-	clusterMap.AccessKeys = slices.DeleteFunc(clusterMap.AccessKeys, func(key *topology.AccessKey) bool {
-		return !slices.ContainsFunc(other.AccessKeys, func(listed *topology.AccessKey) bool { return listed.Id == key.Id })
-	})
 }
 
 // supersedeLostMaps changes clusterMap so that it replaces the maps of a history that the root shard has lost, of

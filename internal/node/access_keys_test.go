@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/control"
-	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/sigv4"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -210,11 +209,7 @@ func TestKeysStayUsableWithoutAMajorityOfTheRootShard(t *testing.T) {
 func TestKeyChangesWithoutAMajorityOfTheStorageNodes(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.stopNodes([]string{"b2", "b3", "c1", "c2", "c3"})
-		time.Sleep(2 * journal.LostShardDelay)
-		transport, view := cluster.nodes["a1"].transport, cluster.getView("a1")
-		for _, shard := range journal.FindLostShards(t.Context(), transport, view) {
-			require.NoError(t, shard.Rebuild(t.Context(), transport, view))
-		}
+		cluster.forceRecovery("a1")
 		cluster.waitUntil(cluster.nodes["b1"].CheckReady)
 		cluster.createKey("key")
 		key, err := cluster.nodes["b1"].findAccessKey("key")

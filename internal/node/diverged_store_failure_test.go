@@ -19,11 +19,16 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// deleteUnlistedReplica asks b1 to delete a replica that has no row.
-func (c *testCluster) deleteUnlistedReplica() error {
+// deleteUnlistedReplica asks b1 to delete a replica that has no row, and that is too new for a deletion hold.
+func (c *testCluster) deleteUnlistedReplica() error { return c.deleteReplicaOfEpoch(1 << 20) }
+
+// deleteOldReplica is deleteUnlistedReplica for a replica that every deletion hold covers.
+func (c *testCluster) deleteOldReplica() error { return c.deleteReplicaOfEpoch(0) }
+
+func (c *testCluster) deleteReplicaOfEpoch(epoch uint32) error {
 	view := c.getView("b1")
 	target := view.Snapshot().FindNode(view.SelfID()).Disks[0].Id
-	return extent.NewClient(c.nodes["b1"].transport, view).DeleteReplica(c.t.Context(), target, 1, 0)
+	return extent.NewClient(c.nodes["b1"].transport, view).DeleteReplica(c.t.Context(), target, extent.GetEpochID(epoch)+1, 0)
 }
 
 // checkDeletionIsRefused waits until b1 has no open journal store, and asks it to delete a replica that has no row.
@@ -136,7 +141,7 @@ func (c *testCluster) rebuildWithoutZoneB() []Config {
 	holders, others := c.commitOnlyOnZoneB()
 	c.startNodes(others)
 	time.Sleep(20 * time.Second)
-	c.rebuildWithDataLoss("a1")
+	c.rebuildWithoutExclusion("a1")
 	time.Sleep(10 * time.Second)
 	return holders
 }
@@ -247,7 +252,11 @@ func TestHoldKeepsTheReplicasOfATimedOutVoterThatReturnsWithoutItsStoreAndPositi
 		configs := cluster.timeOutZoneB()
 		configs[0].JournalDisk, configs[0].Disks[1] = disk.NewMemory(), disk.NewMemory()
 		cluster.startNodes(append(setJournalStoresAside(t, configs[1:]), configs[0]))
-		require.NoError(t, cluster.checkNoDeletionFor(15*time.Second))
+		for range 150 {
+			if time.Sleep(100 * time.Millisecond); cluster.nodes["b1"].services.Load() != nil {
+				require.Error(t, cluster.deleteOldReplica())
+			}
+		}
 		status, err := admin.GetStatus(t.Context(), cluster.nodes["a1"])
 		require.NoError(t, err)
 		require.Equal(t, []string{"b1"}, status.DeletionHold.Nodes)
@@ -255,6 +264,6 @@ func TestHoldKeepsTheReplicasOfATimedOutVoterThatReturnsWithoutItsStoreAndPositi
 		release := &control.ChangeRequest_ReleaseDeletionHold{ReleaseDeletionHold: status.DeletionHold.Epoch}
 		cluster.changeMap("a1", &control.ChangeRequest{Change: release})
 		cluster.runFor(5 * time.Second)
-		require.NoError(t, cluster.deleteUnlistedReplica())
+		require.NoError(t, cluster.deleteOldReplica())
 	})
 }

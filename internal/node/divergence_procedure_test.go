@@ -12,7 +12,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/disk"
-	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -82,50 +81,17 @@ func (c *testCluster) waitForDivergedNodes(adminNode string) (names []string) {
 	return names
 }
 
-// requireNoFormerLeader fails if a membership from before the rebuild of shards leads. It would tell compaction that the kept bytes are dead.
-func (c *testCluster) requireNoFormerLeader(shards []*topology.Shard) {
-	for name, running := range c.nodes {
-		services := running.services.Load()
-		if services == nil || running.GetStore() == nil {
-			continue
-		}
-		for _, shard := range shards {
-			if replica := running.GetStore().Replica(shard.Id); replica != nil && replica.Status().IsLeader {
-				require.True(c.t, journal.IsRebuiltSince(shard, replica.Shard()), "node %s leads the former shard %d", name, shard.Id)
-			}
-		}
-	}
-}
-
 // keepReturningHistory follows "Diverged replicas" in docs/operations.md.
 func (c *testCluster) keepReturningHistory(holders ...string) {
-	var rebuiltShards []*topology.Shard
-	rebuildShards := func() {
-		acceptDataLoss := func(journal.LostShard) bool { return true }
-		for _, outcome := range journal.RebuildLostShards(c.t.Context(), c.nodes[holders[0]].transport, c.getView(holders[0]), acceptDataLoss) {
-			require.Equal(c.t, len(outcome.Survivors) > 0, outcome.IsRebuilt, "shard %d: %v", outcome.Shard.Id, outcome.Err)
-			if outcome.IsRebuilt {
-				rebuiltShards = append(rebuiltShards, outcome.Shard)
-			}
-		}
-	}
-	others := c.stopNodes(c.listOtherNodes(holders...))
-	time.Sleep(10 * time.Second)
-	rebuildShards()
+	otherNames := c.listOtherNodes(holders...)
+	others := c.stopNodes(otherNames)
+	c.forceRecovery(holders[0])
 	c.startNodes(others)
-	for start := time.Now(); time.Since(start) < 20*time.Second; time.Sleep(50 * time.Millisecond) {
-		c.requireNoFormerLeader(rebuiltShards)
-	}
-	for range len(others) {
-		diverged := c.waitForDivergedNodes(holders[0])
-		if len(diverged) == 0 {
-			return
-		}
-		require.NotContains(c.t, holders, diverged[0])
-		c.startNodes(setJournalStoresAside(c.t, c.stopNodes(diverged[:1])))
-		time.Sleep(20 * time.Second)
-		rebuildShards()
-	}
+	c.runFor(20 * time.Second)
+	diverged := c.waitForDivergedNodes(holders[0])
+	require.Subset(c.t, otherNames, diverged)
+	c.setExcludedStoresAside(diverged)
+	c.waitUntilHealthy()
 }
 
 func TestOperatorKeepsTheHistoryOfAReturningZone(t *testing.T) {
@@ -133,7 +99,6 @@ func TestOperatorKeepsTheHistoryOfAReturningZone(t *testing.T) {
 		cluster.divergeZoneBByTimeout()
 		cluster.keepReturningHistory(zoneB...)
 		require.Equal(t, "version 2", cluster.getContentOrError("a1", "bucket", "manifest"))
-		cluster.waitUntilHealthy()
 	})
 }
 
@@ -143,47 +108,39 @@ func TestDivergedNodesKeepBytesThatTheServingHistoryDoesNotReference(t *testing.
 		time.Sleep(90 * time.Second) // Compaction and the check for orphans each make several passes.
 		cluster.keepReturningHistory(zoneB...)
 		require.Equal(t, "version 2", cluster.getContentOrError("a1", "bucket", "manifest"))
-		cluster.waitUntilHealthy()
 	})
 }
 
 func TestOperatorKeepsTheHistoryOfOneReturningVoter(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		extraNodes      string
-		absence         time.Duration
-		isVoterReplaced bool
-	}{
-		"9 nodes":                       {absence: 35 * time.Second},
-		"12 nodes":                      {extraNodes: "a4 b4 c4", absence: 35 * time.Second},
-		"12 nodes and a replaced voter": {extraNodes: "a4 b4 c4", absence: 150 * time.Second, isVoterReplaced: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-				for name := range strings.FieldsSeq(test.extraNodes) {
-					cluster.addNode(cluster.newConfig(name))
-					time.Sleep(time.Minute) // The voters spread to the node.
-				}
-				const bucketCount = 12
-				for index := range bucketCount {
-					require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), fmt.Sprint("bucket", index)))
-					require.NoError(t, cluster.putObject("a1", fmt.Sprint("bucket", index), "key", "value"))
-				}
-				bucket, err := cluster.nodes["a1"].services.Load().metadataClient.CreateBucket(t.Context(), "bucket")
-				require.NoError(t, err)
-				require.NoError(t, cluster.putObject("a1", "bucket", "manifest", "version 1"))
-				require.NoError(t, cluster.putObject("a1", "bucket", "deleted", "value"))
-				holder := cluster.divergeOneVoter(bucket.Id, test.absence)
-				require.Equal(t, test.isVoterReplaced, !slices.Contains(cluster.listManifestVoters(bucket.Id), holder))
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		const bucketCount = 12
+		for index := range bucketCount {
+			require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), fmt.Sprint("bucket", index)))
+			require.NoError(t, cluster.putObject("a1", fmt.Sprint("bucket", index), "key", "value"))
+		}
+		bucket, err := cluster.nodes["a1"].services.Load().metadataClient.CreateBucket(t.Context(), "bucket")
+		require.NoError(t, err)
+		require.NoError(t, cluster.putObject("a1", "bucket", "manifest", "version 1"))
+		require.NoError(t, cluster.putObject("a1", "bucket", "deleted", "value"))
+		cluster.keepReturningHistory(cluster.divergeOneVoter(bucket.Id, 35*time.Second))
+		require.Contains(t, cluster.getContentOrError("a1", "bucket", "deleted"), "NoSuchKey")
+		require.Equal(t, "version 1", cluster.getContentOrError("a1", "bucket", "manifest"))
+		for index := range bucketCount {
+			require.Equal(t, "value", cluster.getContentOrError("a1", fmt.Sprint("bucket", index), "key"))
+		}
+	})
+}
 
-				cluster.keepReturningHistory(holder)
-				require.Contains(t, cluster.getContentOrError("a1", "bucket", "deleted"), "NoSuchKey")
-				require.Equal(t, "version 1", cluster.getContentOrError("a1", "bucket", "manifest"))
-				cluster.waitUntilHealthy()
-				for index := range bucketCount {
-					require.Equal(t, "value", cluster.getContentOrError("a1", fmt.Sprint("bucket", index), "key"))
-				}
-			})
-		})
-	}
+func TestReturningVoterThatWasReplacedIsReportedAsDiverged(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		for name := range strings.FieldsSeq("a4 b4 c4") {
+			cluster.addNode(cluster.newConfig(name))
+			time.Sleep(time.Minute) // The voters spread to the node.
+		}
+		bucket, err := cluster.nodes["a1"].services.Load().metadataClient.CreateBucket(t.Context(), "bucket")
+		require.NoError(t, err)
+		require.NoError(t, cluster.putObject("a1", "bucket", "deleted", "value"))
+		holder := cluster.divergeOneVoter(bucket.Id, 150*time.Second)
+		require.NotContains(t, cluster.listManifestVoters(bucket.Id), holder)
+	})
 }

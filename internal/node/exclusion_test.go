@@ -12,6 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -70,6 +71,67 @@ func TestForcedRecoveryOfARestoredCopyDoesNotSupersedeTheOriginal(t *testing.T) 
 	}
 }
 
+func listKeyIDs(clusterMap *topology.Map) (ids []string) {
+	for _, key := range clusterMap.AccessKeys {
+		ids = append(ids, key.Id)
+	}
+	return ids
+}
+
+// The gateway has the map of the first recovery, which has the higher version, and whose voters never return.
+func TestGatewayOfAnEarlierRecoveryDoesNotChangeTheMap(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addGateway("g1")
+		cluster.stopNodes([]string{"a3", "b2", "c1"})
+		cluster.isolate(secondGroup)
+		cluster.forceRecovery("a1")
+		cluster.waitUntil(cluster.nodes["a1"].CheckReady)
+		for index := range 3 {
+			cluster.createKey(fmt.Sprint("superseded", index))
+		}
+		cluster.stopNodes(firstGroup)
+		cluster.runFor(2 * time.Second)
+		time.AfterFunc(journal.LostShardDelay+3*time.Second, cluster.network.Heal) // During the command, after its adoption.
+		require.NoError(t, cluster.tryForcedRecovery(t.Context(), "c3"))
+		cluster.runFor(10 * time.Second)
+		for name := range cluster.nodes {
+			cluster.waitUntil(func() error { return cluster.nodes[name].CheckReady() })
+			require.Empty(t, cluster.getView(name).Snapshot().AccessKeys, name)
+		}
+		status, err := admin.GetStatus(t.Context(), cluster.nodes["g1"])
+		require.NoError(t, err)
+		require.Equal(t, secondGroup, status.Shards[0].Voters)
+	})
+}
+
+func TestExcludedStoreWithADiscardedRangeCountsAsDiverged(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		shard := cluster.getView("c3").Snapshot().FindShard(cluster.putAroundSplitKey()).Id
+		target := cluster.addNode(cluster.newConfig("c4")).StoreId
+		// c3 keeps the root shard and loses the objects' shard. The controller would need some seconds to undo that.
+		cluster.waitUntil(func() error {
+			for _, running := range cluster.nodes {
+				if store := running.GetStore(); store != nil && store.Replica(shard) != nil && store.Replica(shard).LeaderTerm() != 0 {
+					return store.Replica(shard).ReplaceVoter(t.Context(), cluster.nodes["c3"].GetStore().ID(), target)
+				}
+			}
+			return fmt.Errorf("shard %d has no leader", shard)
+		})
+		absent := cluster.stopNodes(cluster.listOtherNodes("c3"))
+		cluster.runFor(2 * journal.LostShardDelay)
+		require.Nil(t, cluster.nodes["c3"].GetStore().Replica(shard))
+		require.NoError(t, cluster.tryRecovery(t.Context(), "c3", admin.RecoverOptions{Confirm: true, AcceptDataLoss: true, DiscardLostRanges: true}))
+		cluster.startNodes(absent[:1])
+		cluster.waitUntil(func() error {
+			status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"])
+			if err == nil && !slices.Contains(status.Nodes[0].DivergedShards, shard) {
+				err = fmt.Errorf("the diverged shards of a1 are %v, expected %d", status.Nodes[0].DivergedShards, shard)
+			}
+			return err
+		})
+	})
+}
+
 func TestKeyThatTheExcludedSideHasRevokedStaysRevoked(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.createKey("kept")
@@ -92,7 +154,7 @@ func TestHoldLastsUntilEveryExcludedStoreIsResolved(t *testing.T) {
 		absent := cluster.stopNodes(zoneA)
 		cluster.adoptChildIncarnation(slices.Concat(zoneB, zoneC))
 		cluster.waitForHoldOf(zoneA...)
-		require.Error(t, cluster.deleteUnlistedReplica())
+		require.Error(t, cluster.deleteOldReplica())
 
 		// The saved positions of a1 show no later entry, but its absent store may have one. That of a2 is damaged.
 		journalDisk := absent[0].JournalDisk
@@ -105,12 +167,12 @@ func TestHoldLastsUntilEveryExcludedStoreIsResolved(t *testing.T) {
 		require.Equal(t, []string{"a2"}, cluster.waitForDivergedNodes("c3"))
 		cluster.setExcludedStoresAside([]string{"a2"})
 		cluster.waitForHoldOf("a1")
-		require.Error(t, cluster.deleteUnlistedReplica())
+		require.Error(t, cluster.deleteOldReplica())
 
 		config := cluster.stopNode("a1")
 		config.Disks = append(config.Disks, journalDisk)
 		cluster.startNode(config)
 		cluster.waitForHoldOf()
-		cluster.waitUntil(cluster.deleteUnlistedReplica)
+		cluster.waitUntil(cluster.deleteOldReplica)
 	})
 }

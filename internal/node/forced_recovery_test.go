@@ -25,24 +25,23 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// tryForcedRecovery is 'tyto recover --confirm --accept-data-loss' on the named node.
-func (c *testCluster) tryForcedRecovery(ctx context.Context, name string) error {
-	transport, view := c.nodes[name].transport, c.getView(name)
-	var stores []topology.StoreID
-	for _, response := range journal.SurveyNodes(ctx, transport, view, view.Snapshot().Nodes) {
-		if response != nil {
-			stores = append(stores, response.Store)
+var firstGroup, secondGroup = []string{"a1", "a2", "b1"}, []string{"b3", "c2", "c3"}
+
+func (c *testCluster) tryRecovery(ctx context.Context, name string, options admin.RecoverOptions) error {
+	recoverer, err := c.nodes[name].GetRecoverer()
+	require.NoError(c.t, err)
+	recovery, err := recoverer.Recover(ctx, options)
+	for _, shard := range recovery.Shards {
+		if !shard.IsRebuilt {
+			err = errors.Join(err, fmt.Errorf("shard %d was not rebuilt: %s", shard.ID, shard.Error))
 		}
 	}
-	if err := incarnation.Adopt(ctx, transport, view, incarnation.NewChild(view, incarnation.Survey(ctx, transport, view), stores, time.Now())); err != nil {
-		return err
-	}
-	time.Sleep(journal.LostShardDelay + time.Second)
-	var failure error
-	for _, outcome := range journal.RebuildLostShards(ctx, transport, view, func(journal.LostShard) bool { return true }) {
-		failure = errors.Join(failure, outcome.Err)
-	}
-	return errors.Join(failure, ctx.Err())
+	return err
+}
+
+// tryForcedRecovery is 'tyto recover --confirm --accept-data-loss' on the named node.
+func (c *testCluster) tryForcedRecovery(ctx context.Context, name string) error {
+	return c.tryRecovery(ctx, name, admin.RecoverOptions{Confirm: true, AcceptDataLoss: true})
 }
 
 // forceRecovery waits until the shards of the named node count as lost, and rebuilds them.
@@ -304,6 +303,21 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 			s.forceRecovery("c3")
 			s.write("c3", "winner")
 			s.startNodes(absent)
+		}},
+		"ForkOfAnEarlierRelease": {diverged: secondGroup, run: func(s *recoveryScenario) {
+			others := s.stopNodes(s.listOtherNodes(slices.Concat(firstGroup, secondGroup)...))
+			s.network.Partition(firstGroup, secondGroup)
+			s.runFor(2 * journal.LostShardDelay)
+			s.rebuildWithoutExclusion("a1")
+			s.rebuildWithoutExclusion("c3")
+			s.write("a1", "winner")
+			s.writeToLoser("c3")
+			s.network.Heal()
+			s.runFor(10 * time.Second)
+			others = append(others, s.stopNodes(secondGroup)...)
+			s.startNodes(s.stopNodes(firstGroup))
+			s.forceRecovery("a1")
+			s.startNodes(others)
 		}},
 		"CrashDuringTheAdoption": {run: func(s *recoveryScenario) {
 			absent := s.stopNodes(fiveOthers)

@@ -118,9 +118,10 @@ func TestWritesSucceedAfterAFenceFromAMapThatARebuildHasLost(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.createOneObject()
 		lostEpoch := cluster.getView("a1").Snapshot().Epoch + 200
-		cluster.rebuildInPartition(secondGroup)
+		cluster.isolate(secondGroup)
+		cluster.forceRecovery("c3")
 		cluster.network.Heal()
-		time.Sleep(10 * time.Second)
+		cluster.runFor(10 * time.Second)
 		require.NoError(t, cluster.nodes["a1"].services.Load().metadataClient.FenceEpochs(t.Context(), nil, lostEpoch))
 		time.Sleep(3 * time.Second)
 		require.NoError(t, cluster.putObject("c3", "bucket", "key", "value"))

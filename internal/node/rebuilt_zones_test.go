@@ -19,15 +19,15 @@ func TestOneZoneOfARebuiltShardAcknowledgesNoWrite(t *testing.T) {
 			survivors[index].MarkerDisk = disk.NewMemory()
 		}
 		cluster.startNodes(survivors)
-		time.Sleep(20 * time.Second)
-		cluster.rebuildWithDataLoss("c3")
+		time.Sleep(10 * time.Second)
+		cluster.forceRecovery("c3")
 		cluster.waitUntil(func() error { return cluster.putObject("c3", "bucket", "other", "new") })
 		stopped := cluster.stopNodes(zoneB[1:])
 		time.Sleep(20 * time.Second)
 		require.Error(t, cluster.deleteOneObject(), "three of five voters, all in zone c, acknowledged a DELETE")
 
 		// A second rebuild leaves voters only in zone c.
-		cluster.rebuildWithDataLoss("c3")
+		cluster.forceRecovery("c3")
 		time.Sleep(20 * time.Second)
 		require.Error(t, cluster.deleteOneObject(), "a shard with all voters in zone c acknowledged a DELETE")
 		require.Error(t, cluster.getObjects("c3").CreateBucket(t.Context(), "second"))
@@ -48,7 +48,7 @@ func TestRebuiltShardGainsASecondZoneDespiteATargetWithAFullJournalDisk(t *testi
 		configs := cluster.stopNodes(nineNodes)
 		cluster.startNodes(configs[6:])
 		time.Sleep(20 * time.Second)
-		cluster.rebuildWithDataLoss("c3")
+		cluster.rebuildWithoutExclusion("c3")
 		cluster.startNodes(configs[:1])
 		time.Sleep(time.Second) // The store has opened, and is still passive.
 		cluster.configs["a1"].JournalDisk.SetFull(true)

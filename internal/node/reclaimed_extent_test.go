@@ -111,11 +111,10 @@ func TestStatusIsNeverHealthyAfterARebuildWithAReclaimedExtent(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.reclaimReferencedExtent()
 		lostNodes := cluster.stopNodes(slices.Concat(zoneA, zoneB))
-		time.Sleep(10 * time.Second)
-		cluster.rebuildWithDataLoss("c3")
+		cluster.forceRecovery("c3")
 		cluster.startNodes(setJournalStoresAside(t, lostNodes))
 		for range 60 {
-			time.Sleep(time.Second)
+			cluster.runFor(time.Second)
 			if status, err := admin.GetStatus(t.Context(), cluster.nodes["c3"]); err == nil {
 				require.False(t, status.Healthy)
 			}

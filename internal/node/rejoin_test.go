@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -76,12 +75,7 @@ func TestRebuildOfTheRootShardFromOldDisksReusesNoID(t *testing.T) {
 		for _, config := range backups {
 			cluster.startNode(config)
 		}
-		time.Sleep(2 * journal.LostShardDelay)
-		transport, view := cluster.nodes["a1"].transport, cluster.getView("a1")
-		for _, shard := range journal.FindLostShards(t.Context(), transport, view) {
-			require.True(t, shard.MayLoseWrites)
-			require.NoError(t, shard.Rebuild(t.Context(), transport, view))
-		}
+		cluster.forceRecovery("a1")
 
 		added := cluster.addNode(cluster.newConfig("c5"))
 		require.Greater(t, added.Id, lostNode.Id)

@@ -71,7 +71,7 @@ func TestRecoveryOfTheReturningHistoryIsRefusedUntilTheNewStoreIsSetAside(t *tes
 		response := cluster.requestRecovery("b1")
 		require.Equal(t, http.StatusOK, response.Code, response.Body)
 		cluster.startNodes(others)
-		time.Sleep(20 * time.Second)
+		cluster.runFor(20 * time.Second)
 		require.Equal(t, "version 2", cluster.getContentOrError("b1", "bucket", "manifest"))
 	})
 }

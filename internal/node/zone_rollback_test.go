@@ -12,7 +12,9 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // Only zone a loses data. Zone b runs, is reachable and has every entry throughout.
@@ -68,7 +70,7 @@ func (c *testCluster) divergeZoneBByRebuild() {
 	require.Contains(c.t, c.getContentOrError("a1", "bucket", "manifest"), "error: ")
 	_, err := admin.GetStatus(c.t.Context(), c.nodes["a1"])
 	require.ErrorContains(c.t, err, "wait for their voters on b1, b2, b3,")
-	c.rebuildWithDataLoss("a1")
+	c.rebuildWithoutExclusion("a1")
 	time.Sleep(10 * time.Second)
 	c.requireDivergedZoneB(holders)
 }
@@ -105,9 +107,12 @@ func (c *testCluster) requireDivergedZoneB(disksOfB []Config) {
 	}
 }
 
-func (c *testCluster) rebuildWithDataLoss(name string) {
-	acceptDataLoss := func(journal.LostShard) bool { return true }
-	for _, outcome := range journal.RebuildLostShards(c.t.Context(), c.nodes[name].transport, c.getView(name), acceptDataLoss) {
+// rebuildWithoutExclusion is the forced recovery of release 0.3, after which the absent stores can return. So they
+// can after --assume-intact-disks.
+func (c *testCluster) rebuildWithoutExclusion(name string) {
+	view := topology.NewView(c.getView(name).SelfID(), c.getView(name).Snapshot().Map)
+	plan := journaltest.PlanRecovery(c.t.Context(), c.nodes[name].transport, view)
+	for _, outcome := range plan.Execute(c.t.Context(), func(journal.LostShard) bool { return true }) {
 		require.NoError(c.t, outcome.Err)
 	}
 }
@@ -142,8 +147,7 @@ func TestOperatorResolvesADivergenceForTheReturningZone(t *testing.T) {
 		cluster.divergeZoneBByTimeout()
 		others := setJournalStoresAside(t, cluster.stopNodes(slices.Concat(zoneA, zoneC)))
 		cluster.startNodes(slices.Concat(cluster.stopNodes(zoneB), others))
-		time.Sleep(2 * journal.LostShardDelay)
-		cluster.rebuildWithDataLoss("b1")
+		cluster.forceRecovery("b1")
 		cluster.waitUntilHealthy()
 		require.Equal(t, "version 2", cluster.getContentOrError("a1", "bucket", "manifest"))
 	})

@@ -101,8 +101,7 @@ type Map struct {
 	EpochAgeNanoseconds int64 `protobuf:"varint,14,opt,name=epoch_age_nanoseconds,json=epochAgeNanoseconds,proto3" json:"epoch_age_nanoseconds,omitempty"`
 	// The memberships of earlier maps in which nodes that are cut off may still have a majority.
 	EarlierMemberships []*Membership `protobuf:"bytes,15,rep,name=earlier_memberships,json=earlierMemberships,proto3" json:"earlier_memberships,omitempty"`
-	// A random number for each rebuild of the root shard in the history of this map, oldest first. It omits the rebuilds
-	// before protocol version 3.
+	// Only release 0.3 uses this. The other nodes pass it on.
 	RootRebuildIds []uint64 `protobuf:"fixed64,16,rep,packed,name=root_rebuild_ids,json=rootRebuildIds,proto3" json:"root_rebuild_ids,omitempty"`
 	// The incarnation of the controller that wrote this map. Unset before the first forced recovery.
 	ClusterIncarnation *ClusterIncarnation `protobuf:"bytes,30,opt,name=cluster_incarnation,json=clusterIncarnation,proto3" json:"cluster_incarnation,omitempty"`

@@ -12,6 +12,7 @@ func TestClusterIncarnationRules(t *testing.T) {
 		{failpoint: "ignore-higher-incarnation", directory: "internal/node", run: scenario + "WinnerIsDownAndReturns"},
 		{failpoint: "delete-despite-hold", directory: "internal/node", run: scenario + "MembersHoldTheBytesOfALostWrite"},
 		{failpoint: "resolve-unread-store", directory: "internal/node", run: "TestHoldLastsUntilEveryExcludedStoreIsResolved"},
+		{failpoint: "resolve-discarded-store", directory: "internal/node", run: "TestExcludedStoreWithADiscardedRangeCountsAsDiverged"},
 		{failpoint: "time-out-voter-without-hold", directory: "internal/node", run: "TestHoldKeepsTheReplicasOfATimedOutVoter"},
 		{failpoint: "accept-incarnation-of-any-peer", directory: "internal/node", run: "TestForcedRecoveryOfARestoredCopyDoesNotSupersedeTheOriginal"},
 		{failpoint: "rejoin-without-revocations", directory: "internal/node", run: "TestKeyThatTheExcludedSideHasRevokedStaysRevoked"},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -68,6 +69,9 @@ func (m *Manager) compareClosedStores(ctx context.Context) {
 		isHeld := m.view.Snapshot().DeletionHold.IsUnresolved(m.view.SelfID()) || !m.view.IsIncarnationPublished()
 		for nonce, store := range stores {
 			shards, isComplete := survey.ListDivergedShards(store.Positions, store.lineages)
+			if store.IsExcluded && !failpoint.IsEnabled("resolve-discarded-store") {
+				shards = slices.Compact(slices.Sorted(slices.Values(append(shards, survey.ListDiscardedShards(store.lineages)...))))
+			}
 			if len(shards) > 0 {
 				m.config.Logger.Error("a closed journal store has diverged", "directory", fmt.Sprintf(DirectoryPrefix+"*-%x", nonce), "shards", shards)
 			}

@@ -37,7 +37,6 @@ func TestForcedRecoveryWithReturningNodes(t *testing.T) {
 }
 
 func (s *simulation) executeForcedRecovery() {
-	defer s.cluster.stop()
 	s.formCluster()
 	stopClients := s.startClients()
 	time.Sleep(3 * time.Second)

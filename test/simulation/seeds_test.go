@@ -102,6 +102,8 @@ func checkSimulation(t *testing.T, seed uint64, execute func(*simulation)) {
 	}()
 	synctest.Test(t, func(t *testing.T) {
 		run = newSimulation(t, seed)
+		defer run.cluster.stop()
+		defer func(start time.Time) { run.duration = time.Since(start) }(time.Now())
 		execute(run)
 	})
 }

@@ -55,8 +55,6 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 }
 
 func (s *simulation) execute() {
-	defer s.cluster.stop()
-	defer func(start time.Time) { s.duration = time.Since(start) }(time.Now())
 	s.formCluster()
 	s.checkFailover()
 	s.runFaultPhase()

@@ -1,10 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -17,7 +17,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/disk"
-	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
@@ -64,51 +64,45 @@ func (c *testCluster) buildChildIncarnation(group []string) *topology.ClusterInc
 // recoveryScenario has the object "key" in the bucket "bucket", whose content names the history that wrote it last.
 type recoveryScenario struct {
 	*testCluster
-	// keptReplicas are those of the versions of "key" that only an excluded store references.
-	keptReplicas map[extent.Replica]bool
+	// loserCopyCount is the number of replicas that had the version of "key" that only excluded stores reference.
+	loserCopyCount int
 }
 
 // padContent makes an object too large for its record.
 func padContent(content string) string { return fmt.Sprintf("%-20000s", content) }
 
-// write stores content in an extent of its own, and returns the replicas of that extent on the running nodes.
-func (s *recoveryScenario) write(name, content string) map[extent.Replica]bool {
+// write stores content in an extent of its own.
+func (s *recoveryScenario) write(name, content string) {
 	s.waitUntil(func() error {
 		if _, err := s.nodes[name].GetObjects(); err != nil {
 			return err
 		}
 		return s.putObject(name, "bucket", "key", padContent(content))
 	})
-	started := s.nodes[name].services.Load()
-	record, err := started.metadataClient.ReadObject(s.t.Context(), "bucket", "key")
-	require.NoError(s.t, err)
-	parts, err := started.metadataClient.ReadParts(s.t.Context(), "bucket", "key", record, 0, record.Size)
-	require.NoError(s.t, err)
-	id := extent.ID(parts[0].Segments[0].ExtentId)
-	started.extentWriter.RotateExtents()
+	s.nodes[name].services.Load().extentWriter.RotateExtents()
 	s.runFor(2 * time.Second)
-	replicas := s.listReplicas()
-	maps.DeleteFunc(replicas, func(replica extent.Replica, _ bool) bool { return replica.Extent != id })
-	require.NotEmpty(s.t, replicas)
-	return replicas
 }
 
 // writeToLoser is write for a history that a forced recovery will exclude.
 func (s *recoveryScenario) writeToLoser(name string) {
-	maps.Copy(s.keptReplicas, s.write(name, "loser"))
+	s.write(name, "loser")
+	s.loserCopyCount = s.countCopies("loser")
+	require.Positive(s.t, s.loserCopyCount)
 }
 
-func (s *recoveryScenario) listReplicas() map[extent.Replica]bool {
-	replicas := map[extent.Replica]bool{}
+// countCopies searches the files of the running nodes, since the history that has content may move it to another extent.
+func (s *recoveryScenario) countCopies(content string) (count int) {
 	for _, running := range s.nodes {
-		if started := running.services.Load(); started != nil {
-			listed, _ := started.extentStore.ListReplicas(s.t.Context())
-			for _, replica := range listed {
-				replicas[replica] = true
+		for _, device := range running.dataDisks {
+			names, _ := device.FS().List(device.Join(store.DirectoryName))
+			for _, name := range names {
+				if stored, _ := device.ReadFile(device.Join(store.DirectoryName, name)); bytes.Contains(stored, []byte(padContent(content))) {
+					count++
+				}
 			}
 		}
 	}
-	return replicas
+	return count
 }
 
 // reclaimSpace lets the scrub of every running node, and two passes of compaction, delete what they can.
@@ -376,7 +370,7 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-				s := &recoveryScenario{testCluster: cluster, keptReplicas: map[extent.Replica]bool{}}
+				s := &recoveryScenario{testCluster: cluster}
 				require.NoError(t, s.getObjects("c3").CreateBucket(t.Context(), "bucket"))
 				s.write("c3", "initial")
 				test.run(s)
@@ -384,7 +378,7 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 				if len(test.diverged) > 0 {
 					s.waitForVoterCount(len(nineNodes))
 					s.reclaimSpace("c3")
-					require.Subset(t, s.listReplicas(), s.keptReplicas)
+					require.GreaterOrEqual(t, s.countCopies("loser"), s.loserCopyCount)
 					s.setExcludedStoresAside(test.diverged)
 				}
 				s.waitUntilHealthy()
@@ -446,12 +440,12 @@ func (c *testCluster) setExcludedStoresAside(names []string) {
 func (c *testCluster) interruptForcedRecovery(name string) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	defer cancel()
-	store := c.nodes[name].GetStore()
+	local := c.nodes[name].GetStore()
 	isRebuilt := func(replica *journal.Replica) bool {
 		return replica.Shard().GetGeneration() > journal.RebuildGenerationStep
 	}
 	go func() {
-		for !slices.ContainsFunc(store.Replicas(), isRebuilt) && clock.Sleep(ctx, time.Millisecond) {
+		for !slices.ContainsFunc(local.Replicas(), isRebuilt) && clock.Sleep(ctx, time.Millisecond) {
 		}
 		cancel()
 	}()

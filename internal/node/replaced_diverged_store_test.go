@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -52,6 +53,7 @@ func TestRecoveryOfTheReturningHistoryIsRefusedUntilTheNewStoreIsSetAside(t *tes
 		require.Equal(t, http.StatusOK, cluster.requestRecovery("a1").Code, "a1 has not diverged")
 
 		others := cluster.stopNodes(slices.Concat(zoneA, zoneC))
+		time.Sleep(2 * journal.LostShardDelay)
 		require.Contains(t, cluster.requestRecovery("b1").Body.String(), "node b1: its diverged journal store is closed")
 		config = cluster.stopNode("b1")
 		config.Disks, config.JournalDisk = append(config.Disks, config.JournalDisk), journalDisk
@@ -59,9 +61,17 @@ func TestRecoveryOfTheReturningHistoryIsRefusedUntilTheNewStoreIsSetAside(t *tes
 		time.Sleep(2 * journal.LostShardDelay)
 		newStore := remounted.stores.ListDirectories()[0] // It has moved to the journal disk.
 		for _, name := range zoneB {
-			response := cluster.requestRecovery(name)
-			require.NotEqual(t, http.StatusOK, response.Code, name)
-			require.Regexp(t, "node b1: .*"+newStore.GetName(), response.Body.String(), name)
+			// No shard counts as lost for some seconds after b1 has opened its other store.
+			cluster.waitUntil(func() error {
+				response := cluster.requestRecovery(name)
+				require.Nil(t, cluster.getView(name).GetIncarnation(), name)
+				require.NotContains(t, response.Body.String(), `"is_rebuilt":true`, name)
+				if response.Code == http.StatusOK {
+					return fmt.Errorf("%s did not refuse: %s", name, response.Body)
+				}
+				require.Regexp(t, "node b1: .*"+newStore.GetName(), response.Body.String(), name)
+				return nil
+			})
 		}
 
 		config = cluster.stopNode("b1")

@@ -16,7 +16,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/compaction"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -119,17 +121,28 @@ func (c *testCluster) requireRestoredKeys() {
 
 func TestRecoverRemovesARolledBackSplitFromTheMap(t *testing.T) {
 	t.Parallel()
-	// The short timeout ends the command after its fences, and the stores resume the rebuild.
-	for timeout, isRebuilt := range map[time.Duration]bool{time.Minute: true, 2 * time.Second: false} {
-		t.Run(timeout.String(), func(t *testing.T) {
+	for name, isRebuilt := range map[string]bool{"Complete": true, "CancelledAfterItsFences": false} {
+		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 				splitKey := cluster.putAroundSplitKey()
 				cluster.rollBackRangeChange(func() { cluster.splitShard(splitKey, 1000) })
-				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
+				if !isRebuilt {
+					transport, view := cluster.nodes["a1"].transport, cluster.getView("a1")
+					isFenced := func(lost journal.LostShard) bool { return lost.IsInterrupted }
+					go func() {
+						for clock.Sleep(ctx, 500*time.Millisecond) && !slices.ContainsFunc(journal.FindLostShards(ctx, transport, view), isFenced) {
+						}
+						cancel()
+					}()
+				}
 				shards := cluster.callRecover(ctx, admin.RecoverOptions{Confirm: true, AcceptDataLoss: true})
 				require.Len(t, shards, 1)
 				require.Equal(t, isRebuilt, shards[0].IsRebuilt, shards[0].Error)
+				if !isRebuilt { // The stores resume no rebuild that needs an exclusion.
+					cluster.forceRecovery("c3")
+				}
 				cluster.requireRestoredKeys()
 			})
 		})

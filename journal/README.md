@@ -11,9 +11,11 @@ Each entry records what was known when it was written: the problem, the options 
 - [Several appends in flight on one extent](decisions/append-window.md) **(not in the product)**
 - [Eviction in the block cache](decisions/block-cache.md)
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
+- [A bucket's configuration changes only while the bucket is closed](decisions/bucket-configuration.md)
 - [Deleting a bucket: closed markers instead of open markers](decisions/bucket-deletion.md)
 - [Checking every answer at full speed](decisions/checking-answers.md)
 - [Running CI side by side](decisions/ci-runner.md)
+- [Defects of clients: which a server can prevent](decisions/client-defects.md)
 - [Forming a cluster, and knowing whose disk is whose](decisions/cluster-formation.md)
 - [The size of the cluster map](decisions/cluster-map-size.md)
 - [The default coherence mode](decisions/coherence-modes.md)
@@ -25,6 +27,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Exactly-once commits without a row per write](decisions/exactly-once-sessions.md)
 - [Which zones take the four synchronous copies](decisions/extent-placement.md)
 - [File descriptors](decisions/file-descriptors.md)
+- [Forced recovery excludes the absent journal stores](decisions/forced-recovery-by-exclusion.md)
 - [Forwarded lookups](decisions/forwarded-lookups.md) **(not in the product)**
 - [Finding garbage without counting it](decisions/garbage-estimation.md)
 - [The hot manifest](decisions/hot-key.md)
@@ -35,6 +38,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Large objects: memory, copies and the disk queue](decisions/large-objects.md)
 - [A disk with sectors above 4 KiB is refused](decisions/large-sectors.md)
 - [Replicas that return after a seal](decisions/late-replicas.md)
+- [A row selects its layout](decisions/layout-interface.md)
 - [Leaving a silent leader](decisions/leader-discovery.md)
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)
@@ -47,10 +51,14 @@ Each entry records what was known when it was written: the problem, the options 
 - [Read paths for 120 nodes](decisions/read-designs.md)
 - [Moving existing extents to emptier disks](decisions/rebalancing.md)
 - [Fencing a shard before its rebuild](decisions/rebuild-fence.md)
+- [One plan for a forced recovery, with ranges from the replicas](decisions/recovery-plan.md)
 - [Admitted limits of redundancy and of reports](decisions/redundancy-limits.md)
 - [A deletion proof that does not parse the file](decisions/reference-scan.md)
 - [The rate of repair](decisions/repair-rate.md)
 - [Deadlines without a timer per request](decisions/request-deadlines.md)
+- [Tables and field numbers for versioning, lifecycle, encryption and erasure coding](decisions/reserved-tables-and-fields.md)
+- [Unreferenced bytes stay while they may be all that is left of an object](decisions/retention-after-a-loss.md)
+- [A retried conditional write gets the result of its first attempt](decisions/retried-conditional-writes.md)
 - [Error fields, listed times and probes](decisions/s3-answers.md)
 - [Scrub keeps its progress](decisions/scrub-progress.md)
 - [One connection for a pair of nodes](decisions/shared-connection.md)
@@ -247,7 +255,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The long record could not decide ten histories](bugs/record-concurrent-reads.md)
 - [The long record reported extents that wait for a lost disk](bugs/record-deleted-fences.md)
 - [A rebuild made a diverged store a voter](bugs/recover-chooses-diverged-voter.md)
-- [`tyto recover` chooses voters that have merged the shard (open)](bugs/recover-chooses-tombstoned-voters.md)
+- [`tyto recover` chooses voters that have merged the shard](bugs/recover-chooses-tombstoned-voters.md)
 - [`tyto recover --confirm` claimed that nothing is lost, and lost a write](bugs/recover-confirm-loses-write.md)
 - [`--assume-intact-disks` accepted disks that were known to be rolled back](bugs/recover-ignores-detected-rollback.md)
 - [The new `tyto recover` failed against a node of the previous release](bugs/recover-refused-by-older-node.md)
@@ -320,6 +328,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Two histories passed as one when their term gaps were dropped or overlapped](bugs/term-gaps-forgotten.md)
 - [A timeout made a dead duplicate live again](bugs/timeout-restores-hedged-duplicate.md)
 - [A slow upload over TLS timed out above the documented rate](bugs/tls-slow-upload-times-out.md)
+- ["Extent has 3 files": a torn first batch, not a missing copy](bugs/torn-first-batch-fails-the-repair-test.md)
 - [Two clocks that were behind made correct nodes date objects in the past](bugs/two-slow-clocks-date-objects.md)
 - [Two stopped clocks gave stale reads](bugs/two-stopped-clocks-stale-read.md)
 - [A raised boot ID was used before a majority knew it](bugs/unannounced-boot-id.md)

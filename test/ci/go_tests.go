@@ -100,7 +100,7 @@ func (p *planner) newPackageJob(suite string, binary testBinary, arguments ...st
 	j := newGoJob(suite, binary, "", arguments...)
 	j.threadCount = min(1+int(p.times[j.name].cpuTime/cpuTimePerThread), p.getMaxThreadCount())
 	// Even a short package gets two threads, so that its goroutines run in parallel.
-	j.environment = []string{fmt.Sprint("GOMAXPROCS=", max(2, j.threadCount))}
+	j.environment = []string{fmt.Sprint("GOMAXPROCS=", max(2, j.threadCount)), withoutCgo}
 	return j
 }
 

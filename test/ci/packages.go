@@ -51,9 +51,7 @@ func planBuilds(ctx context.Context, outputDirectory string, flags []string, pat
 		if buildIndex == len(builds) {
 			builds = append(builds, &job{
 				name:    fmt.Sprintf("build %s %d", filepath.Base(outputDirectory), buildIndex+1),
-				command: slices.Concat([]string{"go", "test", "-c", "-vet=off", "-o", buildDirectory + "/"}, flags),
-				// The first build compiles the common dependencies.
-				dependencies: slices.Clone(builds[:min(buildIndex, 1)]),
+				command: slices.Concat([]string{"go", "test", "-c", "-vet=off", "-ldflags=-s", "-o", buildDirectory + "/"}, flags),
 			})
 		}
 		builds[buildIndex].command = append(builds[buildIndex].command, listed.ImportPath)

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -20,12 +19,18 @@ const (
 // releasePath is the executable from which the upgrade tests start.
 const releasePath = "bin/last-release"
 
+// withoutCgo is the setting of the Makefile, so that the tests, the linters and the release share their compiled packages.
+const withoutCgo = "CGO_ENABLED=0"
+
 // buildConfigs has the flags and packages of each suite. The plain suite is `go test ./...`.
-var buildConfigs = map[string]struct{ flags, patterns, environment []string }{
-	plainSuite:    {patterns: []string{"./..."}},
-	raceSuite:     {flags: []string{"-race"}, patterns: []string{"./internal/..."}, environment: []string{"CGO_ENABLED=1"}},
-	mutationSuite: {flags: []string{"-tags=mutation"}, patterns: []string{"./test/mutation"}},
-	browserSuite:  {flags: []string{"-tags=browser"}, patterns: []string{"./test/console"}},
+var buildConfigs = map[string]struct {
+	flags, patterns []string
+	cgoSetting      string
+}{
+	plainSuite:    {patterns: []string{"./..."}, cgoSetting: withoutCgo},
+	raceSuite:     {flags: []string{"-race"}, patterns: []string{"./internal/..."}, cgoSetting: "CGO_ENABLED=1"},
+	mutationSuite: {flags: []string{"-tags=mutation"}, patterns: []string{"./test/mutation"}, cgoSetting: withoutCgo},
+	browserSuite:  {flags: []string{"-tags=browser"}, patterns: []string{"./test/console"}, cgoSetting: withoutCgo},
 }
 
 // planner decides which jobs a run has.
@@ -47,10 +52,12 @@ type planner struct {
 // Builds and installations occupy no cores: they are brief or wait for the network, and nothing else can start yet.
 func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 	discovery := &job{name: "list the tests", discover: p.planGoTests}
-	suites := []string{plainSuite}
-	if !p.isQuick {
-		suites = slices.Sorted(maps.Keys(buildConfigs))
+	suites := []string{plainSuite, raceSuite, mutationSuite, browserSuite}
+	if p.isQuick {
+		suites = suites[:1]
 	}
+	// Concurrent go commands share no work, so whatever compiles the same packages waits for the first build.
+	firstBuilds := map[string]*job{}
 	p.binaries = map[string][]testBinary{}
 	for _, suite := range suites {
 		config := buildConfigs[suite]
@@ -58,31 +65,32 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 		if err != nil {
 			return nil, err
 		}
+		if suite == plainSuite || suite == raceSuite {
+			server := &job{
+				name:    "build " + suite + " server",
+				command: slices.Concat([]string{"go", "build", "-buildvcs=false", "-o", p.getServerPath(suite)}, config.flags, []string{"./cmd/tyto"}),
+			}
+			builds = append(builds, server)
+		}
 		for _, build := range builds {
-			build.environment = config.environment
+			build.environment = []string{config.cgoSetting}
+			if first := firstBuilds[config.cgoSetting]; first != nil {
+				build.dependencies = []*job{first}
+			} else {
+				firstBuilds[config.cgoSetting] = build
+			}
 		}
 		p.binaries[suite], discovery.dependencies = binaries, append(discovery.dependencies, builds...)
 	}
-	lintThreadCount := p.getMaxThreadCount()
+	installLinter := &job{name: "install golangci-lint", command: []string{"make", "bin/golangci-lint"}}
 	lint := &job{
-		name: "lint Go", command: []string{"make", "lint"},
-		threadCount: lintThreadCount, environment: []string{fmt.Sprint("GOMAXPROCS=", lintThreadCount)},
+		name: "lint Go", command: []string{"make", "lint"}, dependencies: []*job{installLinter, firstBuilds[withoutCgo]},
+		threadCount: p.getMaxThreadCount(), environment: []string{fmt.Sprint("GOMAXPROCS=", p.getMaxThreadCount())},
 	}
 	if p.isQuick {
 		return append(p.selectJobs(lint), discovery), nil
 	}
 
-	buildServer := &job{
-		name: "build the server", environment: []string{"CGO_ENABLED=0"},
-		command: []string{"go", "build", "-buildvcs=false", "-o", p.getServerPath(plainSuite), "./cmd/tyto"},
-	}
-	buildRaceServer := &job{
-		name: "build the server with the race detector", environment: buildConfigs[raceSuite].environment,
-		command: []string{"go", "build", "-buildvcs=false", "-race", "-o", p.getServerPath(raceSuite), "./cmd/tyto"},
-		// The tests' build compiles the same packages.
-		dependencies: slices.DeleteFunc(slices.Clone(discovery.dependencies), func(build *job) bool { return !slices.Contains(build.command, "-race") }),
-	}
-	discovery.dependencies = append(discovery.dependencies, buildServer, buildRaceServer)
 	p.buildRelease = &job{name: "build the last release", command: []string{"make", releasePath}}
 	p.installPackages = &job{name: "install Debian packages", command: []string{".ci/install-packages", "spin:spin", "chromium:chromium"}}
 	p.installClients = &job{name: "install the S3 clients", command: []string{"test/clients/install.sh"}}

@@ -27,7 +27,8 @@ func (r *report) addResult(added *result) {
 	r.results = append(r.results, added)
 	elapsed := time.Since(r.startTime).Seconds()
 	if added.err != nil {
-		fmt.Fprintf(r.output, "[%4.0f s] FAIL %s: %v\ncommand: %q\n%s\n", elapsed, added.job.name, added.err, added.job.command, added.failureOutput)
+		command := strings.Join(slices.Concat(added.job.environment, added.job.command), " ")
+		fmt.Fprintf(r.output, "[%4.0f s] FAIL %s: %v\n%s\n%s\n", elapsed, added.job.name, added.err, command, added.failureOutput)
 	} else if added.wallTime >= minPrintedTime || added.job.parseOutput == nil {
 		fmt.Fprintf(r.output, "[%4.0f s] ok   %s (%.0f s)\n", elapsed, added.job.name, added.wallTime.Seconds())
 	}

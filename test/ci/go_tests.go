@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	testTimeout = 40 * time.Minute
-	seedCount   = 200
+	testTimeout         = 40 * time.Minute
+	seedCount           = 200
+	simulationDirectory = "test/simulation"
 	// maxQuickRaceTime is the recorded time under the race detector, about ten times the plain one, from which -quick omits a test.
 	maxQuickRaceTime = 40 * time.Second
 	// cpuTimePerThread gives a package one more thread for each such amount of recorded CPU time.
@@ -43,7 +44,7 @@ func (p *planner) planGoTests(ctx context.Context) ([]*job, error) {
 	listings.SetLimit(max(1, p.coreCount))
 	for suite, binaries := range p.binaries {
 		for _, binary := range binaries {
-			if p.isQuick && (binary.startsServers || binary.directory == "test/simulation") {
+			if p.isQuick && (binary.startsServers || binary.directory == simulationDirectory) {
 				continue
 			}
 			listings.Go(func() error {
@@ -72,6 +73,8 @@ func (p *planner) planPackage(suite string, binary testBinary, tests []string) (
 		for _, test := range tests {
 			jobs = append(jobs, p.planRaceTest(binary, test)...)
 		}
+	case binary.directory == simulationDirectory:
+		jobs = p.planSimulation(binary)
 	case suite == mutationSuite:
 		jobs = append(jobs, p.newPackageJob(suite, binary, "-test.run=Rules"))
 	case p.isQuick:
@@ -82,12 +85,17 @@ func (p *planner) planPackage(suite string, binary testBinary, tests []string) (
 	case len(tests) > 0:
 		jobs = append(jobs, p.newPackageJob(suite, binary))
 	}
-	if binary.directory == "test/simulation" {
-		for seed := 1; seed <= seedCount; seed++ {
-			j := newGoJob("seeds", binary, fmt.Sprint(seed), "-test.run=^TestSeeds$", fmt.Sprint("-first-seed=", seed), "-seeds=1")
-			j.environment = garbageCollectorSettings
-			jobs = append(jobs, j)
-		}
+	return jobs
+}
+
+// planSimulation gives each seed a job. Those include the few seeds of `go test`, so the package's job omits them.
+func (p *planner) planSimulation(binary testBinary) []*job {
+	const pattern = "^TestSeeds$"
+	jobs := []*job{p.newPackageJob(plainSuite, binary, "-test.skip="+pattern)}
+	for seed := 1; seed <= seedCount; seed++ {
+		j := newGoJob(plainSuite, binary, fmt.Sprint("seed ", seed), "-test.run="+pattern, fmt.Sprint("-first-seed=", seed), "-seeds=1")
+		j.environment = garbageCollectorSettings
+		jobs = append(jobs, j)
 	}
 	return jobs
 }

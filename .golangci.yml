@@ -102,6 +102,14 @@ linters:
           files: ["**/internal/metadata/**", "!**/internal/metadata/client/*.go", "!**/internal/metadata/client/reclaim/**", "!$test", "!**/*test/**"]
           deny:
             - {pkg: github.com/tyto-store/tyto/internal/metadata/client/, desc: only the client composes its parts}
+        access:
+          list-mode: lax
+          files: ["**/internal/access/**", "!$test"]
+          deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
+          allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/topology
         services:
           list-mode: lax
           files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test", "!**/*test/**"]
@@ -123,6 +131,7 @@ linters:
             - github.com/tyto-store/tyto/internal/metadata/keys
             - github.com/tyto-store/tyto/internal/metadata/routing
             - github.com/tyto-store/tyto/internal/repair/
+            - github.com/tyto-store/tyto/internal/access
         journal-store:
           list-mode: lax
           files: ["**/internal/node/journalstore/**", "!$test"]
@@ -147,6 +156,7 @@ linters:
             - github.com/tyto-store/tyto/internal/object
             - github.com/tyto-store/tyto/internal/sigv4
             - github.com/tyto-store/tyto/internal/httpserver
+            - github.com/tyto-store/tyto/internal/access
         clients:
           list-mode: lax
           files: ["**/internal/workload/**", "**/internal/history/**", "!$test", "!**/*test/**"]

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -21,7 +22,7 @@ type Key struct {
 	SecretKey string    `json:"secret_key,omitempty"`
 	Name      string    `json:"name"`
 	Created   time.Time `json:"created"`
-	// Grants are in the syntax of topology.ParseGrant.
+	// Grants are in the syntax of access.ParseGrant.
 	Grants []string `json:"grants"`
 	// Expires is zero for a key that never expires.
 	Expires time.Time `json:"expires,omitzero"`
@@ -30,7 +31,7 @@ type Key struct {
 // KeyOptions describes a key to create.
 type KeyOptions struct {
 	Name string `json:"name"`
-	// Grants are in the syntax of topology.ParseGrant. Without any, the key is unrestricted.
+	// Grants are in the syntax of access.ParseGrant. Without any, the key is unrestricted.
 	Grants []string `json:"grants,omitempty"`
 	// Expires is zero for a key that never expires.
 	Expires time.Time `json:"expires,omitzero"`
@@ -40,10 +41,10 @@ func describeKey(key *topology.AccessKey) Key {
 	described := Key{AccessKey: key.Id, Name: key.Name, Created: time.Unix(key.CreatedUnixSeconds, 0).UTC()}
 	grants := key.Grants
 	if len(grants) == 0 {
-		grants = []*topology.Grant{{Bucket: topology.AllBuckets, Writable: true}}
+		grants = []*topology.Grant{{Bucket: access.AllBuckets, Writable: true}}
 	}
 	for _, grant := range grants {
-		described.Grants = append(described.Grants, topology.FormatGrant(grant))
+		described.Grants = append(described.Grants, access.FormatGrant(grant))
 	}
 	if key.ExpiresUnixSeconds != 0 {
 		described.Expires = time.Unix(key.ExpiresUnixSeconds, 0).UTC()
@@ -54,9 +55,9 @@ func describeKey(key *topology.AccessKey) Key {
 // checkGrantCanMatch returns an error if grant covers no valid bucket name or key. It applies only to new keys.
 func checkGrantCanMatch(grant *topology.Grant) error {
 	if strings.HasSuffix(grant.Bucket, ":") && strings.HasPrefix(grant.Prefix, "/") {
-		return fmt.Errorf("omit the scheme, as in %q", strings.Replace(topology.FormatGrant(grant), grant.Bucket+"//", "", 1))
+		return fmt.Errorf("omit the scheme, as in %q", strings.Replace(access.FormatGrant(grant), grant.Bucket+"//", "", 1))
 	}
-	if err := object.CheckBucketName(grant.Bucket); err != nil && grant.Bucket != topology.AllBuckets {
+	if err := object.CheckBucketName(grant.Bucket); err != nil && grant.Bucket != access.AllBuckets {
 		return fmt.Errorf("no bucket can have the name %q: %w", grant.Bucket, err)
 	}
 	if len(grant.Prefix) > object.MaxKeyLength {
@@ -68,7 +69,7 @@ func checkGrantCanMatch(grant *topology.Grant) error {
 // restrictKey applies the grants and the expiry time of options to key.
 func restrictKey(key *topology.AccessKey, options KeyOptions) error {
 	for _, text := range options.Grants {
-		grant, err := topology.ParseGrant(text)
+		grant, err := access.ParseGrant(text)
 		if err != nil {
 			return err
 		}

@@ -57,6 +57,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var livenessVersion uint64
+	var revocations revocationReporter
 	// lastContact is when the node sent its last accepted heartbeat, or 0.
 	var lastContact clock.Instant
 	isInContact, timeouts := true, heldTimeouts{}
@@ -71,6 +72,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		request.MapVersion, request.MapNonce, request.LivenessVersion = baseMap.Version, baseMap.GetNonce(), livenessVersion
 		request.Registration.NodeId = a.config.View.SelfID()
 		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()
+		revocations.report(request, a.config.View, a.heartbeatCount.Load())
 		request.UnreachableNodes = a.listUnreachableNodes()
 		if store := a.config.GetStore(); store != nil {
 			request.DivergedShards = append(request.DivergedShards, store.ListDivergedShards()...)
@@ -106,7 +108,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				interval /= 8
 			}
 			if !response.IsMapUnconfirmed && !a.config.CappedClock.needsMajorityTime() {
-				a.config.KeyLease.renew(requested)
+				a.config.KeyLease.Renew(requested)
 			}
 			if response.Liveness != nil {
 				a.config.View.SetLiveness(response.Liveness)

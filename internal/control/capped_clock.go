@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -67,7 +68,7 @@ func (c *CappedClock) recordReading(reading *wallReading) {
 // needsMajorityTime reports whether a KeyLease from now would outlast the check of the wall clock.
 // The lease is not renewed meanwhile, so the node does not serve with an unchecked clock.
 func (c *CappedClock) needsMajorityTime() bool {
-	_, isKnown := c.majorityTime.Load().extrapolateTo(c.Now().Add(keyLeaseDuration))
+	_, isKnown := c.majorityTime.Load().extrapolateTo(c.Now().Add(access.LeaseDuration))
 	return !isKnown
 }
 

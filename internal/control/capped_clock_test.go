@@ -66,7 +66,7 @@ func TestVotersConfirmTheMapOnlyWithTheirWallClocks(t *testing.T) {
 			Nodes: []*topology.Node{{Id: 1, Address: "voter", Disks: []*topology.Disk{{Id: 1}}}},
 		})
 		source := clock.System{}
-		discovery := &Discovery{config: Config{Transport: transport, View: view, KeyLease: NewKeyLease(view, source), CappedClock: &CappedClock{Clock: source}}}
+		discovery := &Discovery{config: Config{Transport: transport, View: view, KeyLease: NewKeyLease(source), CappedClock: &CappedClock{Clock: source}}}
 		require.False(t, discovery.confirmMap(t.Context(), source.Now(), false))
 		response.WallUnixMilliseconds = source.Wall().UnixMilli()
 		require.True(t, discovery.confirmMap(t.Context(), source.Now(), false))

@@ -32,11 +32,12 @@ type mapChanges struct {
 	// supersededVersions has the LastVersion of each earlier membership that can no longer renew a KeyLease.
 	supersededVersions []uint64
 	hold               holdChanges
+	revocations        revocationChanges
 }
 
 func (c mapChanges) isEmpty() bool {
 	return len(c.registrations) == 0 && len(c.shards) == 0 && len(c.diskSpace) == 0 && c.epoch == 0 && c.oldestActiveEpoch == 0 &&
-		c.fenceWatermark == 0 && c.epochAge == 0 && c.foreignHeartbeat == nil && len(c.supersededVersions) == 0 && c.hold.isEmpty()
+		c.fenceWatermark == 0 && c.epochAge == 0 && c.foreignHeartbeat == nil && len(c.supersededVersions) == 0 && c.hold.isEmpty() && c.revocations.isEmpty()
 }
 
 func (c mapChanges) apply(clusterMap *topology.Map) error {
@@ -52,6 +53,7 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 		return slices.Contains(c.supersededVersions, membership.LastVersion)
 	})
 	c.hold.apply(clusterMap)
+	c.revocations.apply(clusterMap)
 	for _, registration := range c.registrations {
 		// The node may have been removed since its heartbeat was checked.
 		if checkRegistration(clusterMap, registration) == nil {
@@ -78,29 +80,24 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 
 // applyChange makes an operator's change. A request may arrive twice, after a failover.
 func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
-	findKey := func(id string) int {
-		return slices.IndexFunc(clusterMap.AccessKeys, func(key *topology.AccessKey) bool { return key.Id == id })
-	}
 	switch change := request.Change.(type) {
 	case *ChangeRequest_AddAccessKey:
 		key := change.AddAccessKey
 		switch {
-		case findKey(key.Id) >= 0:
+		case slices.Contains(clusterMap.RevokedAccessKeys, key.Id):
+			return newRefusal("access key %q has been revoked", key.Id)
+		case slices.ContainsFunc(clusterMap.AccessKeys, func(listed *topology.AccessKey) bool { return listed.Id == key.Id }):
 		case len(key.Name) > maxKeyNameLength:
 			return newRefusal("the key name has %d bytes: expected at most %d", len(key.Name), maxKeyNameLength)
 		case len(clusterMap.AccessKeys) >= maxAccessKeys:
 			return newRefusal("the cluster has %d access keys, which is the limit", maxAccessKeys)
 		default:
 			clusterMap.AccessKeys = append(clusterMap.AccessKeys, key)
-			recordRevocation(clusterMap, key.Id, false)
 		}
 	case *ChangeRequest_RevokeAccessKey:
-		index := findKey(change.RevokeAccessKey)
-		if index < 0 {
+		if !revokeAccessKeys(clusterMap, change.RevokeAccessKey) {
 			return newRefusal("access key %q does not exist", change.RevokeAccessKey)
 		}
-		clusterMap.AccessKeys = slices.Delete(clusterMap.AccessKeys, index, index+1)
-		recordRevocation(clusterMap, change.RevokeAccessKey, true)
 	case *ChangeRequest_DrainNode:
 		return setDraining(clusterMap, change.DrainNode, true)
 	case *ChangeRequest_UndrainNode:

@@ -98,7 +98,8 @@ func (c *Client) GetReports(ctx context.Context) (*ReportsResponse, error) {
 	}
 }
 
-// ChangeMap applies change, and waits briefly until the nodes that are up have the new map.
+// ChangeMap applies change, and waits briefly until the nodes that are up have the new map. A revocation succeeds
+// only once every shard has it.
 func (c *Client) ChangeMap(ctx context.Context, change *ChangeRequest) error {
 	isKeyKnown := false
 	if id := change.GetRevokeAccessKey(); id != "" {
@@ -109,7 +110,17 @@ func (c *Client) ChangeMap(ctx context.Context, change *ChangeRequest) error {
 		isKeyKnown = slices.ContainsFunc(reports.Map.AccessKeys, func(key *topology.AccessKey) bool { return key.Id == id })
 	}
 	_, err := callController(ctx, c, operatorTimeout, change, changeMethod.Call)
-	if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal && isKeyKnown {
+	_, isRefusal := errors.AsType[*RefusalError](err)
+	// A repeated revocation is refused, and is confirmed too, because the first attempt may have failed here.
+	if change.GetRevokeAccessKey() != "" && (err == nil || isRefusal) {
+		if err := c.confirmRevocations(ctx); err != nil {
+			if !isKeyKnown {
+				return fmt.Errorf("access key %q does not exist; if it was revoked earlier, %w", change.GetRevokeAccessKey(), err)
+			}
+			return err
+		}
+	}
+	if isRefusal && isKeyKnown {
 		return nil // An earlier attempt, whose reply was lost, has revoked the key.
 	}
 	if errors.Is(err, errRevocationUnconfirmed) && !isKeyKnown {

@@ -431,6 +431,10 @@ type HeartbeatRequest struct {
 	BlockedShards []uint64 `protobuf:"varint,40,rep,packed,name=blocked_shards,json=blockedShards,proto3" json:"blocked_shards,omitempty"`
 	// The highest epoch below which a replica on the sender refuses all extents, or 0 if its build does not report it.
 	FenceWatermark uint32 `protobuf:"varint,47,opt,name=fence_watermark,json=fenceWatermark,proto3" json:"fence_watermark,omitempty"`
+	// The access keys that the sender knows as revoked, although its map lists them.
+	RevivedAccessKeys []string `protobuf:"bytes,70,rep,name=revived_access_keys,json=revivedAccessKeys,proto3" json:"revived_access_keys,omitempty"`
+	// A revocation floor that has stayed above the version in the sender's map, or 0.
+	RevocationFloor uint64 `protobuf:"varint,71,opt,name=revocation_floor,json=revocationFloor,proto3" json:"revocation_floor,omitempty"`
 	// The epoch of the DeletionHold in the sender's map, if no journal store of the sender needs that hold. Otherwise 0.
 	ResolvedHoldEpoch uint32 `protobuf:"varint,60,opt,name=resolved_hold_epoch,json=resolvedHoldEpoch,proto3" json:"resolved_hold_epoch,omitempty"`
 	// The stores without which a restart recovery on the sender has continued after a timeout.
@@ -567,6 +571,20 @@ func (x *HeartbeatRequest) GetBlockedShards() []uint64 {
 func (x *HeartbeatRequest) GetFenceWatermark() uint32 {
 	if x != nil {
 		return x.FenceWatermark
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetRevivedAccessKeys() []string {
+	if x != nil {
+		return x.RevivedAccessKeys
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetRevocationFloor() uint64 {
+	if x != nil {
+		return x.RevocationFloor
 	}
 	return 0
 }
@@ -1979,7 +1997,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\x96\x06\n" +
+	"isAddition\"\xf1\x06\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1998,6 +2016,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x19 \x03(\rR\x10unreachableNodes\x12%\n" +
 	"\x0eblocked_shards\x18( \x03(\x04R\rblockedShards\x12'\n" +
 	"\x0ffence_watermark\x18/ \x01(\rR\x0efenceWatermark\x12.\n" +
+	"\x13revived_access_keys\x18F \x03(\tR\x11revivedAccessKeys\x12)\n" +
+	"\x10revocation_floor\x18G \x01(\x04R\x0frevocationFloor\x12.\n" +
 	"\x13resolved_hold_epoch\x18< \x01(\rR\x11resolvedHoldEpoch\x12(\n" +
 	"\x10timed_out_stores\x18= \x03(\x04R\x0etimedOutStores\x128\n" +
 	"\x18excluded_diverged_shards\x18> \x03(\x04R\x16excludedDivergedShards\x12#\n" +

@@ -154,6 +154,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.WallUnixMilliseconds = m.WallUnixMilliseconds
 	r.FailedJournalDisk = m.FailedJournalDisk
 	r.FenceWatermark = m.FenceWatermark
+	r.RevocationFloor = m.RevocationFloor
 	r.ResolvedHoldEpoch = m.ResolvedHoldEpoch
 	r.AcceptsPages = m.AcceptsPages
 	if rhs := m.Shards; rhs != nil {
@@ -177,6 +178,11 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.BlockedShards = tmpContainer
+	}
+	if rhs := m.RevivedAccessKeys; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RevivedAccessKeys = tmpContainer
 	}
 	if rhs := m.TimedOutStores; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1001,6 +1007,18 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if len(this.RevivedAccessKeys) != len(that.RevivedAccessKeys) {
+		return false
+	}
+	for i, vx := range this.RevivedAccessKeys {
+		vy := that.RevivedAccessKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.RevocationFloor != that.RevocationFloor {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2153,6 +2171,24 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RevocationFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationFloor))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.RevivedAccessKeys) > 0 {
+		for iNdEx := len(m.RevivedAccessKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevivedAccessKeys[iNdEx])
+			copy(dAtA[i:], m.RevivedAccessKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevivedAccessKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.ExcludedDivergedShards) > 0 {
 		var pksize2 int
@@ -3999,6 +4035,15 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.RevivedAccessKeys) > 0 {
+		for _, s := range m.RevivedAccessKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.RevocationFloor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6263,6 +6308,57 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedDivergedShards", wireType)
+			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevivedAccessKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevivedAccessKeys = append(m.RevivedAccessKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)
+			}
+			m.RevocationFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -11195,6 +11291,61 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedDivergedShards", wireType)
+			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevivedAccessKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RevivedAccessKeys = append(m.RevivedAccessKeys, stringValue)
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)
+			}
+			m.RevocationFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -204,8 +204,12 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	if adopted := view.GetIncarnation(); adopted.Compare(changed.ClusterIncarnation) > 0 {
 		publishIncarnation(changed, adopted)
 	}
+	keyCount := len(changed.AccessKeys)
 	if err := applyAndRecordMembership(changed, change); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
 		return err
+	}
+	if len(changed.AccessKeys) < keyCount {
+		advanceRevocationVersion(changed, c.config.CappedClock.Wall())
 	}
 	changed.AdvanceVersion()
 	if err := stored.replaceMap(ctx, changed, view.Paginate(base)); err != nil {

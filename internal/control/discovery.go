@@ -65,7 +65,7 @@ func NewDiscovery(config Config) *Discovery {
 
 func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *DiscoveryRequest) (*DiscoveryResponse, error) {
 	// Both flags describe the snapshot, so they are read before it.
-	response := &DiscoveryResponse{IsMapUnconfirmed: d.config.KeyLease.last.Load().requested == 0, IsController: d.config.hasCurrentMap()}
+	response := &DiscoveryResponse{IsMapUnconfirmed: d.config.KeyLease.GetLastRenewal() == 0, IsController: d.config.hasCurrentMap()}
 	snapshot := d.config.View.Snapshot()
 	if request.ClusterId != snapshot.ClusterId {
 		return nil, fmt.Errorf("the node belongs to cluster %s, not to cluster %s", snapshot.ClusterId, request.ClusterId)

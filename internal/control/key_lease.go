@@ -2,93 +2,30 @@ package control
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-const (
-	// keyLeaseDuration is below the documented 5 s for a revocation by more than clock.MaxDrift.
-	keyLeaseDuration = 4500 * time.Millisecond
-	// unknownKeyLeaseDuration applies to an ID that the map lacks. The creation of a key outlasts it.
-	unknownKeyLeaseDuration = time.Second
-	// keyLeaseTimeout is how long a request waits for a renewal. With its own deadline, it stays below 5 s.
-	keyLeaseTimeout = 400 * time.Millisecond
-	// keyRenewalAge is the age of the lease from which the node queries other nodes.
-	keyRenewalAge = heartbeatInterval + heartbeatInterval/2
-)
+// keyRenewalAge is the age of the lease from which the node queries other nodes.
+const keyRenewalAge = heartbeatInterval + heartbeatInterval/2
 
-// ErrKeysUnconfirmed says that the node's access keys may be outdated.
-var ErrKeysUnconfirmed = errors.New("the node cannot confirm its access keys: " +
-	"it reaches neither the leader of the root shard nor a majority of its voters or of the storage nodes")
-
-// KeyLease bounds the age of the access keys in a node's view. A revocation succeeds only once the
+// KeyLease is an access.Lease with the state that its renewal needs. A revocation succeeds only once the
 // controller, a majority of the root shard's voters and a majority of the storage nodes have it. So a response of any
 // of the three renews the lease, from the time of its request, and S3 requests do not depend on the root shard.
 type KeyLease struct {
-	view  *topology.View
-	clock clock.Clock
-	last  atomic.Pointer[keyRenewal]
+	*access.Lease
 	// loadedTerm is the term of the root shard in which this node, as its leader, has read the stored map, or 0.
 	loadedTerm atomic.Uint64
 }
 
-type keyRenewal struct {
-	// requested is 0 until the first renewal.
-	requested clock.Instant
-	replaced  chan struct{}
-}
-
-// NewKeyLease returns an expired lease on the keys of view.
-func NewKeyLease(view *topology.View, source clock.Clock) *KeyLease {
-	lease := &KeyLease{view: view, clock: source}
-	lease.last.Store(&keyRenewal{replaced: make(chan struct{})})
-	return lease
-}
-
-// renew records that the view has every change of the keys that succeeded before requested.
-func (l *KeyLease) renew(requested clock.Instant) {
-	next := &keyRenewal{requested: requested, replaced: make(chan struct{})}
-	for previous := l.last.Load(); previous.requested < requested; previous = l.last.Load() {
-		if l.last.CompareAndSwap(previous, next) {
-			close(previous.replaced)
-		}
-	}
-}
-
-func (r *keyRenewal) isWithin(duration time.Duration, now clock.Instant) bool {
-	return r.requested != 0 && now.Sub(r.requested) < duration
-}
-
-// IsValid reports whether the node may accept the keys in its view.
-func (l *KeyLease) IsValid() bool { return l.last.Load().isWithin(keyLeaseDuration, l.clock.Now()) }
-
-// FindAccessKey returns the key with the given ID, nil if there is none, or ErrKeysUnconfirmed.
-// It blocks for at most keyLeaseTimeout.
-func (l *KeyLease) FindAccessKey(id string) (*topology.AccessKey, error) {
-	var timeout <-chan time.Time
-	for now := l.clock.Now(); ; {
-		renewal := l.last.Load() // The view is updated before the renewal, so it is read after it.
-		key, isFound := l.view.Snapshot().FindAccessKey(id)
-		if isFound && renewal.isWithin(keyLeaseDuration, now) || renewal.isWithin(unknownKeyLeaseDuration, now) {
-			return key, nil
-		}
-		if timeout == nil {
-			timeout = time.After(keyLeaseTimeout)
-		}
-		select {
-		case <-renewal.replaced:
-		case <-timeout:
-			return nil, ErrKeysUnconfirmed
-		}
-	}
-}
+// NewKeyLease returns an expired lease.
+func NewKeyLease(source clock.Clock) *KeyLease { return &KeyLease{Lease: access.NewLease(source)} }
 
 // recordLoad takes the term in which the node led the root shard before it read the stored map, or 0.
 func (l *KeyLease) recordLoad(term uint64) {
@@ -103,16 +40,16 @@ func (c *Config) hasCurrentMap() bool {
 	return term != 0 && term == c.getRootStatus().Term
 }
 
-// RenewKeyLease queries other nodes whenever heartbeats do not renew the lease, until ctx ends. It asks the root
-// shard's voters. Once they have not sufficed, it asks all storage nodes until a heartbeat succeeds.
+// RenewKeyLease queries other nodes whenever heartbeats do not renew the lease or a shard has a later revocation, until
+// ctx ends. It asks the root shard's voters. Once they have not sufficed, it asks all storage nodes until a heartbeat succeeds.
 func (d *Discovery) RenewKeyLease(ctx context.Context) {
 	lease, asksAllNodes := d.config.KeyLease, false
 	for requested := clock.Instant(0); ; {
-		last, now := lease.last.Load(), d.config.Clock.Now()
-		asksAllNodes = asksAllNodes && last.requested <= requested
-		if !last.isWithin(keyRenewalAge, now) {
+		last, now := lease.GetLastRenewal(), d.config.Clock.Now()
+		asksAllNodes = asksAllNodes && last <= requested
+		if last == 0 || now.Sub(last) >= keyRenewalAge || d.config.View.LacksRevocations() {
 			if requested = now; d.confirmMap(ctx, requested, asksAllNodes) {
-				lease.renew(requested)
+				lease.Renew(requested)
 			} else {
 				asksAllNodes = true
 			}
@@ -197,7 +134,7 @@ func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64, isRev
 				return false, nil
 			}
 			mayKeepKey := func(earlier *topology.Membership) bool {
-				return observed.hasOutdatedMajority(earlier, min(version-1, earlier.LastVersion))
+				return mayHaveOtherShards(snapshot.Map) && observed.hasOutdatedMajority(earlier, min(version-1, earlier.LastVersion))
 			}
 			if isRevocation && (!hasStorageMajority(membership, hasVersion) || slices.ContainsFunc(snapshot.EarlierMemberships, mayKeepKey)) {
 				isPending := func(node *topology.Node) bool { return !hasVersion(node.Id) && observed.getDowntime(node.Id, now) == 0 }
@@ -208,7 +145,7 @@ func (c *Controller) waitForKeyLeases(ctx context.Context, version uint64, isRev
 			}
 			majoritySince = now
 		}
-		return now.Sub(majoritySince) > clock.AddDriftMargin(clock.AddDriftMargin(unknownKeyLeaseDuration)) ||
+		return now.Sub(majoritySince) > clock.AddDriftMargin(clock.AddDriftMargin(access.UnknownKeyLeaseDuration)) ||
 			!slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool { return !hasVersion(node.Id) }), nil
 	})
 }

@@ -169,7 +169,7 @@ func TestMapLargerThanAFrameIsTransferredWhileItChanges(t *testing.T) {
 		offered := buildMapWithLongKeys(62_000)
 		require.Greater(t, offered.SizeVT(), rpc.MaxMessageBytes)
 		view := topology.NewView(1, offered)
-		NewDiscovery(Config{Transport: transport, View: view, KeyLease: NewKeyLease(view, clock.System{}), CappedClock: &CappedClock{Clock: clock.System{}}})
+		NewDiscovery(Config{Transport: transport, View: view, KeyLease: NewKeyLease(clock.System{}), CappedClock: &CappedClock{Clock: clock.System{}}})
 		response, err := discoveryMethod.Call(t.Context(), transport, "source", &DiscoveryRequest{AcceptsPages: true})
 		require.NoError(t, err)
 

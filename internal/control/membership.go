@@ -9,7 +9,8 @@ import (
 )
 
 // Nodes that are cut off count the majorities of a KeyLease in their outdated map. So the map keeps each earlier
-// membership until so many of its nodes have a later map that the others are no majority, and a revocation waits for that.
+// membership until so many of its nodes have a later map that the others are no majority, and a revocation waits for that
+// if mayHaveOtherShards. Otherwise the revocation floors stop those nodes.
 
 // stoppedNode replaces the ID of a removed node that the operator has declared stopped.
 const stoppedNode topology.NodeID = 0

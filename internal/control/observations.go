@@ -173,6 +173,7 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	clear(o.registrations)
 	o.foreignHeartbeat = nil
 	heartbeats := o.getHeartbeats(now)
+	changes.revocations = collectRevocationChanges(snapshot, heartbeats)
 	changes.hold = collectHoldChanges(snapshot, heartbeats)
 	for _, shard := range FindLedShards(heartbeats) {
 		reported := shard.Report.Shard

@@ -10,18 +10,6 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// maxRevokedAccessKeys bounds Map.RevokedAccessKeys, which is part of every delta.
-const maxRevokedAccessKeys = 100
-
-// recordRevocation updates Map.RevokedAccessKeys after the key with id was added or revoked.
-func recordRevocation(clusterMap *topology.Map, id string, isRevoked bool) {
-	ids := slices.DeleteFunc(clusterMap.RevokedAccessKeys, func(listed string) bool { return listed == id })
-	if isRevoked {
-		ids = append(ids, id)
-	}
-	clusterMap.RevokedAccessKeys = ids[max(0, len(ids)-maxRevokedAccessKeys):]
-}
-
 // Rejoin returns the map of the member at address, for a node that leaves the superseded incarnation of oldMap.
 // The cluster first revokes the access keys that oldMap lists as revoked.
 func (j *Joiner) Rejoin(ctx context.Context, address string, registration *Registration, oldMap *topology.Map) (*topology.Map, error) {
@@ -57,7 +45,7 @@ func (c *Client) repeatRevocations(ctx context.Context, ids []string) error {
 			continue
 		}
 		err := c.ChangeMap(ctx, &ChangeRequest{Change: &ChangeRequest_RevokeAccessKey{RevokeAccessKey: key.Id}})
-		if err != nil && !errors.Is(err, errRevocationUnconfirmed) {
+		if err != nil && !errors.Is(err, errRevocationUnconfirmed) && !errors.Is(err, errFloorUnconfirmed) {
 			return fmt.Errorf("revoke access key %q: %w", key.Id, err)
 		}
 	}

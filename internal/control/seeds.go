@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // seedCheckTimeout is how long an unreachable seed delays a join.
@@ -16,7 +17,7 @@ const seedCheckTimeout = time.Second
 
 // InviteSeeds calls, while this node is the controller, each seed that is in no cluster or is down. If all seeds have lost
 // their disks, or one has missed a change of addresses, they know no member. It returns when ctx ends.
-func (j *Joiner) InviteSeeds(ctx context.Context, lease *KeyLease) {
+func (j *Joiner) InviteSeeds(ctx context.Context, view *topology.View, lease *KeyLease) {
 	for clock.Sleep(ctx, discoveryInterval) {
 		if lease.loadedTerm.Load() == 0 {
 			continue
@@ -26,7 +27,7 @@ func (j *Joiner) InviteSeeds(ctx context.Context, lease *KeyLease) {
 		for _, seed := range j.seeds {
 			calls.Go(func() {
 				if identity, err := j.transport.GetIdentity(callContext, seed); err == nil &&
-					(identity.ClusterID == "" || lease.view.GetDowntime(identity.NodeID) > 0) {
+					(identity.ClusterID == "" || view.GetDowntime(identity.NodeID) > 0) {
 					_ = probeMethod.Send(j.transport, seed, &ProbeRequest{Seeds: j.seeds, IsInvitation: true}) // The next round repeats it.
 				}
 			})

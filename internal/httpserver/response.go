@@ -26,6 +26,9 @@ func (e *Exchange) AddHeaderBytes(name string, value []byte) {
 	e.head = appendHeader(e.head, name, value)
 }
 
+// ClearHeaders removes the response headers that were added so far.
+func (e *Exchange) ClearHeaders() { e.head = e.head[:statusLineCapacity] }
+
 // AddStoredHeader is AddHeader for a name and a value in bytes.
 func (e *Exchange) AddStoredHeader(name, value []byte) { e.head = appendHeader(e.head, name, value) }
 

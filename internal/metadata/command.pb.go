@@ -55,6 +55,8 @@ const (
 	// value: Object with the expected write_id and revision, and the new headers, tags and
 	// modified_time. Also uses conditions.
 	Operation_OPERATION_SET_ATTRIBUTES Operation = 13
+	// value: Revocations, which the shard merges with its own.
+	Operation_OPERATION_RAISE_REVOCATION_FLOOR Operation = 15
 )
 
 // Enum value maps for Operation.
@@ -74,22 +76,24 @@ var (
 		11: "OPERATION_MOVE_SEGMENTS",
 		12: "OPERATION_DROP_LAYOUT",
 		13: "OPERATION_SET_ATTRIBUTES",
+		15: "OPERATION_RAISE_REVOCATION_FLOOR",
 	}
 	Operation_value = map[string]int32{
-		"OPERATION_UNSPECIFIED":     0,
-		"OPERATION_PUT_OBJECT":      1,
-		"OPERATION_DELETE_OBJECT":   2,
-		"OPERATION_SET_TAGS":        3,
-		"OPERATION_CREATE_UPLOAD":   4,
-		"OPERATION_PUT_PART":        5,
-		"OPERATION_COMPLETE_UPLOAD": 6,
-		"OPERATION_ABORT_UPLOAD":    7,
-		"OPERATION_SWAP_ROW":        8,
-		"OPERATION_CLOSE_BUCKET":    9,
-		"OPERATION_FENCE_EXTENTS":   10,
-		"OPERATION_MOVE_SEGMENTS":   11,
-		"OPERATION_DROP_LAYOUT":     12,
-		"OPERATION_SET_ATTRIBUTES":  13,
+		"OPERATION_UNSPECIFIED":            0,
+		"OPERATION_PUT_OBJECT":             1,
+		"OPERATION_DELETE_OBJECT":          2,
+		"OPERATION_SET_TAGS":               3,
+		"OPERATION_CREATE_UPLOAD":          4,
+		"OPERATION_PUT_PART":               5,
+		"OPERATION_COMPLETE_UPLOAD":        6,
+		"OPERATION_ABORT_UPLOAD":           7,
+		"OPERATION_SWAP_ROW":               8,
+		"OPERATION_CLOSE_BUCKET":           9,
+		"OPERATION_FENCE_EXTENTS":          10,
+		"OPERATION_MOVE_SEGMENTS":          11,
+		"OPERATION_DROP_LAYOUT":            12,
+		"OPERATION_SET_ATTRIBUTES":         13,
+		"OPERATION_RAISE_REVOCATION_FLOOR": 15,
 	}
 )
 
@@ -144,8 +148,9 @@ const (
 	Status_STATUS_OVERLOADED          Status = 14
 	Status_STATUS_NOT_LEADER          Status = 15
 	// The command was proposed, and the leader lost its term before it learned the result.
-	Status_STATUS_OUTCOME_UNKNOWN Status = 16
-	Status_STATUS_INVALID_REQUEST Status = 17
+	Status_STATUS_OUTCOME_UNKNOWN        Status = 16
+	Status_STATUS_INVALID_REQUEST        Status = 17
+	Status_STATUS_BELOW_REVOCATION_FLOOR Status = 19
 )
 
 // Enum value maps for Status.
@@ -169,26 +174,28 @@ var (
 		15: "STATUS_NOT_LEADER",
 		16: "STATUS_OUTCOME_UNKNOWN",
 		17: "STATUS_INVALID_REQUEST",
+		19: "STATUS_BELOW_REVOCATION_FLOOR",
 	}
 	Status_value = map[string]int32{
-		"STATUS_OK":                  0,
-		"STATUS_WRONG_SHARD":         1,
-		"STATUS_SESSION_EXPIRED":     2,
-		"STATUS_SEQUENCE_EXPIRED":    3,
-		"STATUS_BUCKET_CLOSED":       4,
-		"STATUS_BUCKET_NOT_EMPTY":    5,
-		"STATUS_NO_SUCH_KEY":         6,
-		"STATUS_PRECONDITION_FAILED": 7,
-		"STATUS_NO_SUCH_UPLOAD":      8,
-		"STATUS_PART_CHANGED":        9,
-		"STATUS_CONFLICT":            10,
-		"STATUS_EXTENT_FENCED":       11,
-		"STATUS_EXTENT_NOT_FENCED":   12,
-		"STATUS_OBJECT_REPLACED":     13,
-		"STATUS_OVERLOADED":          14,
-		"STATUS_NOT_LEADER":          15,
-		"STATUS_OUTCOME_UNKNOWN":     16,
-		"STATUS_INVALID_REQUEST":     17,
+		"STATUS_OK":                     0,
+		"STATUS_WRONG_SHARD":            1,
+		"STATUS_SESSION_EXPIRED":        2,
+		"STATUS_SEQUENCE_EXPIRED":       3,
+		"STATUS_BUCKET_CLOSED":          4,
+		"STATUS_BUCKET_NOT_EMPTY":       5,
+		"STATUS_NO_SUCH_KEY":            6,
+		"STATUS_PRECONDITION_FAILED":    7,
+		"STATUS_NO_SUCH_UPLOAD":         8,
+		"STATUS_PART_CHANGED":           9,
+		"STATUS_CONFLICT":               10,
+		"STATUS_EXTENT_FENCED":          11,
+		"STATUS_EXTENT_NOT_FENCED":      12,
+		"STATUS_OBJECT_REPLACED":        13,
+		"STATUS_OVERLOADED":             14,
+		"STATUS_NOT_LEADER":             15,
+		"STATUS_OUTCOME_UNKNOWN":        16,
+		"STATUS_INVALID_REQUEST":        17,
+		"STATUS_BELOW_REVOCATION_FLOOR": 19,
 	}
 )
 
@@ -332,9 +339,12 @@ type Command struct {
 	ProtocolVersion uint32 `protobuf:"varint,21,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// In Unix milliseconds, from protocol version 3. In a command that creates a version or a bucket's row, it is
 	// Bucket.time_floor. In one that deletes a bucket's row, it is the latest time of any version under that name.
-	TimeFloor     int64 `protobuf:"varint,22,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeFloor int64 `protobuf:"varint,22,opt,name=time_floor,json=timeFloor,proto3" json:"time_floor,omitempty"`
+	// The revocation version of the map with which the gateway has checked its client's access key, or 0 if the command
+	// has no client. Release 0.3 omits and ignores it.
+	RevocationVersion uint64 `protobuf:"varint,24,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -507,6 +517,67 @@ func (x *Command) GetTimeFloor() int64 {
 	return 0
 }
 
+func (x *Command) GetRevocationVersion() uint64 {
+	if x != nil {
+		return x.RevocationVersion
+	}
+	return 0
+}
+
+// Revocations is the revocation floor of a shard.
+type Revocations struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The IDs of the latest revoked access keys, for a map that a restore has rolled back.
+	AccessKeys    []string `protobuf:"bytes,2,rep,name=access_keys,json=accessKeys,proto3" json:"access_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocations) Reset() {
+	*x = Revocations{}
+	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocations) ProtoMessage() {}
+
+func (x *Revocations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Revocations) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Revocations) GetAccessKeys() []string {
+	if x != nil {
+		return x.AccessKeys
+	}
+	return nil
+}
+
 // ActivityTime is one moment on two scales. An upload is idle only if both say so, so a step of a
 // wall clock cannot end an upload in progress.
 type ActivityTime struct {
@@ -519,7 +590,7 @@ type ActivityTime struct {
 
 func (x *ActivityTime) Reset() {
 	*x = ActivityTime{}
-	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +602,7 @@ func (x *ActivityTime) String() string {
 func (*ActivityTime) ProtoMessage() {}
 
 func (x *ActivityTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_command_proto_msgTypes[2]
+	mi := &file_internal_metadata_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +615,7 @@ func (x *ActivityTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityTime.ProtoReflect.Descriptor instead.
 func (*ActivityTime) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_command_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ActivityTime) GetUnixMilliseconds() int64 {
@@ -573,7 +644,7 @@ type SegmentMove struct {
 
 func (x *SegmentMove) Reset() {
 	*x = SegmentMove{}
-	mi := &file_internal_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +656,7 @@ func (x *SegmentMove) String() string {
 func (*SegmentMove) ProtoMessage() {}
 
 func (x *SegmentMove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_command_proto_msgTypes[3]
+	mi := &file_internal_metadata_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +669,7 @@ func (x *SegmentMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentMove.ProtoReflect.Descriptor instead.
 func (*SegmentMove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_command_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SegmentMove) GetOldExtentId() uint64 {
@@ -633,7 +704,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
-	"\bcommands\x18\x05 \x03(\fR\bcommands\"\x98\x06\n" +
+	"\bcommands\x18\x05 \x03(\fR\bcommands\"\xc7\x06\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -664,7 +735,12 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x11may_prune_markers\x18\x14 \x01(\bR\x0fmayPruneMarkers\x12)\n" +
 	"\x10protocol_version\x18\x15 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
-	"time_floor\x18\x16 \x01(\x03R\ttimeFloor\"Q\n" +
+	"time_floor\x18\x16 \x01(\x03R\ttimeFloor\x12-\n" +
+	"\x12revocation_version\x18\x18 \x01(\x04R\x11revocationVersion\"H\n" +
+	"\vRevocations\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vaccess_keys\x18\x02 \x03(\tR\n" +
+	"accessKeys\"Q\n" +
 	"\fActivityTime\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"\x80\x01\n" +
@@ -672,7 +748,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\rold_extent_id\x18\x01 \x01(\x06R\voldExtentId\x12\x1d\n" +
 	"\n" +
 	"old_offset\x18\x02 \x01(\x04R\toldOffset\x12.\n" +
-	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment*\x8c\x03\n" +
+	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment*\xb2\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPERATION_PUT_OBJECT\x10\x01\x12\x1b\n" +
@@ -688,7 +764,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17OPERATION_MOVE_SEGMENTS\x10\v\x12\x19\n" +
 	"\x15OPERATION_DROP_LAYOUT\x10\f\x12\x1c\n" +
-	"\x18OPERATION_SET_ATTRIBUTES\x10\r*\xda\x03\n" +
+	"\x18OPERATION_SET_ATTRIBUTES\x10\r\x12$\n" +
+	" OPERATION_RAISE_REVOCATION_FLOOR\x10\x0f*\xfd\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_WRONG_SHARD\x10\x01\x12\x1a\n" +
@@ -708,7 +785,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x11STATUS_OVERLOADED\x10\x0e\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x0f\x12\x1a\n" +
 	"\x16STATUS_OUTCOME_UNKNOWN\x10\x10\x12\x1a\n" +
-	"\x16STATUS_INVALID_REQUEST\x10\x11B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x16STATUS_INVALID_REQUEST\x10\x11\x12!\n" +
+	"\x1dSTATUS_BELOW_REVOCATION_FLOOR\x10\x13B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_command_proto_rawDescOnce sync.Once
@@ -723,25 +801,26 @@ func file_internal_metadata_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_metadata_command_proto_goTypes = []any{
 	(Operation)(0),         // 0: tyto.metadata.Operation
 	(Status)(0),            // 1: tyto.metadata.Status
 	(*CommandBatch)(nil),   // 2: tyto.metadata.CommandBatch
 	(*Command)(nil),        // 3: tyto.metadata.Command
-	(*ActivityTime)(nil),   // 4: tyto.metadata.ActivityTime
-	(*SegmentMove)(nil),    // 5: tyto.metadata.SegmentMove
-	(*Conditions)(nil),     // 6: tyto.metadata.Conditions
-	(*Part)(nil),           // 7: tyto.metadata.Part
-	(*extent.Segment)(nil), // 8: tyto.extent.Segment
+	(*Revocations)(nil),    // 4: tyto.metadata.Revocations
+	(*ActivityTime)(nil),   // 5: tyto.metadata.ActivityTime
+	(*SegmentMove)(nil),    // 6: tyto.metadata.SegmentMove
+	(*Conditions)(nil),     // 7: tyto.metadata.Conditions
+	(*Part)(nil),           // 8: tyto.metadata.Part
+	(*extent.Segment)(nil), // 9: tyto.extent.Segment
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
 	0, // 0: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
-	6, // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
-	7, // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
-	5, // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
-	4, // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
-	8, // 5: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
+	7, // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
+	8, // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
+	6, // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
+	5, // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
+	9, // 5: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -761,7 +840,7 @@ func file_internal_metadata_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_command_proto_rawDesc), len(file_internal_metadata_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

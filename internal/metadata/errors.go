@@ -46,6 +46,9 @@ var errInvalidRequest = errors.New("request is malformed")
 // ErrBucketClosed makes the client resolve the bucket's name at the root shard again.
 var ErrBucketClosed = errors.New("shard is closed for this bucket generation")
 
+// ErrBelowRevocationFloor makes the client check its caller's access key again.
+var ErrBelowRevocationFloor = errors.New("shard has a revocation that the gateway lacks")
+
 var ErrExtentNotFenced = errors.New("extent is not fenced")
 
 var statusErrors = map[Status]error{
@@ -61,6 +64,8 @@ var statusErrors = map[Status]error{
 	Status_STATUS_OBJECT_REPLACED:     ErrObjectReplaced,
 	Status_STATUS_OVERLOADED:          ErrOverloaded,
 	Status_STATUS_INVALID_REQUEST:     errInvalidRequest,
+
+	Status_STATUS_BELOW_REVOCATION_FLOOR: ErrBelowRevocationFloor,
 }
 
 // ToError returns the error of a final status, or nil for STATUS_OK.

@@ -37,9 +37,11 @@ type LeaseProof struct {
 	// The nodes that answer shared reads of the shard. Empty if only the leader does.
 	Roster []uint32 `protobuf:"varint,5,rep,packed,name=roster,proto3" json:"roster,omitempty"`
 	// The journal.RebuildSet of the replica. Protocol version 2 omits it.
-	RebuildIds    []uint64 `protobuf:"fixed64,6,rep,packed,name=rebuild_ids,json=rebuildIds,proto3" json:"rebuild_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RebuildIds []uint64 `protobuf:"fixed64,6,rep,packed,name=rebuild_ids,json=rebuildIds,proto3" json:"rebuild_ids,omitempty"`
+	// The revocation floor of the shard.
+	RevocationFloor uint64 `protobuf:"varint,15,opt,name=revocation_floor,json=revocationFloor,proto3" json:"revocation_floor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseProof) Reset() {
@@ -114,11 +116,18 @@ func (x *LeaseProof) GetRebuildIds() []uint64 {
 	return nil
 }
 
+func (x *LeaseProof) GetRevocationFloor() uint64 {
+	if x != nil {
+		return x.RevocationFloor
+	}
+	return 0
+}
+
 var File_internal_metadata_proof_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/metadata/proof.proto\x12\rtyto.metadata\x1a\x1einternal/witness/witness.proto\"\xdc\x01\n" +
+	"\x1dinternal/metadata/proof.proto\x12\rtyto.metadata\x1a\x1einternal/witness/witness.proto\"\x87\x02\n" +
 	"\n" +
 	"LeaseProof\x12/\n" +
 	"\aarrival\x18\x01 \x01(\v2\x15.tyto.witness.ReadingR\aarrival\x12\x14\n" +
@@ -127,7 +136,8 @@ const file_internal_metadata_proof_proto_rawDesc = "" +
 	"\tis_quorum\x18\x04 \x01(\bR\bisQuorum\x12\x16\n" +
 	"\x06roster\x18\x05 \x03(\rR\x06roster\x12\x1f\n" +
 	"\vrebuild_ids\x18\x06 \x03(\x06R\n" +
-	"rebuildIdsB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"rebuildIds\x12)\n" +
+	"\x10revocation_floor\x18\x0f \x01(\x04R\x0frevocationFloorB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_proof_proto_rawDescOnce sync.Once

@@ -29,6 +29,7 @@ func (m *LeaseProof) CloneVT() *LeaseProof {
 	r.Start = m.Start
 	r.DurationNanoseconds = m.DurationNanoseconds
 	r.IsQuorum = m.IsQuorum
+	r.RevocationFloor = m.RevocationFloor
 	if rhs := m.Arrival; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *witness.Reading }); ok {
 			r.Arrival = vtpb.CloneVT()
@@ -97,6 +98,9 @@ func (this *LeaseProof) EqualVT(that *LeaseProof) bool {
 			return false
 		}
 	}
+	if this.RevocationFloor != that.RevocationFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -136,6 +140,11 @@ func (m *LeaseProof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RevocationFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationFloor))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.RebuildIds) > 0 {
 		for iNdEx := len(m.RebuildIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -246,6 +255,9 @@ func (m *LeaseProof) SizeVT() (n int) {
 	}
 	if len(m.RebuildIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RebuildIds)*8)) + len(m.RebuildIds)*8
+	}
+	if m.RevocationFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -500,6 +512,25 @@ func (m *LeaseProof) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIds", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)
+			}
+			m.RevocationFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -772,6 +803,25 @@ func (m *LeaseProof) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIds", wireType)
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)
+			}
+			m.RevocationFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

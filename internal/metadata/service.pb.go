@@ -27,6 +27,9 @@ type Query int32
 
 const (
 	Query_QUERY_UNSPECIFIED Query = 0
+	// Checks that the stored revocation floor is at least revocation_version. Uses end_key, and returns resume_key.
+	// It needs topology.FeatureRevocationFloor.
+	Query_QUERY_REVOCATION_FLOOR Query = 15
 	// Uses table. Returns value: a versioned row or its attachment, or nothing. For the absent row of a bucket,
 	// it returns the time_floor of that name.
 	Query_QUERY_ROW Query = 1
@@ -67,6 +70,7 @@ const (
 var (
 	Query_name = map[int32]string{
 		0:  "QUERY_UNSPECIFIED",
+		15: "QUERY_REVOCATION_FLOOR",
 		1:  "QUERY_ROW",
 		2:  "QUERY_ROW_PAGE",
 		3:  "QUERY_OBJECT",
@@ -85,6 +89,7 @@ var (
 	}
 	Query_value = map[string]int32{
 		"QUERY_UNSPECIFIED":        0,
+		"QUERY_REVOCATION_FLOOR":   15,
 		"QUERY_ROW":                1,
 		"QUERY_ROW_PAGE":           2,
 		"QUERY_OBJECT":             3,
@@ -207,9 +212,11 @@ type CommitResponse struct {
 	// commands, and for a repetition, because a session keeps only the status.
 	StoredTimes []int64 `protobuf:"varint,10,rep,packed,name=stored_times,json=storedTimes,proto3" json:"stored_times,omitempty"`
 	// Set if a leader has refused rebuilds_hash.
-	Rebuilds      *ShardRebuilds `protobuf:"bytes,11,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rebuilds *ShardRebuilds `protobuf:"bytes,11,opt,name=rebuilds,proto3" json:"rebuilds,omitempty"`
+	// Set with STATUS_BELOW_REVOCATION_FLOOR.
+	RevocationFloor uint64 `protobuf:"varint,15,opt,name=revocation_floor,json=revocationFloor,proto3" json:"revocation_floor,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -275,6 +282,13 @@ func (x *CommitResponse) GetRebuilds() *ShardRebuilds {
 		return x.Rebuilds
 	}
 	return nil
+}
+
+func (x *CommitResponse) GetRevocationFloor() uint64 {
+	if x != nil {
+		return x.RevocationFloor
+	}
+	return 0
 }
 
 // ShardRebuilds is a journal.RebuildSet.
@@ -352,8 +366,9 @@ type ReadRequest struct {
 	ExtentId      uint64 `protobuf:"fixed64,14,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
 	RequiresFence bool   `protobuf:"varint,15,opt,name=requires_fence,json=requiresFence,proto3" json:"requires_fence,omitempty"`
 	// Sorted by key.
-	Frames    []*FrameQuery `protobuf:"bytes,16,rep,name=frames,proto3" json:"frames,omitempty"`
-	ExtentIds []uint64      `protobuf:"fixed64,17,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
+	Frames            []*FrameQuery `protobuf:"bytes,16,rep,name=frames,proto3" json:"frames,omitempty"`
+	ExtentIds         []uint64      `protobuf:"fixed64,17,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
+	RevocationVersion uint64        `protobuf:"varint,18,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
 	// The gateway cannot verify a lease of this node.
 	NeedsQuorum bool `protobuf:"varint,20,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	// A follower may answer. Only for QUERY_OBJECT_PAGE.
@@ -510,6 +525,13 @@ func (x *ReadRequest) GetExtentIds() []uint64 {
 		return x.ExtentIds
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetRevocationVersion() uint64 {
+	if x != nil {
+		return x.RevocationVersion
+	}
+	return 0
 }
 
 func (x *ReadRequest) GetNeedsQuorum() bool {
@@ -828,17 +850,18 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12#\n" +
 	"\rrebuilds_hash\x18\x02 \x01(\x06R\frebuildsHash\x12!\n" +
-	"\fhistory_hash\x18\x03 \x01(\x06R\vhistoryHash\"\xf6\x01\n" +
+	"\fhistory_hash\x18\x03 \x01(\x06R\vhistoryHash\"\xa1\x02\n" +
 	"\x0eCommitResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tyto.metadata.StatusR\bstatuses\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12!\n" +
 	"\fstored_times\x18\n" +
 	" \x03(\x03R\vstoredTimes\x128\n" +
-	"\brebuilds\x18\v \x01(\v2\x1c.tyto.metadata.ShardRebuildsR\brebuilds\"D\n" +
+	"\brebuilds\x18\v \x01(\v2\x1c.tyto.metadata.ShardRebuildsR\brebuilds\x12)\n" +
+	"\x10revocation_floor\x18\x0f \x01(\x04R\x0frevocationFloor\"D\n" +
 	"\rShardRebuilds\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12!\n" +
-	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\x84\x05\n" +
+	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xb3\x05\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -860,7 +883,8 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x0erequires_fence\x18\x0f \x01(\bR\rrequiresFence\x121\n" +
 	"\x06frames\x18\x10 \x03(\v2\x19.tyto.metadata.FrameQueryR\x06frames\x12\x1d\n" +
 	"\n" +
-	"extent_ids\x18\x11 \x03(\x06R\textentIds\x12!\n" +
+	"extent_ids\x18\x11 \x03(\x06R\textentIds\x12-\n" +
+	"\x12revocation_version\x18\x12 \x01(\x04R\x11revocationVersion\x12!\n" +
 	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
 	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\x12\x1d\n" +
 	"\n" +
@@ -897,9 +921,10 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x14.tyto.extent.SegmentR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\xfb\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\x97\x03\n" +
 	"\x05Query\x12\x15\n" +
-	"\x11QUERY_UNSPECIFIED\x10\x00\x12\r\n" +
+	"\x11QUERY_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16QUERY_REVOCATION_FLOOR\x10\x0f\x12\r\n" +
 	"\tQUERY_ROW\x10\x01\x12\x12\n" +
 	"\x0eQUERY_ROW_PAGE\x10\x02\x12\x10\n" +
 	"\fQUERY_OBJECT\x10\x03\x12\x18\n" +

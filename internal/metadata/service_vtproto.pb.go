@@ -52,6 +52,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r := new(CommitResponse)
 	r.SessionFloor = m.SessionFloor
 	r.Rebuilds = m.Rebuilds.CloneVT()
+	r.RevocationFloor = m.RevocationFloor
 	if rhs := m.Statuses; rhs != nil {
 		tmpContainer := make([]Status, len(rhs))
 		copy(tmpContainer, rhs)
@@ -117,6 +118,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.Length = m.Length
 	r.ExtentId = m.ExtentId
 	r.RequiresFence = m.RequiresFence
+	r.RevocationVersion = m.RevocationVersion
 	r.NeedsQuorum = m.NeedsQuorum
 	r.AllowsFollower = m.AllowsFollower
 	if rhs := m.Key; rhs != nil {
@@ -367,6 +369,9 @@ func (this *CommitResponse) EqualVT(that *CommitResponse) bool {
 	if !this.Rebuilds.EqualVT(that.Rebuilds) {
 		return false
 	}
+	if this.RevocationFloor != that.RevocationFloor {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -481,6 +486,9 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RevocationVersion != that.RevocationVersion {
+		return false
 	}
 	if this.NeedsQuorum != that.NeedsQuorum {
 		return false
@@ -765,6 +773,11 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevocationFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationFloor))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Rebuilds != nil {
 		size, err := m.Rebuilds.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -957,6 +970,13 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RevocationVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.ExtentIds) > 0 {
 		for iNdEx := len(m.ExtentIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -1450,6 +1470,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 		l = m.Rebuilds.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RevocationFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationFloor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1534,6 +1557,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if len(m.ExtentIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ExtentIds)*8)) + len(m.ExtentIds)*8
+	}
+	if m.RevocationVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationVersion))
 	}
 	if m.NeedsQuorum {
 		n += 3
@@ -2062,6 +2088,25 @@ func (m *CommitResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)
+			}
+			m.RevocationFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2663,6 +2708,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtentIds", wireType)
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationVersion", wireType)
+			}
+			m.RevocationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 20:
 			if wireType != 0 {
@@ -4128,6 +4192,25 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)
+			}
+			m.RevocationFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4714,6 +4797,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtentIds", wireType)
+			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationVersion", wireType)
+			}
+			m.RevocationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		case 20:
 			if wireType != 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/sigv4"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -75,11 +76,25 @@ func (c *testCluster) startS3Request(name, keyID string, request *http.Request) 
 	request.Header.Set("x-amz-content-sha256", sigv4.UnsignedPayload)
 	credentials := aws.Credentials{AccessKeyID: keyID, SecretAccessKey: "secret"}
 	require.NoError(c.t, v4.NewSigner().SignHTTP(c.t.Context(), credentials, request, sigv4.UnsignedPayload, "s3", DefaultRegion, c.getClock(name).Wall()))
+	return c.writeS3Request(name, request)
+}
+
+// writeS3Request is startS3Request for a request that is already signed.
+func (c *testCluster) writeS3Request(name string, request *http.Request) net.Conn {
 	connection, serverEnd := net.Pipe()
 	c.configs[name].S3Listener.(*pipeListener).accepted <- serverEnd
 	require.NoError(c.t, connection.SetDeadline(time.Now().Add(5*time.Second)))
 	require.NoError(c.t, request.Write(connection))
 	return connection
+}
+
+// findAccessKey returns nil and no error if the node knows that the key does not exist.
+func (n *Node) findAccessKey(id string) (*topology.AccessKey, error) {
+	principal, err := s3Access{n}.Resolve(id, "")
+	if errors.Is(err, access.ErrUnknownKey) {
+		return nil, nil
+	}
+	return principal.Key, err
 }
 
 func (c *testCluster) changeMap(name string, change *control.ChangeRequest) {
@@ -172,9 +187,9 @@ func TestNodeThatReachesAMinorityAnswers503AndIsNotReady(t *testing.T) {
 		cluster.revokeKey("old")
 		time.Sleep(revocationBound)
 		_, err := cluster.nodes["g1"].findAccessKey("old")
-		require.ErrorIs(t, err, control.ErrKeysUnconfirmed)
+		require.ErrorIs(t, err, access.ErrKeysUnconfirmed)
 		for _, name := range minority {
-			require.ErrorIs(t, cluster.nodes[name].CheckReady(), control.ErrKeysUnconfirmed)
+			require.ErrorIs(t, cluster.nodes[name].CheckReady(), access.ErrKeysUnconfirmed)
 		}
 		for _, name := range majority {
 			require.NoError(t, cluster.nodes[name].CheckReady())
@@ -268,6 +283,7 @@ func (c *testCluster) buildRemoval(name string) *control.ChangeRequest {
 	return &control.ChangeRequest{Change: &control.ChangeRequest_RemoveNode{RemoveNode: c.getView(name).SelfID()}}
 }
 
+// After a forced recovery, removed nodes may serve the replaced shards, which get no revocation floor.
 func TestRevocationCountsNodesThatWereRemovedBehindAPartition(t *testing.T) {
 	t.Parallel()
 	for _, assumesStopped := range []bool{false, true} {
@@ -275,6 +291,8 @@ func TestRevocationCountsNodesThatWereRemovedBehindAPartition(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 				cluster.createKey("first")
 				cluster.createKey("second")
+				cluster.adoptChildIncarnation(nineNodes)
+				cluster.waitUntilHealthy()
 				connected, spares := cluster.isolateRootMajority()
 				for _, name := range spares {
 					cluster.changeMap(connected[0], cluster.buildRemoval(name))

@@ -140,7 +140,7 @@ func (n *Node) buildStoreManagerConfig() journalstore.Config {
 func (n *Node) startS3Server() {
 	config := n.config
 	n.s3Server = s3.NewServer(s3.Config{
-		Objects: &n.s3Objects, Credentials: n.findAccessKey, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
+		Objects: &n.s3Objects, Access: s3Access{n}, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
 		GetMaxConnections: n.getMaxS3Connections, Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
 	})
 	if config.S3Listener != nil {
@@ -154,14 +154,6 @@ func (n *Node) getServices() (*services, error) {
 		return started, n.checkSuperseded()
 	}
 	return nil, errNotJoined
-}
-
-func (n *Node) findAccessKey(id string) (*topology.AccessKey, error) {
-	started, err := n.getServices()
-	if err != nil {
-		return nil, err
-	}
-	return started.keyLease.FindAccessKey(id)
 }
 
 // setTransportIdentity accepts a clusterMap that is nil or does not list the node.
@@ -211,7 +203,7 @@ func (n *Node) joinAndServe(joiner *control.Joiner, clusterMap *topology.Map) (e
 	n.services.Store(started)
 	n.keeper.Start(incarnationMember{started}, view)
 	n.startTask(started.keepIncarnation)
-	joiner.InviteSeeds(n.ctx, started.keyLease)
+	joiner.InviteSeeds(n.ctx, view, started.keyLease)
 	return nil
 }
 

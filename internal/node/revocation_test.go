@@ -1,9 +1,6 @@
 package node
 
 import (
-	"errors"
-	"fmt"
-	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/control"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -51,43 +47,5 @@ func TestRevocationSucceedsIfItsReplyIsLostAsTheControllerChanges(t *testing.T) 
 		cluster.network.SetBlocked(controller, "g1", true)
 		cluster.stopNode(controller)
 		require.NoError(t, <-result)
-	})
-}
-
-func TestKnownIssueDecommissionedNodesBehindAPartitionKeepARevokedKey(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.createKey("key")
-		connected, spares := cluster.isolateRootMajority()
-		for _, name := range spares {
-			cluster.changeMap(connected[0], cluster.buildRemoval(name))
-		}
-		cluster.changeMap(connected[0], &control.ChangeRequest{
-			Change: &control.ChangeRequest_RevokeAccessKey{RevokeAccessKey: "key"}, AssumesRemovedNodesStopped: true,
-		})
-		time.Sleep(revocationBound)
-		var violation error
-		if key, _ := cluster.nodes[spares[0]].findAccessKey("key"); key != nil {
-			violation = fmt.Errorf("node %s accepts the revoked key", spares[0])
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
-}
-
-func TestKnownIssueNodeWithAStoppedClockKeepsARevokedKey(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
-		cluster.addS3Node(cluster.newGatewayConfig("g1"))
-		cluster.getClock("g1").SetStopped(true)
-		cluster.network.Partition([]string{"g1"}, nineNodes)
-		cluster.revokeKey("old")
-		time.Sleep(2 * revocationBound)
-		var violation error
-		if key, _ := cluster.nodes["g1"].findAccessKey("old"); key != nil {
-			violation = errors.New("node g1 accepts the revoked key")
-		}
-		knownissue.ExpectFailure(t, violation)
-
-		cluster.getClock("g1").SetStopped(false)
-		time.Sleep(revocationBound)
-		require.Equal(t, http.StatusServiceUnavailable, cluster.getS3Status("g1", "old"))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/control"
@@ -36,6 +37,7 @@ type services struct {
 	repair         *repair.Service
 	objects        *object.Service
 	keyLease       *control.KeyLease
+	resolver       *access.Resolver
 	cappedClock    *control.CappedClock
 	controlClient  *control.Client
 	agent          *control.Agent
@@ -44,7 +46,7 @@ type services struct {
 }
 
 func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *services {
-	s := &services{node: n, view: view, keyLease: control.NewKeyLease(view, n.config.Clock), cappedClock: &control.CappedClock{Clock: n.config.Clock}}
+	s := &services{node: n, view: view, keyLease: control.NewKeyLease(n.config.Clock), cappedClock: &control.CappedClock{Clock: n.config.Clock}}
 	n.stores.SetMembership(journalstore.Membership{
 		View: view, BuildStoreConfig: s.buildStoreConfig, OnStoreChange: func(store *journal.Store) { s.metadataServer.SetStore(store) },
 	})
@@ -115,6 +117,7 @@ func (s *services) startGateway() {
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.cappedClock, Stopped: s.node.ctx.Done(),
 	})
 	s.node.s3Objects.Operations = s.objects
+	s.resolver = &access.Resolver{View: s.view, Lease: s.keyLease.Lease, GetTime: s.cappedClock.GetExpiryTime}
 }
 
 func (s *services) startControl(joiner *control.Joiner) {
@@ -137,6 +140,7 @@ func (s *services) startControl(joiner *control.Joiner) {
 	if len(n.disks) > 0 {
 		n.startLoop(control.NewController(controlConfig).Run)
 		n.startLoop(n.stores.Run)
+		n.startLoop(func(ctx context.Context) { s.agent.KeepFloorsRaised(ctx, s.metadataServer.ListShardsBelowFloor) })
 		n.startLoop(func(ctx context.Context) { s.agent.RunResizer(ctx, tune(n, config.ShardResizing)) })
 	}
 }
@@ -175,6 +179,7 @@ func (s *services) describeNode() *control.HeartbeatRequest {
 	if hold := s.view.Snapshot().DeletionHold; hold.IsUnresolved(s.view.SelfID()) && s.node.stores.AreStoresResolved() {
 		request.ResolvedHoldEpoch = hold.Epoch
 	}
+	s.metadataServer.PublishRevocations()
 	request.FenceWatermark = s.metadataServer.GetFenceWatermark()
 	request.Registration.IsUpgradePending = len(s.node.listWorkingDisks()) > 0 && !s.node.hasCurrentFormat.Load()
 	if device := s.node.config.JournalDisk; device != nil {
@@ -192,7 +197,7 @@ func (s *services) describeNode() *control.HeartbeatRequest {
 // one shard or of the controller affects every node alike, and must not take them all out of a load balancer.
 func (s *services) checkReady() error {
 	if !s.keyLease.IsValid() {
-		return control.ErrKeysUnconfirmed
+		return access.ErrKeysUnconfirmed
 	}
 	if s.hasBeenReady.Load() {
 		return nil

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 )
@@ -15,8 +17,18 @@ var errAbandonedWrite = newError("ServiceUnavailable",
 
 // writeCaller implements object.Caller for the client of one write.
 type writeCaller struct {
-	peer   *httpserver.Peer
-	cancel context.CancelCauseFunc
+	peer      *httpserver.Peer
+	cancel    context.CancelCauseFunc
+	access    Access
+	principal access.Principal
+	// hasTriedCommit is set by the first call of Authorize.
+	hasTriedCommit atomic.Bool
+}
+
+func (w *writeCaller) Authorize() (revocationVersion uint64, err error) {
+	w.hasTriedCommit.Store(true)
+	revocationVersion, err = w.access.Confirm(w.principal)
+	return revocationVersion, translateAccessError(err)
 }
 
 func (w *writeCaller) IsConnected() bool { return w.peer.IsOpen() }
@@ -35,7 +47,8 @@ func (c *call) runWrite(parent context.Context) error {
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	c.ctx = object.WithCaller(ctx, &writeCaller{c.exchange.GetPeer(), cancel})
+	c.caller = &writeCaller{peer: c.exchange.GetPeer(), cancel: cancel, access: c.server.config.Access, principal: c.principal}
+	c.ctx = object.WithCaller(ctx, c.caller)
 	err := c.operation.handle(c)
 	if err != nil && errors.Is(context.Cause(ctx), errAbandonedWrite) {
 		return errAbandonedWrite

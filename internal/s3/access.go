@@ -1,5 +1,17 @@
 package s3
 
+import (
+	"errors"
+
+	"github.com/tyto-store/tyto/internal/access"
+)
+
+// Access is implemented by access.Resolver.
+type Access interface {
+	Resolve(id, token string) (access.Principal, error)
+	Confirm(principal access.Principal) (revocationVersion uint64, err error)
+}
+
 const (
 	expectedOwnerHeader       = "x-amz-expected-bucket-owner"
 	expectedSourceOwnerHeader = "x-amz-source-expected-bucket-owner"
@@ -25,22 +37,48 @@ func (c *call) authenticate() error {
 	if err := c.authorization.Parse(&c.request); err != nil {
 		return err
 	}
-	accessKey, err := c.server.config.Credentials(c.authorization.AccessKey)
+	principal, err := c.server.config.Access.Resolve(c.authorization.AccessKey, "") // route refuses a session token.
 	if err != nil {
-		return newError("ServiceUnavailable", "Retry the request, because %v.", err)
+		return translateAccessError(err)
 	}
-	if accessKey == nil {
-		return newError("InvalidAccessKeyId", "The access key does not exist, or was revoked.")
+	// The skew of a client's clock counts from the local one, which clients can read from the Date header.
+	if c.signatureTime = principal.Time; !c.authorization.IsPresigned {
+		c.signatureTime = c.server.config.Clock.Wall()
 	}
-	now := c.server.config.Clock.Wall()
-	if err := c.server.verifier.Verify(&c.request, &c.authorization, accessKey.Secret, now); err != nil {
+	if err := c.server.verifier.Verify(&c.request, &c.authorization, principal.Key.Secret, c.signatureTime); err != nil {
 		return err
 	}
-	if accessKey.IsExpired(now) {
+	if principal.IsExpired() {
 		return newError("InvalidAccessKeyId", "The access key has expired.")
 	}
-	c.accessKey = accessKey
+	c.principal = principal
 	return nil
+}
+
+func translateAccessError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, access.ErrUnknownKey):
+		return newError("InvalidAccessKeyId", "The access key does not exist, or was revoked.")
+	}
+	return newError("ServiceUnavailable", "Retry the request, because %v.", err)
+}
+
+// confirmAccess precedes every response, because the reply of a shard may have shown that the key is revoked. If it fails,
+// it removes the headers that describe the result. A request that has tried a commit is exempt: the shard has checked it,
+// and it may have taken effect.
+func (c *call) confirmAccess() error {
+	if c.principal.Key == nil || c.isAccessConfirmed || c.caller != nil && c.caller.hasTriedCommit.Load() {
+		return nil
+	}
+	c.isAccessConfirmed = true
+	_, err := c.server.config.Access.Confirm(c.principal)
+	if err != nil && !c.hasSentDeclaration {
+		c.exchange.ClearHeaders()
+		c.addRequestIDHeader()
+	}
+	return translateAccessError(err)
 }
 
 // authorize checks the target of the request. Copy sources and the keys of DeleteObjects are checked
@@ -49,11 +87,11 @@ func (c *call) authorize() error {
 	isAllowed := false
 	switch isWrite := c.operation.isWrite(); c.operation.scope {
 	case scopeKey:
-		isAllowed = c.accessKey.AllowsKey(c.bucket, c.key, isWrite)
+		isAllowed = c.principal.AllowsKey(c.bucket, c.key, isWrite)
 	case scopePrefix:
-		isAllowed = c.accessKey.AllowsKey(c.bucket, c.getParameter("prefix"), isWrite)
+		isAllowed = c.principal.AllowsKey(c.bucket, c.getParameter("prefix"), isWrite)
 	case scopeAnyPrefix:
-		isAllowed = c.accessKey.AllowsAnyKey(c.bucket, isWrite)
+		isAllowed = c.principal.AllowsAnyKey(c.bucket, isWrite)
 	case scopeFiltered:
 		isAllowed = true
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -17,7 +18,7 @@ import (
 func (s *testServer) createKey(grants ...string) *topology.AccessKey {
 	key := &topology.AccessKey{Id: strings.ReplaceAll(strings.Join(grants, "+"), "/", "_"), Secret: "secret"}
 	for _, text := range grants {
-		grant, err := topology.ParseGrant(text)
+		grant, err := access.ParseGrant(text)
 		require.NoError(s.t, err)
 		key.Grants = append(key.Grants, grant)
 	}

@@ -173,7 +173,7 @@ func (c *call) admit() error {
 		selected = c.server.writeAdmission
 	}
 	var isAdmitted bool
-	if c.permit, isAdmitted = selected.acquirePermit(c.accessKey.Id, c.started); !isAdmitted {
+	if c.permit, isAdmitted = selected.acquirePermit(c.principal.Key.Id, c.started); !isAdmitted {
 		return errSlowDown
 	}
 	return nil
@@ -185,7 +185,7 @@ func (c *call) admitConnection() bool {
 	if c.exchange.HasCloseHook() {
 		return true
 	}
-	connection, isAcquired := c.server.connections.tryAcquire(c.accessKey.Id, 1, int64(c.server.http.GetMaxConnections()))
+	connection, isAcquired := c.server.connections.tryAcquire(c.principal.Key.Id, 1, int64(c.server.http.GetMaxConnections()))
 	if !isAcquired || !c.exchange.MarkAuthenticated() {
 		connection.release()
 		return false

@@ -180,7 +180,7 @@ func (c *call) acquireBytes(budget *limit, size, uncountedSize int64) (_ allocat
 	if size <= uncountedSize {
 		return allocation{}, true
 	}
-	return budget.tryAcquire(c.accessKey.Id, size, maxBufferedBytes)
+	return budget.tryAcquire(c.principal.Key.Id, size, maxBufferedBytes)
 }
 
 // readWholeBody returns all of source, or tooLarge if that is more than maxSize bytes. It reads into

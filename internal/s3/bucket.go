@@ -109,7 +109,7 @@ func (c *call) listBuckets() error {
 	count, token := 0, ""
 	for _, bucket := range buckets {
 		if bucket.Name <= startAfter || !strings.HasPrefix(bucket.Name, prefix) ||
-			!c.accessKey.AllowsAnyKey(bucket.Name, false) || (region != "" && region != c.server.config.Region) {
+			!c.principal.AllowsAnyKey(bucket.Name, false) || (region != "" && region != c.server.config.Region) {
 			continue
 		}
 		if count == pageSize {

@@ -12,10 +12,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // maxRetainedScratchSize bounds the buffer that a pooled call keeps. It holds a listing of 1,000 keys.
@@ -33,9 +33,17 @@ type call struct {
 
 	request       sigv4.Request
 	authorization sigv4.Authorization
-	accessKey     *topology.AccessKey
+	principal     access.Principal
 	operation     *operation
 	bucket, key   string
+
+	// signatureTime is the time at which the signature was verified.
+	signatureTime time.Time
+	// isAccessConfirmed is set once confirmAccess has nothing more to check.
+	isAccessConfirmed bool
+
+	// caller is nil unless the request is a write.
+	caller *writeCaller
 
 	permit permit
 	// bodyBuffer holds a small request body until finish.
@@ -60,8 +68,10 @@ func (c *call) start(server *Server, exchange *httpserver.Exchange) {
 	}
 	c.scratch = binary.BigEndian.AppendUint64(c.scratch[:0], server.lastRequestID.Add(1))
 	hex.Encode(c.requestID[:], c.scratch)
-	exchange.AddHeaderBytes("x-amz-request-id", c.requestID[:])
+	c.addRequestIDHeader()
 }
+
+func (c *call) addRequestIDHeader() { c.exchange.AddHeaderBytes("x-amz-request-id", c.requestID[:]) }
 
 // dispatch runs every check that needs no body, and then the operation. A handler either responds or
 // returns an error before it has added a header.
@@ -199,8 +209,11 @@ func (c *call) beginResponse(status int, length int64) {
 	c.status, c.sentBytes = status, length
 }
 
-// respond returns nil, so that a handler can end with it.
+// respond fails only by confirmAccess. A handler ends with it.
 func (c *call) respond(status int, body []byte) error {
+	if err := c.confirmAccess(); err != nil {
+		return err
+	}
 	c.beginResponse(status, int64(len(body)))
 	c.exchange.Respond(status, body)
 	return nil

@@ -72,7 +72,7 @@ func (c *call) parseCopySource() (source object.CopySource, err error) {
 	if err != nil || source.Bucket == "" || source.Key == "" {
 		return source, object.NewArgumentError(copySourceHeader, encoded, "%s is %q; expected BUCKET/KEY, percent-encoded.", copySourceHeader, encoded)
 	}
-	if !c.accessKey.AllowsKey(source.Bucket, source.Key, false) {
+	if !c.principal.AllowsKey(source.Bucket, source.Key, false) {
 		return source, errAccessDenied
 	}
 	source.Conditions = c.parseConditions(&sourceConditionHeaders)

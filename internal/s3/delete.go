@@ -40,7 +40,7 @@ type deleteRequestEntry struct {
 
 // checkDeletion returns the reason for not attempting entry, or nil.
 func (c *call) checkDeletion(entry *deleteRequestEntry) error {
-	if !c.accessKey.AllowsKey(c.bucket, entry.Key.value, true) {
+	if !c.principal.AllowsKey(c.bucket, entry.Key.value, true) {
 		return errAccessDenied
 	}
 	if err := rejectOtherElements(entry.Others); err != nil {

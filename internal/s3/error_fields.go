@@ -16,7 +16,7 @@ func (c *call) appendErrorFields(d document, err error, classified *object.Error
 	fields := slices.Concat(
 		classified.Fields,
 		c.getRequestFields(classified.Code),
-		c.authorization.DescribeRefusal(&c.request, err, c.server.config.Clock.Wall()),
+		c.authorization.DescribeRefusal(&c.request, err, c.signatureTime),
 	)
 	for _, field := range []object.ErrorField{{Name: "BucketName", Value: c.bucket}, {Name: "Key", Value: c.key}} {
 		if field.Value != "" {

@@ -77,6 +77,9 @@ func classifyError(err error) *object.Error {
 }
 
 func (c *call) respondError(err error) {
+	if accessErr := c.confirmAccess(); accessErr != nil {
+		err = accessErr
+	}
 	classified := classifyError(err)
 	status, isListed := statusByCode[classified.Code]
 	if !isListed {

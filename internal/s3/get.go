@@ -81,6 +81,12 @@ func (c *call) readObject(input object.GetInput) (object.GetOutput, error) {
 }
 
 func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) error {
+	if err := c.confirmAccess(); err != nil {
+		if output.Body != nil {
+			_ = output.Body.Close()
+		}
+		return err
+	}
 	c.addETagHeader(output.ETag)
 	c.addLastModifiedHeader(output.ModificationTime)
 	c.exchange.AddHeader("Accept-Ranges", "bytes")

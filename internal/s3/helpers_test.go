@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -153,17 +154,26 @@ type testServer struct {
 
 var unrestrictedKey = &topology.AccessKey{Id: "unrestricted", Secret: "secret"}
 
+func (s *testServer) Resolve(id, _ string) (access.Principal, error) {
+	key, isFound := s.keys.Load(id)
+	if !isFound {
+		return access.Principal{}, access.ErrUnknownKey
+	}
+	return access.Principal{Key: key.(*topology.AccessKey), Time: time.Now()}, nil
+}
+
+func (s *testServer) Confirm(principal access.Principal) (revocationVersion uint64, err error) {
+	_, err = s.Resolve(principal.Key.Id, "")
+	return topology.InitialRevocationVersion, err
+}
+
 func startServer(t testing.TB, config Config, options ...func(*Server)) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := &testServer{t: t, address: listener.Addr().String()}
 	server.keys.Store(unrestrictedKey.Id, unrestrictedKey)
 	config.Clock = clock.System{}
-	config.Credentials = func(id string) (*topology.AccessKey, error) {
-		value, _ := server.keys.Load(id)
-		key, _ := value.(*topology.AccessKey)
-		return key, nil
-	}
+	config.Access = server
 	server.Server = NewServer(config)
 	for _, applyOption := range options {
 		applyOption(server.Server)

@@ -27,7 +27,6 @@ import (
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
-	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // DefaultRegion is the region that clients assume when they are given none.
@@ -36,9 +35,8 @@ const DefaultRegion = "us-east-1"
 // Config configures a Server.
 type Config struct {
 	Objects object.Operations
-	// Credentials returns the access key with the given ID. It returns nil if there is none, and an
-	// error if it cannot tell. A request uses Objects only after Credentials has returned a key.
-	Credentials func(accessKey string) (*topology.AccessKey, error)
+	// Access authenticates. A request uses Objects only after Access has resolved its key.
+	Access Access
 	// Region is the location of every bucket. Signatures for other regions are accepted too.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket. See CheckDomain.

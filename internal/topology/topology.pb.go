@@ -107,8 +107,10 @@ type Map struct {
 	ClusterIncarnation *ClusterIncarnation `protobuf:"bytes,30,opt,name=cluster_incarnation,json=clusterIncarnation,proto3" json:"cluster_incarnation,omitempty"`
 	// Unset unless an absent journal store may hold acknowledged writes that the shards lack.
 	DeletionHold *DeletionHold `protobuf:"bytes,31,opt,name=deletion_hold,json=deletionHold,proto3" json:"deletion_hold,omitempty"`
-	// The IDs of the latest revoked access keys, oldest first. A node that a forced recovery has excluded passes them on.
+	// The IDs of the latest revoked access keys, oldest first. A node adds those that it knows and that access_keys lists.
 	RevokedAccessKeys []string `protobuf:"bytes,32,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
+	// Increases with every revocation. A shard refuses requests that were authenticated with a lower one than its floor.
+	RevocationVersion uint64 `protobuf:"varint,40,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -274,6 +276,13 @@ func (x *Map) GetRevokedAccessKeys() []string {
 		return x.RevokedAccessKeys
 	}
 	return nil
+}
+
+func (x *Map) GetRevocationVersion() uint64 {
+	if x != nil {
+		return x.RevocationVersion
+	}
+	return 0
 }
 
 // IncarnationID identifies a cluster incarnation. An unset ID is incarnation 0.
@@ -1231,7 +1240,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\xfb\x06\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\xaa\a\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1256,7 +1265,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x10root_rebuild_ids\x18\x10 \x03(\x06R\x0erootRebuildIds\x12R\n" +
 	"\x13cluster_incarnation\x18\x1e \x01(\v2!.tyto.topology.ClusterIncarnationR\x12clusterIncarnation\x12@\n" +
 	"\rdeletion_hold\x18\x1f \x01(\v2\x1b.tyto.topology.DeletionHoldR\fdeletionHold\x12.\n" +
-	"\x13revoked_access_keys\x18  \x03(\tR\x11revokedAccessKeys\"s\n" +
+	"\x13revoked_access_keys\x18  \x03(\tR\x11revokedAccessKeys\x12-\n" +
+	"\x12revocation_version\x18( \x01(\x04R\x11revocationVersion\"s\n" +
 	"\rIncarnationID\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x124\n" +
 	"\x16wall_unix_milliseconds\x18\x02 \x01(\x03R\x14wallUnixMilliseconds\x12\x14\n" +

@@ -37,6 +37,7 @@ func (m *Map) CloneVT() *Map {
 	r.EpochAgeNanoseconds = m.EpochAgeNanoseconds
 	r.ClusterIncarnation = m.ClusterIncarnation.CloneVT()
 	r.DeletionHold = m.DeletionHold.CloneVT()
+	r.RevocationVersion = m.RevocationVersion
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -608,6 +609,9 @@ func (this *Map) EqualVT(that *Map) bool {
 			return false
 		}
 	}
+	if this.RevocationVersion != that.RevocationVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1166,6 +1170,13 @@ func (m *Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RevocationVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.RevokedAccessKeys) > 0 {
 		for iNdEx := len(m.RevokedAccessKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2379,6 +2390,9 @@ func (m *Map) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RevocationVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3352,6 +3366,25 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedAccessKeys = append(m.RevokedAccessKeys, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationVersion", wireType)
+			}
+			m.RevocationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6675,6 +6708,25 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RevokedAccessKeys = append(m.RevokedAccessKeys, stringValue)
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevocationVersion", wireType)
+			}
+			m.RevocationVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RevocationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

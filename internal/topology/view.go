@@ -29,6 +29,8 @@ type Snapshot struct {
 	*Map
 	// Zones are the sorted names of the zones that have data disks.
 	Zones []string
+	// RevivedAccessKeys are the revoked IDs that AccessKeys lists, as after a restore. FindAccessKey omits them.
+	RevivedAccessKeys []string
 
 	nodes      map[NodeID]*Node
 	disks      map[DiskID]diskLocation
@@ -72,6 +74,12 @@ func NewSnapshot(clusterMap *Map) *Snapshot {
 	for _, key := range clusterMap.AccessKeys {
 		snapshot.accessKeys[key.Id] = key
 	}
+	for _, id := range clusterMap.RevokedAccessKeys {
+		if snapshot.accessKeys[id] != nil {
+			snapshot.RevivedAccessKeys = append(snapshot.RevivedAccessKeys, id)
+			delete(snapshot.accessKeys, id)
+		}
+	}
 	return snapshot
 }
 
@@ -113,6 +121,8 @@ type View struct {
 	liveness     atomic.Pointer[Liveness]
 	incarnation  atomic.Pointer[ClusterIncarnation]
 	isSuperseded atomic.Bool
+	// revocationFloor is the highest floor of any shard that the node has seen.
+	revocationFloor atomic.Uint64
 	// announcedAddresses is nil unless some addresses in the map are outdated.
 	announcedAddresses atomic.Pointer[map[NodeID]string]
 
@@ -158,7 +168,8 @@ func (v *View) SetAnnouncedAddresses(addresses map[NodeID]string) {
 	}
 }
 
-// Update installs clusterMap if it is newer than the current map, and reports whether it was.
+// Update installs clusterMap if it is newer than the current map, and reports whether it was. A key that the current
+// map lists as revoked stays so.
 func (v *View) Update(clusterMap *Map) bool {
 	v.updateMutex.Lock()
 	defer v.updateMutex.Unlock()
@@ -166,7 +177,7 @@ func (v *View) Update(clusterMap *Map) bool {
 	if !clusterMap.IsNewerThan(previous.Map) {
 		return false
 	}
-	v.snapshot.Store(NewSnapshot(clusterMap))
+	v.snapshot.Store(NewSnapshot(clusterMap).addRevokedKeys(previous.RevokedAccessKeys))
 	close(previous.replaced)
 	return true
 }

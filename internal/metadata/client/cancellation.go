@@ -10,6 +10,9 @@ type Caller interface {
 	IsConnected() bool
 	// VerifyConnection can block. It cancels the context unless the caller still waits for the result.
 	VerifyConnection()
+	// Authorize precedes each write, and can block. It returns the revocation version at which the caller's access key is
+	// valid, which is not below topology.View.GetRevocationFloor. Its error ends the write.
+	Authorize() (revocationVersion uint64, err error)
 }
 
 type callerKey struct{}

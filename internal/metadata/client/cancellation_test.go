@@ -23,6 +23,8 @@ type testCaller struct {
 	cancel       context.CancelFunc
 }
 
+func (testCaller) Authorize() (uint64, error) { return 0, nil }
+
 func (c testCaller) IsConnected() bool { return !c.isHalfClosed && !c.isAbandoned.Load() }
 
 func (c testCaller) VerifyConnection() {

@@ -80,9 +80,8 @@ func (c *Client) Commit(ctx context.Context, command *metadata.Command) error {
 	return err
 }
 
-// commitVersion is Commit that also returns the time of the version that command stored, or 0 if the
-// leader did not report one. bucket is as in write.
-func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
+// commitAuthorized is commitVersion for one revocation version.
+func (c *Client) commitAuthorized(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
 	if err := ctx.Err(); err != nil {
 		return 0, fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
 	}
@@ -107,8 +106,8 @@ func (c *Client) CommitAll(ctx context.Context, commands []*metadata.Command) []
 	return c.commitAllInBucket(ctx, nil, commands)
 }
 
-// commitAllInBucket is CommitAll with a bucket as in write.
-func (c *Client) commitAllInBucket(ctx context.Context, bucket *metadata.Bucket, commands []*metadata.Command) []error {
+// commitAllAuthorized is commitAllInBucket for one revocation version.
+func (c *Client) commitAllAuthorized(ctx context.Context, bucket *metadata.Bucket, commands []*metadata.Command) []error {
 	indexesByRoute := make(map[*routing.Route][]int)
 	for index, command := range commands {
 		route := c.router.Find(command.Key).Route
@@ -239,6 +238,7 @@ func (c *Client) getStatuses(route *routing.Route, response *metadata.CommitResp
 		return slices.Repeat([]metadata.Status{metadata.Status_STATUS_OUTCOME_UNKNOWN}, commandCount)
 	}
 	c.router.Observe(response.Hint)
+	c.view.ObserveRevocationFloor(response.RevocationFloor)
 	if response.Rebuilds != nil {
 		getRouteState(route).history.Store(c.rebuilds.addHistory(response.Rebuilds))
 	}

@@ -195,7 +195,7 @@ func (l *lookup) read(view journal.ReadView) error {
 		return &journal.NotLeaderError{}
 	}
 	l.leaseExpiry = view.LeaseExpiry
-	describeLease(&l.proof, l.shard.replica, view)
+	describeLease(&l.proof, l.shard, view)
 	var key []byte
 	for index, item := range l.request.Items {
 		// A current stamp also shows that the key is in the range, because a split ends all stamps.

@@ -22,10 +22,11 @@ func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
 	return s.readMode
 }
 
-func describeLease(proof *metadata.LeaseProof, replica *journal.Replica, view journal.ReadView) *metadata.LeaseProof {
+func describeLease(proof *metadata.LeaseProof, shard *localShard, view journal.ReadView) *metadata.LeaseProof {
+	proof.RevocationFloor = shard.GetRevocations().GetVersion()
 	proof.Start, proof.DurationNanoseconds = int64(view.LeaseStart), int64(view.LeaseExpiry.Sub(view.LeaseStart))
-	proof.IsQuorum, proof.Roster = view.Mode == journal.ReadQuorum, replica.GetRoster()
-	proof.RebuildIds, _ = replica.GetRebuilds() // A replica with a lease has applied an entry of its rebuild.
+	proof.IsQuorum, proof.Roster = view.Mode == journal.ReadQuorum, shard.replica.GetRoster()
+	proof.RebuildIds, _ = shard.replica.GetRebuilds() // A replica with a lease has applied an entry of its rebuild.
 	return proof
 }
 
@@ -37,7 +38,7 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.Re
 		proof := &metadata.LeaseProof{Arrival: s.clockSource.TakeReading()}
 		read := func(view journal.ReadView) (err error) {
 			if response, err = shard.Read(view.Reader, request); err == nil {
-				response.Proof = describeLease(proof, shard.replica, view)
+				response.Proof = describeLease(proof, shard, view)
 			}
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 
 // The first bytes of the shard-local keys. Each is followed by a 64-bit ID.
 const (
+	revocationPrefix   = 'r'
 	sessionPrefix      = 's'
 	closedBucketPrefix = 'b'
 	fencePrefix        = 'f'

@@ -40,6 +40,7 @@ type Machine struct {
 
 	// committedFenceWatermark is a copy of fences.watermark for other goroutines.
 	committedFenceWatermark atomic.Uint32
+	revocations             atomic.Pointer[metadata.Revocations]
 }
 
 // Span returns the routing keys that the shard owns.
@@ -69,6 +70,11 @@ func Load(reader journal.Reader) (*Machine, error) {
 	if state.closedBuckets, err = loadClosedBuckets(reader, state.span); err != nil {
 		return nil, err
 	}
+	revocations, err := loadRevocations(reader)
+	if err != nil {
+		return nil, err
+	}
+	state.revocations.Store(revocations)
 	return state, nil
 }
 
@@ -119,6 +125,9 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 			s.storedTime = 0
 			if *status, err = s.executeOnce(batch, entry, operation, command); err != nil {
 				return nil, fmt.Errorf("%v of key %q: %w", command.Operation, command.Key, err)
+			}
+			if *status == metadata.Status_STATUS_BELOW_REVOCATION_FLOOR {
+				response.RevocationFloor = s.GetRevocations().GetVersion()
 			}
 			if s.storedTime != 0 {
 				if response.StoredTimes == nil {

@@ -20,6 +20,9 @@ func (s *Machine) MergeLocal(batch journal.Batch, right journal.Reader) error {
 			return err
 		}
 	}
+	if err := s.mergeRevocations(batch, absorbed.GetRevocations()); err != nil {
+		return err
+	}
 	if failpoint.IsEnabled("merge-without-bucket-floor") {
 		absorbed.closedBuckets.floor = 0
 	}

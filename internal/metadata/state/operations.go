@@ -68,6 +68,11 @@ var operations = [...]operation{
 	metadata.Operation_OPERATION_FENCE_EXTENTS: {apply: (*Machine).fenceExtents, scope: scopeShard, effect: affectsNoKey, allowsOneZone: true},
 
 	metadata.Operation_OPERATION_SWAP_ROW: {apply: (*Machine).swapVersionedRow, scope: scopeAnyKey, effect: affectsNoKey},
+
+	metadata.Operation_OPERATION_RAISE_REVOCATION_FLOOR: {
+		apply: (*Machine).raiseRevocationFloor, scope: scopeAnyKey, effect: affectsAllKeys, allowsOneZone: true,
+		minProtocolVersion: topology.FeatureRevocationFloor.GetVersion(),
+	},
 }
 
 // findOperation fails if this build cannot apply command as the build that sent it would.
@@ -87,6 +92,8 @@ func (s *Machine) execute(batch journal.Batch, operation *operation, command *me
 	}
 	bucketID, isObjectKey := keys.GetBucketID(command.Key)
 	switch {
+	case s.isBelowRevocationFloor(command):
+		return metadata.Status_STATUS_BELOW_REVOCATION_FLOOR, nil
 	case scope >= scopeShard && !isObjectKey:
 		return metadata.Status_STATUS_INVALID_REQUEST, nil
 	case scope >= scopeShard && len(command.UploadId) > metadata.MaxUploadIDSize:

@@ -22,6 +22,8 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 			return &metadata.ReadResponse{TimeFloor: timeFloor}, err
 		}
 		return &metadata.ReadResponse{Value: value}, err
+	case metadata.Query_QUERY_REVOCATION_FLOOR:
+		return readRevocationFloor(reader, request)
 	case metadata.Query_QUERY_ROW_PAGE:
 		return readRowPage(reader, request)
 	case metadata.Query_QUERY_LIVENESS:

@@ -167,6 +167,7 @@ func (b *lookupBatcher) applyResponse(batch *recordBatch, response *metadata.Loo
 	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
 	batch.Lease = b.prover.ConvertProof(response.Proof, batch.SendTime)
 	b.observeRoster(response.Proof.GetRoster())
+	b.view.ObserveRevocationFloor(response.Proof.GetRevocationFloor())
 	b.observeRebuilds(response.Proof.GetRebuildIds())
 	var granted []*coherence.Lease
 	for index, result := range response.Results {

@@ -10,6 +10,7 @@ import (
 
 // Read answers request without the record cache. It returns a response with STATUS_OK, or the error of its status.
 func (r *Reader) Read(ctx context.Context, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	defer func() { r.view.ObserveRevocationFloor(response.GetProof().GetRevocationFloor()) }()
 	read, needsQuorum := arrival{time: r.prover.Now()}, false
 	if request.Query == metadata.Query_QUERY_OBJECT_PAGE {
 		targets := r.findTargets(request.Key)

@@ -1,0 +1,98 @@
+package access
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// renewalTimeout is how long a request waits for a renewal of the Lease. With its own deadline, it stays below 5 s.
+	renewalTimeout = 400 * time.Millisecond
+	// floorTimeout is how long a request waits for the map of a revocation floor. It covers several heartbeats.
+	floorTimeout = 2 * time.Second
+)
+
+var (
+	// ErrKeysUnconfirmed says that the node's access keys may be outdated.
+	ErrKeysUnconfirmed = errors.New("the node cannot confirm its access keys: " +
+		"it reaches neither the leader of the root shard nor a majority of its voters or of the storage nodes")
+	// ErrKeysOutdated says that the node's map lacks a revocation that a shard has.
+	ErrKeysOutdated = errors.New("a shard has a revocation that the node's access keys lack")
+	// ErrUnknownKey says that the access key does not exist, or was revoked.
+	ErrUnknownKey = errors.New("the access key does not exist, or was revoked")
+	// ErrInvalidToken says that the session token is not valid for the access key.
+	ErrInvalidToken = errors.New("the session token is not valid")
+)
+
+// Resolver authenticates against the access keys of one node. It is safe for concurrent use.
+type Resolver struct {
+	View  *topology.View
+	Lease *Lease
+	// GetTime returns Principal.Time.
+	GetTime func() time.Time
+}
+
+// Resolve returns the Principal of an access key ID and a session token. No token is valid, except the empty one.
+// The caller verifies the signature, and then Principal.IsExpired.
+func (r *Resolver) Resolve(id, token string) (Principal, error) {
+	if token != "" {
+		return Principal{}, ErrInvalidToken
+	}
+	var timeout <-chan time.Time
+	for now := r.Lease.clock.Now(); ; {
+		last := r.Lease.last.Load() // The view is updated before the renewal, so it is read after it.
+		snapshot, err := r.waitForFloor()
+		if err != nil {
+			return Principal{}, err
+		}
+		switch key, isFound := snapshot.FindAccessKey(id); {
+		case isFound && last.isWithin(LeaseDuration, now):
+			return Principal{Key: key, Time: r.GetTime()}, nil
+		case last.isWithin(UnknownKeyLeaseDuration, now):
+			return Principal{}, ErrUnknownKey
+		}
+		if timeout == nil {
+			timeout = time.After(renewalTimeout)
+		}
+		select {
+		case <-last.replaced:
+		case <-timeout:
+			return Principal{}, ErrKeysUnconfirmed
+		}
+	}
+}
+
+// Confirm checks the key of principal against every revocation floor that the node has seen, without a clock. It
+// must follow a request's reads and precede its response. The result is the revocation version for its commits.
+func (r *Resolver) Confirm(principal Principal) (revocationVersion uint64, err error) {
+	snapshot, err := r.waitForFloor()
+	if err != nil {
+		return 0, err
+	}
+	if _, isFound := snapshot.FindAccessKey(principal.Key.Id); !isFound {
+		return 0, ErrUnknownKey
+	}
+	return max(snapshot.RevocationVersion, topology.InitialRevocationVersion), nil
+}
+
+// waitForFloor returns a snapshot with the revocations of every floor that the node saw before the call.
+func (r *Resolver) waitForFloor() (*topology.Snapshot, error) {
+	var timeout <-chan time.Time
+	for floor := r.View.GetRevocationFloor(); ; {
+		snapshot := r.View.Snapshot()
+		if snapshot.RevocationVersion >= floor || failpoint.IsEnabled("ignore-revocation-floor-of-reads") {
+			return snapshot, nil
+		}
+		if timeout == nil {
+			timeout = time.After(floorTimeout)
+		}
+		select {
+		case <-snapshot.Replaced():
+		case <-timeout:
+			return nil, ErrKeysOutdated
+		}
+	}
+}

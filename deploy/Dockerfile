@@ -13,6 +13,6 @@ FROM scratch
 COPY --from=build /tyto /tyto
 USER 65532:65532
 # S3, RPC between nodes, admin.
-EXPOSE 9000 9300 9600
+EXPOSE 9000 9300 9601
 ENTRYPOINT ["/tyto"]
 CMD ["server"]

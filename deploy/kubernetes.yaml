@@ -77,8 +77,8 @@ spec:
             - --token-file=/etc/tyto/token
             - --disk=/data
             - --journal-disk=/journal
-            # The probes need this port on the pod network. It has no TLS: restrict it with a NetworkPolicy.
-            - --admin-listen=:9600
+            # The admin API stays on loopback: run commands with kubectl exec, and the console with kubectl port-forward.
+            - --probe-listen=:9601
             - --cache-size=4GiB
           env:
             - name: TYTO_NAME
@@ -95,12 +95,12 @@ spec:
           ports:
             - {name: s3, containerPort: 9000}
             - {name: rpc, containerPort: 9300}
-            - {name: admin, containerPort: 9600}
+            - {name: probes, containerPort: 9601}
           readinessProbe:
-            httpGet: {path: /readyz, port: admin}
+            httpGet: {path: /readyz, port: probes}
             periodSeconds: 2
           livenessProbe:
-            httpGet: {path: /livez, port: admin}
+            httpGet: {path: /livez, port: probes}
             timeoutSeconds: 5
           resources:
             requests: {cpu: "4", memory: 8Gi}

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/admin"
 )
 
@@ -23,6 +25,9 @@ func newKeyCommand() *cobra.Command {
 	var lifetime time.Duration
 	create := &cobra.Command{
 		Use: "create NAME", Short: "Create a key and print its secret, which is never shown again", Args: cobra.ExactArgs(1),
+		Long: "Create a key and print its secret, which is never shown again.\n\n" +
+			"Without --grant, the key may read, write and delete everything in every bucket.\n" +
+			"A prefix is literal: lake/raw also covers lake/raw-2024/, so end it with / to mean a directory.",
 		Example: "  tyto key create ingest --grant read-write:lake/raw/ --grant read:reference --expires-in 720h",
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
 			if options.Name = arguments[0]; command.Flags().Changed("expires-in") {
@@ -31,6 +36,9 @@ func newKeyCommand() *cobra.Command {
 			key, err := client.CreateKey(command.Context(), options)
 			if err != nil {
 				return err
+			}
+			for _, note := range describeBroadGrants(options.Grants) {
+				fmt.Fprintln(command.ErrOrStderr(), "note:", note)
 			}
 			if asJSON {
 				return printJSON(command.OutOrStdout(), key)
@@ -51,7 +59,7 @@ func newKeyCommand() *cobra.Command {
 		}),
 	}
 	revoke.Flags().BoolVar(&assumesStopped, "assume-removed-nodes-stopped", false,
-		"state that no decommissioned node still runs behind a partition, so that revocations no longer count those nodes")
+		"state that no decommissioned node still runs behind a partition, so that revocations during an upgrade or after a forced recovery no longer count those nodes")
 
 	command.AddCommand(create, &cobra.Command{
 		Use: "list", Short: "List the keys", Args: cobra.NoArgs,
@@ -76,4 +84,18 @@ func newKeyCommand() *cobra.Command {
 		}),
 	}, revoke)
 	return command
+}
+
+// describeBroadGrants returns a sentence for each way in which grants may cover more than their author expects.
+func describeBroadGrants(grants []string) (notes []string) {
+	if len(grants) == 0 {
+		return []string{"the key may read, write and delete everything in every bucket, because it has no --grant"}
+	}
+	for _, text := range grants {
+		if grant, err := access.ParseGrant(text); err == nil && grant.Prefix != "" && !strings.HasSuffix(grant.Prefix, "/") {
+			notes = append(notes, fmt.Sprintf("grant %q covers every key that starts with %q, such as %q; %q covers only the directory",
+				text, grant.Prefix, grant.Prefix+"-old/file", text+"/"))
+		}
+	}
+	return notes
 }

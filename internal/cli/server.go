@@ -44,6 +44,7 @@ type serverOptions struct {
 	tokenFile       string
 	s3Address       string
 	adminAddress    string
+	probeAddress    string
 	certificateFile string
 	privateKeyFile  string
 	cacheSize       string
@@ -81,6 +82,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "RPC address at which other nodes reach this one (default: --listen, with the host name for an empty host)")
 	flags.StringVar(&options.s3Address, "s3-listen", ":9000", "address of the S3 API")
 	flags.StringVar(&options.adminAddress, "admin-listen", defaultAdminAddress, "address of the admin API, the metrics and the health probes")
+	flags.StringVar(&options.probeAddress, "probe-listen", "", "further address that serves only the metrics and the health probes (default: none)")
 	flags.StringVar(&options.certificateFile, "tls-cert", "", "PEM certificate chain; with --tls-key, S3 is served over HTTPS")
 	flags.StringVar(&options.privateKeyFile, "tls-key", "", "PEM private key of --tls-cert")
 	flags.StringVar(&config.Region, "region", node.DefaultRegion, "region that the S3 API reports")
@@ -250,6 +252,14 @@ func (o *serverOptions) runNode(ctx context.Context, log *logQueue, startNode fu
 	// node.Start waits for a stalled disk for longer than a liveness probe does.
 	adminServer := admin.StartServer(adminListener, o.config.Descriptors.AdminConnections, registry)
 	defer adminServer.Close()
+	if o.probeAddress != "" {
+		probeListener, err := net.Listen("tcp", o.probeAddress)
+		if err != nil {
+			return fmt.Errorf("--probe-listen: %w", err)
+		}
+		defer probeListener.Close() // A restart listens again at once.
+		adminServer.ServeProbes(probeListener)
+	}
 	server, err := startNode(o.config)
 	if err != nil {
 		return err

@@ -68,7 +68,7 @@ func (s *ShardState) excludesSavedState(saved *ShardState) bool {
 
 // ListDivergedShards returns the sorted shards whose entry in positions or lineages is not part of a leader's history.
 // The two are judged separately, so either may be older. isComplete is true if every key belongs to a shard that has a leader.
-func (c *ClusterSurvey) ListDivergedShards(positions AppliedPositions, lineages Lineages) (shards []topology.ShardID, isComplete bool) {
+func (c *ClusterReplicaStates) ListDivergedShards(positions AppliedPositions, lineages Lineages) (shards []topology.ShardID, isComplete bool) {
 	for _, replicas := range c.replicas {
 		for _, replica := range replicas {
 			if replica.LeaderlessNanoseconds != 0 {

@@ -10,7 +10,7 @@ import (
 
 func isClosedReplicaDiverged(closed, serving *ShardState) bool {
 	store := &Store{groups: map[topology.ShardID]*group{closed.Shard.Id: {state: closed}}}
-	survey := newClusterSurvey([]*SurveyResponse{{Replicas: []*ReplicaSurvey{{State: serving}}}}, nil)
+	survey := newClusterReplicaStates([]*SurveyResponse{{Replicas: []*ReplicaSurvey{{State: serving}}}}, nil)
 	shards, _ := survey.ListDivergedShards(store.GetAppliedPositions(), store.GetLineages(nil))
 	return len(shards) > 0
 }

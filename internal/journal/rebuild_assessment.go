@@ -43,7 +43,7 @@ type LostShard struct {
 	LeaderlessFor time.Duration
 	// NewVoters are the survivors, and further reachable stores up to three in each zone.
 	NewVoters []topology.StoreID
-	// RebuildLostShards sets IsRebuilt, or Err if the rebuild failed.
+	// RecoveryPlan.Execute sets IsRebuilt, or Err if the rebuild failed.
 	IsRebuilt bool
 	Err       error
 
@@ -80,7 +80,7 @@ func (l LostShard) isResumable() bool {
 	return !l.MayLoseWrites || !l.NeedsExclusion() && l.isLossAccepted
 }
 
-func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost bool) {
+func (c *ClusterReplicaStates) assessShard(state *ShardState) (shard LostShard, isLost bool) {
 	var finishedNumber uint64 // state lacks it if it is from the directory.
 	for _, survey := range c.replicas[state.Shard.Id] {
 		finishedNumber = max(finishedNumber, survey.State.getRebuildNumber())
@@ -138,7 +138,7 @@ func (c *ClusterSurvey) assessShard(state *ShardState) (shard LostShard, isLost 
 
 // listSurvivors returns the reachable voters, the one with the most current log first. If they are no majority, it
 // returns every replica: a learner can be ahead of them, and a diverged replica is a voter in its own history.
-func (c *ClusterSurvey) listSurvivors(state *ShardState) []surveyedReplica {
+func (c *ClusterReplicaStates) listSurvivors(state *ShardState) []surveyedReplica {
 	replicas := slices.Clone(c.replicas[state.Shard.Id])
 	hasMajority := state.hasMajority(func(voter topology.StoreID) bool {
 		return slices.ContainsFunc(replicas, func(replica surveyedReplica) bool { return replica.store == voter })
@@ -155,7 +155,7 @@ func (c *ClusterSurvey) listSurvivors(state *ShardState) []surveyedReplica {
 
 // omitDivergedStores removes the stores with a replica that would refuse the result of a rebuild from origin.
 // Without a leader the replicas of both histories can count as diverged, and then only their term gaps differ.
-func (c *ClusterSurvey) omitDivergedStores(stores []topology.StoreID, origin surveyedReplica) []topology.StoreID {
+func (c *ClusterReplicaStates) omitDivergedStores(stores []topology.StoreID, origin surveyedReplica) []topology.StoreID {
 	return slices.DeleteFunc(stores, func(store topology.StoreID) bool {
 		isOverlapping := func(replica surveyedReplica) bool {
 			return replica.store == store && haveOverlap(replica.State.Shard, origin.State.Shard)

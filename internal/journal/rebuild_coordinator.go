@@ -30,12 +30,7 @@ const (
 // ErrExclusionRequired is the result of a rebuild that needs a forced recovery, and is not part of one.
 var ErrExclusionRequired = errors.New("journal: the absent stores may hold acknowledged writes, and are not excluded")
 
-// RebuildLostShards plans and executes a recovery that excludes no store.
-func RebuildLostShards(ctx context.Context, transport *rpc.Transport, view *topology.View, mayRebuild func(LostShard) bool) []LostShard {
-	return PlanRecovery(ctx, transport, view, nil).Execute(ctx, mayRebuild)
-}
-
-// RebuildAfterExclusion is RebuildLostShards for a forced recovery, whose incarnation every member has adopted. It
+// RebuildAfterExclusion plans and executes a forced recovery, whose incarnation every member has adopted. It
 // first waits for the shards that have lost their leaders to the exclusion, and for the leases of those leaders (I4).
 func RebuildAfterExclusion(ctx context.Context, transport *rpc.Transport, view *topology.View, forced *ForcedRecovery) ([]LostShard, error) {
 	if !clock.Sleep(ctx, LostShardDelay) {
@@ -160,7 +155,7 @@ func (l LostShard) fenceSurvivors(ctx context.Context, transport *rpc.Transport,
 		response.Fences = slices.DeleteFunc(response.Fences, fence.EqualVT)
 		responses = append(responses, response)
 	}
-	survey := newClusterSurvey(responses, []*topology.Shard{l.Shard})
+	survey := newClusterReplicaStates(responses, []*topology.Shard{l.Shard})
 	fenced, _ := survey.assessShard(survey.states[0])
 	survivors := survey.listSurvivors(fenced.newest)
 	isRiskHigher := fenced.MayLoseWrites && !l.MayLoseWrites || l.HasMajority && !fenced.HasMajority

@@ -130,7 +130,7 @@ func (s *Store) handleCreateShard(_ context.Context, _ rpc.Peer, request *Create
 // ListDiscardedShards returns the sorted shards of lineages whose keys a rebuild has given to another shard without
 // their contents. It is meant for a store that a forced recovery has excluded, and complements ListDivergedShards,
 // which compares the logs of one shard. A shard that was merged while its store was absent can also be in the result.
-func (c *ClusterSurvey) ListDiscardedShards(lineages Lineages) (shards []topology.ShardID) {
+func (c *ClusterReplicaStates) ListDiscardedShards(lineages Lineages) (shards []topology.ShardID) {
 	for _, id := range slices.Sorted(maps.Keys(lineages)) {
 		if slices.ContainsFunc(c.states, func(state *ShardState) bool { return c.hasLeader(state) && state.hasDiscarded(lineages[id]) }) {
 			shards = append(shards, id)

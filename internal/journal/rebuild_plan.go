@@ -44,7 +44,7 @@ func (f *ForcedRecovery) checkIncarnation(view *topology.View) error {
 type RecoveryPlan struct {
 	transport *rpc.Transport
 	view      *topology.View
-	survey    *ClusterSurvey
+	survey    *ClusterReplicaStates
 	// owners covers the keys that have a replica, in key order.
 	owners []*rangeOwner
 	// shards are the leaderless and the rolled-back owners in key order, and then the ranges without a replica.
@@ -77,10 +77,10 @@ func PlanRecovery(ctx context.Context, transport *rpc.Transport, view *topology.
 	earlier := view.Snapshot()
 	responses := sendSurveys(ctx, transport, view, earlier.Nodes, &SurveyRequest{IsPlanning: true})
 	directory := view.Snapshot().Shards
-	p.survey = newClusterSurvey(responses, directory)
+	p.survey = newClusterReplicaStates(responses, directory)
 	remaining, rolledBack := p.survey.findRolledBackRanges(earlier.Shards)
 	if len(rolledBack) > 0 {
-		p.survey = newClusterSurvey(responses, remaining)
+		p.survey = newClusterReplicaStates(responses, remaining)
 	}
 	p.owners = p.survey.listOwners()
 	for index, owner := range p.owners {
@@ -187,7 +187,7 @@ func (r surveyedReplica) listProjectedStates() []*ShardState {
 }
 
 // listOwners returns the shards with a reachable replica that no other such shard has replaced, in key order.
-func (c *ClusterSurvey) listOwners() (owners []*rangeOwner) {
+func (c *ClusterReplicaStates) listOwners() (owners []*rangeOwner) {
 	for _, id := range slices.Sorted(maps.Keys(c.replicas)) {
 		origin := c.listSurvivors(c.newest[id])[0]
 		owners = append(owners, &rangeOwner{state: origin.listProjectedStates()[0], origin: origin, hasLeader: c.hasLeader(c.newest[id])})

@@ -216,7 +216,7 @@ func (c *testCluster) raceRebuilds(random *rand.Rand) {
 			commands.Go(func() {
 				defer cancel()
 				if action == 0 {
-					journal.RebuildLostShards(ctx, admin, view, func(lost journal.LostShard) bool { return lost.HasMajority })
+					journal.PlanRecovery(ctx, admin, view, nil).Execute(ctx, func(lost journal.LostShard) bool { return lost.HasMajority })
 				} else {
 					_ = lost.Rebuild(ctx, admin, view)
 				}

@@ -15,7 +15,7 @@ import (
 
 // findRolledBackRanges returns directory without such entries, and the shards that they overlap. directory must be
 // older than the survey, or a later split would count as lost.
-func (c *ClusterSurvey) findRolledBackRanges(directory []*topology.Shard) (remaining []*topology.Shard, rolledBack []topology.ShardID) {
+func (c *ClusterReplicaStates) findRolledBackRanges(directory []*topology.Shard) (remaining []*topology.Shard, rolledBack []topology.ShardID) {
 	newest := make(map[topology.ShardID]*ShardState)
 	for id, replicas := range c.replicas {
 		newest[id] = slices.MaxFunc(replicas, func(first, second surveyedReplica) int {
@@ -47,7 +47,7 @@ func isRangeSuperseded(shard, entry *topology.Shard) bool {
 
 // isRangeConfirmed reports whether the replicas that have state are not merely behind: they are a majority, and have
 // a leader or were fenced by a rebuild that accepts a loss.
-func (c *ClusterSurvey) isRangeConfirmed(state *ShardState) bool {
+func (c *ClusterReplicaStates) isRangeConfirmed(state *ShardState) bool {
 	shard, _ := c.assessShard(state)
 	return !state.IsFrozen && (c.hasLeader(state) || shard.isLossAccepted) &&
 		state.hasMajority(func(voter topology.StoreID) bool { return slices.Contains(shard.Survivors, voter) })

@@ -164,7 +164,7 @@ func TestRebuildDoesNotReportAShardWhoseLeaderItCannotReach(t *testing.T) {
 		for _, node := range c.Nodes[9:12] {
 			c.Network.SetBlocked(admin.Name, node.Name, true)
 		}
-		outcomes := journal.RebuildLostShards(t.Context(), admin.Transport, admin.View, acceptEveryShard)
+		outcomes := journal.PlanRecovery(t.Context(), admin.Transport, admin.View, nil).Execute(t.Context(), acceptEveryShard)
 		require.Len(t, outcomes, 1)
 		require.True(t, outcomes[0].IsRebuilt && outcomes[0].Shard.Id == 1, "%+v", outcomes[0])
 		c.put(2, "z", "value")
@@ -196,7 +196,7 @@ func TestOnlyVoterIsRebuiltAgainAfterItsRestart(t *testing.T) {
 
 func (c *testCluster) rebuildWithoutLoss(from *node, expectedCount int) {
 	c.test.Helper()
-	outcomes := journal.RebuildLostShards(c.test.Context(), from.Transport, from.View, func(lost journal.LostShard) bool { return lost.HasMajority })
+	outcomes := journal.PlanRecovery(c.test.Context(), from.Transport, from.View, nil).Execute(c.test.Context(), func(lost journal.LostShard) bool { return lost.HasMajority })
 	require.Len(c.test, outcomes, expectedCount)
 	for _, outcome := range outcomes {
 		require.True(c.test, outcome.IsRebuilt, "shard %d: %v", outcome.Shard.Id, outcome.Err)

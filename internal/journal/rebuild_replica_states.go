@@ -11,9 +11,9 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// ClusterSurvey is what the reachable stores know of all shards. Unlike the cluster map, it is current,
+// ClusterReplicaStates is what the reachable stores know of all shards. Unlike the cluster map, it is current,
 // needs no controller, and includes the outgoing voters of joint configurations.
-type ClusterSurvey struct {
+type ClusterReplicaStates struct {
 	// stores have answered.
 	stores []topology.StoreID
 	// mergeTombstones has the stores that have seen each shard merged.
@@ -37,13 +37,13 @@ type surveyedReplica struct {
 }
 
 // SurveyCluster asks every node of view for its replicas.
-func SurveyCluster(ctx context.Context, transport *rpc.Transport, view *topology.View) *ClusterSurvey {
+func SurveyCluster(ctx context.Context, transport *rpc.Transport, view *topology.View) *ClusterReplicaStates {
 	responses := SurveyNodes(ctx, transport, view, view.Snapshot().Nodes)
-	return newClusterSurvey(responses, view.Snapshot().Shards)
+	return newClusterReplicaStates(responses, view.Snapshot().Shards)
 }
 
-func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) *ClusterSurvey {
-	c := &ClusterSurvey{
+func newClusterReplicaStates(responses []*SurveyResponse, directory []*topology.Shard) *ClusterReplicaStates {
+	c := &ClusterReplicaStates{
 		replicas: make(map[topology.ShardID][]surveyedReplica), fences: make(map[topology.ShardID][]*RebuildFence),
 		mergeTombstones: make(map[topology.ShardID][]topology.StoreID), newest: make(map[topology.ShardID]*ShardState),
 	}
@@ -89,7 +89,7 @@ func newClusterSurvey(responses []*SurveyResponse, directory []*topology.Shard) 
 }
 
 // separateSupersededReplicas moves replicas to c.superseded, since their generations may exceed those of the later rebuild.
-func (c *ClusterSurvey) separateSupersededReplicas() {
+func (c *ClusterReplicaStates) separateSupersededReplicas() {
 	// The replicas of a shard usually have the same rebuild, so one for each limits the quadratic search.
 	var rebuilt []*ShardState
 	for id, replicas := range c.replicas {
@@ -117,13 +117,13 @@ func (c *ClusterSurvey) separateSupersededReplicas() {
 }
 
 // isSupersededEntry reports whether a directory entry describes the history of a superseded replica.
-func (c *ClusterSurvey) isSupersededEntry(entry *topology.Shard) bool {
+func (c *ClusterReplicaStates) isSupersededEntry(entry *topology.Shard) bool {
 	return slices.ContainsFunc(c.superseded, func(replica surveyedReplica) bool {
 		return replica.State.Shard.Id == entry.Id && replica.State.Shard.Generation >= entry.Generation && slices.Contains(entry.Voters, replica.store)
 	})
 }
 
-func (c *ClusterSurvey) hasLeader(state *ShardState) bool {
+func (c *ClusterReplicaStates) hasLeader(state *ShardState) bool {
 	return slices.ContainsFunc(c.replicas[state.Shard.Id], func(survey surveyedReplica) bool {
 		return survey.LeaderlessNanoseconds == 0 && state.isVoter(survey.store)
 	})
@@ -131,7 +131,7 @@ func (c *ClusterSurvey) hasLeader(state *ShardState) bool {
 
 // ListForkedShards returns the shards whose keys two groups serve. Only a rebuild from a minority by a release
 // up to 0.3 causes that.
-func (c *ClusterSurvey) ListForkedShards() (forked []topology.ShardID) {
+func (c *ClusterReplicaStates) ListForkedShards() (forked []topology.ShardID) {
 	for _, shard := range slices.Sorted(maps.Keys(c.replicas)) {
 		leaders := slices.DeleteFunc(slices.Clone(c.replicas[shard]), func(survey surveyedReplica) bool { return survey.LeaderlessNanoseconds != 0 })
 		hasSupersededLeader := len(leaders) > 0 && slices.ContainsFunc(c.superseded, func(replica surveyedReplica) bool {
@@ -150,7 +150,7 @@ func (c *ClusterSurvey) ListForkedShards() (forked []topology.ShardID) {
 }
 
 // hasUnknownShard reports whether some key belongs to no shard of the survey.
-func (c *ClusterSurvey) hasUnknownShard() bool {
+func (c *ClusterReplicaStates) hasUnknownShard() bool {
 	var end []byte
 	for _, state := range c.states {
 		if !bytes.Equal(state.Shard.StartKey, end) {
@@ -162,7 +162,7 @@ func (c *ClusterSurvey) hasUnknownShard() bool {
 }
 
 // CanReplaceVoters reports whether every shard with a voter on node has a leader.
-func (c *ClusterSurvey) CanReplaceVoters(node topology.NodeID) bool {
+func (c *ClusterReplicaStates) CanReplaceVoters(node topology.NodeID) bool {
 	isOnNode := func(store topology.StoreID) bool { return topology.GetStoreNode(store) == node }
 	return !c.hasUnknownShard() && !slices.ContainsFunc(c.states, func(state *ShardState) bool {
 		return !c.hasLeader(state) && slices.ContainsFunc(slices.Concat(state.Shard.Voters, state.OutgoingVoters), isOnNode)
@@ -170,7 +170,7 @@ func (c *ClusterSurvey) CanReplaceVoters(node topology.NodeID) bool {
 }
 
 // IsStoreReplaced reports whether every key belongs to a shard that has a leader and of which store is no member.
-func (c *ClusterSurvey) IsStoreReplaced(store topology.StoreID) bool {
+func (c *ClusterReplicaStates) IsStoreReplaced(store topology.StoreID) bool {
 	return !c.hasUnknownShard() && !slices.ContainsFunc(c.states, func(state *ShardState) bool {
 		return !c.hasLeader(state) || state.isMember(store)
 	})

@@ -69,7 +69,9 @@ func TestExtentIsNotCopiedDuringADeletionHold(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		id := f.fillExtent(18)
-		f.extents.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.DeletionHold = &topology.DeletionHold{Epoch: id.Epoch() + 1} })
+		f.extents.UpdateMap(func(snapshot *topology.Snapshot) {
+			snapshot.DeletionHold = &topology.DeletionHold{Epoch: id.Epoch() + 1}
+		})
 		f.startCompaction()
 		time.Sleep(10 * testInterval)
 		require.True(t, f.hasRow(id))

@@ -46,9 +46,9 @@ type Config struct {
 	// A negative value means never. The default depends on the number of nodes.
 	RosterReadRate float64
 
-	// MaxSilentVoters is the number of voters that a recovery may outwait, by default 1. A higher value loses
+	// MaxUnresponsiveVoters is the number of voters that a recovery may outwait, by default 1. A higher value loses
 	// writes, and lets tests create the diverged replicas that protocol version 2 can leave behind.
-	MaxSilentVoters int
+	MaxUnresponsiveVoters int
 }
 
 // Timing holds the protocol's durations. Safety needs the same LeaseDuration and RecoveryWait on
@@ -81,7 +81,7 @@ func (c *Config) applyDefaults() error {
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, 32<<20)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
-	c.MaxSilentVoters = cmp.Or(c.MaxSilentVoters, 1)
+	c.MaxUnresponsiveVoters = cmp.Or(c.MaxUnresponsiveVoters, 1)
 	timing := &c.Timing
 	timing.HeartbeatInterval = cmp.Or(timing.HeartbeatInterval, 100*time.Millisecond)
 	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)

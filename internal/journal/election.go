@@ -19,8 +19,8 @@ type election struct {
 	// lastContact is when the replica last led or accepted a leader's message, or when the store
 	// started. No lease that relies on this replica began later (I4).
 	lastContact clock.Instant
-	// lastHeard is like lastContact, but also counts the messages that were dropped.
-	lastHeard clock.Instant
+	// lastMessageTime is like lastContact, but also counts the messages that were dropped.
+	lastMessageTime clock.Instant
 	// Until leaderDeadline the replica refuses to vote against its leader.
 	leaderDeadline   clock.Instant
 	campaignDeadline clock.Instant

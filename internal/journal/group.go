@@ -101,7 +101,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
 		state: state, log: log, leaseNonce: newLeaseNonce(), deferredResponses: make(map[topology.StoreID]*Message),
 		recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
-		election: election{lastContact: s.openedAt, lastHeard: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
+		election: election{lastContact: s.openedAt, lastMessageTime: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
 	g.recovery.isRolledBack = log.isRolledBack || s.marker.marks[g.id].GetIsRolledBack()
 	g.divergence.wasReportedBeforeStart = log.isDiverged
@@ -271,7 +271,7 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 func (g *group) handleRaftMessage(from topology.StoreID, message *Message) {
 	isFromLeader := message.isRaft(raftpb.MsgHeartbeat) || message.isRaft(raftpb.MsgApp)
 	if isFromLeader {
-		g.election.lastHeard, g.recovery.lastSender = g.store.now, from
+		g.election.lastMessageTime, g.recovery.lastSender = g.store.now, from
 	}
 	if !g.recovery.isComplete && !failpoint.IsEnabled("answer-during-recovery") {
 		return // I3

@@ -122,7 +122,7 @@ func startCluster(t *testing.T, config journaltest.Config) *testCluster {
 	config.Configure = func(node *node, config *journal.Config) {
 		config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", node.Name)
 		if c.outwaitsZone {
-			config.MaxSilentVoters = topology.VotersPerZone
+			config.MaxUnresponsiveVoters = topology.VotersPerZone
 		}
 		if configure != nil {
 			configure(node, config)

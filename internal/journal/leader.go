@@ -96,7 +96,7 @@ func (g *group) endLeadership() {
 	l := g.leadership
 	g.leadership = nil
 	g.wakeForRelease()
-	g.election.lastContact, g.election.lastHeard = g.store.now, g.store.now
+	g.election.lastContact, g.election.lastMessageTime = g.store.now, g.store.now
 	g.postponeElection()
 	g.publishLease()
 	l.proposals.failQueued(&NotLeaderError{Leader: topology.GetStoreNode(g.election.successor)})

@@ -83,7 +83,7 @@ func (r *Replica) ReplaceVoter(ctx context.Context, oldStore, newStore topology.
 		return &NotLeaderError{Leader: r.lease.Load().leaderHint}
 	}
 	return r.waitAsLeader(ctx, term, func(l *leadership) (bool, error) {
-		if !g.isMembershipSettled() || l.suspension != nil {
+		if !g.isMembershipApplied() || l.suspension != nil {
 			return false, nil
 		}
 		if err := g.checkReplacement(oldStore, newStore); err != nil || g.state.isVoter(newStore) {
@@ -115,13 +115,13 @@ func (g *group) removeAbandonedLearner() {
 	}
 	learner := g.state.Shard.Learners[0]
 	isDraining := g.store.config.View.Snapshot().FindNode(topology.GetStoreNode(learner)).GetDraining()
-	if (isDraining || g.store.now > l.learnerDeadline) && g.isMembershipSettled() && l.suspension == nil {
+	if (isDraining || g.store.now > l.learnerDeadline) && g.isMembershipApplied() && l.suspension == nil {
 		g.proposeChanges([]*raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &learner}}, nil)
 	}
 }
 
-// isMembershipSettled reports whether the leader's applied membership is also its latest one.
-func (g *group) isMembershipSettled() bool {
+// isMembershipApplied reports whether the leader's applied membership is also its latest one.
+func (g *group) isMembershipApplied() bool {
 	return g.isEstablished() && !g.state.isJoint() && g.state.AppliedIndex >= g.leadership.changeIndex
 }
 

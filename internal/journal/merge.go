@@ -40,7 +40,7 @@ func (r *Replica) Merge(ctx context.Context, maxBytes int) error {
 		if g.state.StartBoundary == 0 {
 			return fmt.Errorf("%w: shard %d starts at an initial boundary", ErrNotMergeable, g.id)
 		}
-		if !g.isMembershipSettled() || g.leadership.isChangingVoters {
+		if !g.isMembershipApplied() || g.leadership.isChangingVoters {
 			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
 		}
 		if g.hasUnreplicatedTermGap() {

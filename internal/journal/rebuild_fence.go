@@ -77,7 +77,7 @@ func (s *Store) listPendingFences(shard topology.ShardID) []*RebuildFence {
 }
 
 func (g *group) hasRecentLeader() bool {
-	return g.leadership != nil || g.store.now.Sub(g.election.lastHeard) <= g.getTiming().RecoveryWait
+	return g.leadership != nil || g.store.now.Sub(g.election.lastMessageTime) <= g.getTiming().RecoveryWait
 }
 
 // handleFence answers once the fence and the log are durable, and the committed membership changes are applied.

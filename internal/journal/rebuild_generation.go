@@ -15,7 +15,7 @@ import (
 func (g *group) raiseGeneration() {
 	l, shard := g.leadership, g.state.Shard
 	minGeneration := max(g.getSupersedingGeneration(), g.getGenerationAfterLostMembers())
-	if minGeneration == 0 || !g.isMembershipSettled() || l.suspension != nil || l.isHandingOver {
+	if minGeneration == 0 || !g.isMembershipApplied() || l.suspension != nil || l.isHandingOver {
 		return
 	}
 	// Adding the last voter again changes no member. An empty change would end a joint configuration.

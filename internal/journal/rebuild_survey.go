@@ -79,7 +79,7 @@ func (g *group) addToSurvey(response *SurveyResponse, isPlanning bool) {
 		survey.LastTerm, survey.LastIndex = g.state.AppliedTerm, g.state.AppliedIndex
 	}
 	if g.leadership == nil {
-		survey.LeaderlessNanoseconds = int64(max(1, g.store.now.Sub(g.election.lastHeard)))
+		survey.LeaderlessNanoseconds = int64(max(1, g.store.now.Sub(g.election.lastMessageTime)))
 	}
 	if isPlanning {
 		survey.Projected, survey.IsSuperseded = g.projectLog(), g.isDurablySuperseded()

@@ -206,7 +206,7 @@ func (g *group) tickRecovery() {
 	}
 	// A member hears from its leader. The wait also outlasts any count of this replica's answers, in
 	// case the store is added again.
-	if g.store.now.Sub(g.election.lastHeard) > 2*g.getTiming().RecoveryWait && !g.isMember() && !g.hasEntriesToApply() {
+	if g.store.now.Sub(g.election.lastMessageTime) > 2*g.getTiming().RecoveryWait && !g.isMember() && !g.hasEntriesToApply() {
 		// The entries that were applied since the report, as after a restart, can show that it is of another history.
 		if newest := g.getNewestState(); newest != g.state && g.contradictsState(newest) {
 			g.recovery.newest = nil
@@ -244,13 +244,13 @@ func (g *group) updateFloor() {
 }
 
 func (g *group) isLeaderless() bool {
-	return g.leadership == nil && g.store.now.Sub(g.election.lastHeard) > g.getTiming().ElectionTimeout
+	return g.leadership == nil && g.store.now.Sub(g.election.lastMessageTime) > g.getTiming().ElectionTimeout
 }
 
 func (g *group) getFloorQuery() floorQuery {
 	return floorQuery{
 		state: g.getNewestState(), self: g.store.ID(), now: g.store.now, timing: g.getTiming(), absenceTimes: g.store.absenceTimes,
-		isRolledBack: g.recovery.isRolledBack, maxUnresponsiveVoters: g.store.config.MaxSilentVoters,
+		isRolledBack: g.recovery.isRolledBack, maxUnresponsiveVoters: g.store.config.MaxUnresponsiveVoters,
 	}
 }
 

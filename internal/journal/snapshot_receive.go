@@ -215,7 +215,7 @@ func (w *worker) installSnapshot(snapshot *incomingSnapshot) error {
 	store.metrics.snapshots.Inc()
 	g.logger.Info("installed a snapshot", "index", snapshot.state.AppliedIndex, "file_count", len(snapshot.paths))
 	store.update(func() {
-		g.state, g.incoming, g.election.lastHeard = snapshot.state, nil, store.now
+		g.state, g.incoming, g.election.lastMessageTime = snapshot.state, nil, store.now
 		if previous.AppliedIndex == 0 {
 			g.recovery.isFirstReplica = !wasRemoved
 		}

@@ -30,7 +30,7 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 		if !shard.Contains(key) || bytes.Equal(key, shard.StartKey) || newShard == 0 || g.store.groups[newShard] != nil {
 			return fmt.Errorf("journal: cannot split shard %d [%q, %q) at %q into shard %d", g.id, shard.StartKey, shard.EndKey, key, newShard)
 		}
-		if !g.isMembershipSettled() || g.leadership.isChangingVoters {
+		if !g.isMembershipApplied() || g.leadership.isChangingVoters {
 			return fmt.Errorf("%w: shard %d is replacing a voter", ErrBusy, g.id)
 		}
 		// With a bare majority, one more failure would leave the new shard on fewer than five disks.

@@ -84,7 +84,7 @@ func (c *testCluster) timeOutZoneB() []Config {
 	for index := range others {
 		others[index].MarkerDisk, others[index].Tune = nil, func(componentConfig any) {
 			if config, isJournal := componentConfig.(*journal.Config); isJournal {
-				config.MaxSilentVoters = len(zoneB)
+				config.MaxUnresponsiveVoters = len(zoneB)
 			}
 		}
 	}

@@ -34,7 +34,7 @@ type liveness struct {
 	isLongIdle atomic.Bool
 
 	// Only checkLiveness uses these fields.
-	silentTicks, owingTicks, stalledTicks, idleTicks int
+	silentTicks, unansweredTicks, stalledTicks, idleTicks int
 }
 
 func (l *liveness) noteRequestReceived() { l.owesAnswer.Store(true) }
@@ -115,10 +115,10 @@ func (c *connection) checkSilence(isWaiting bool) {
 func (c *connection) sendDueKeepalive() {
 	l, sender := &c.liveness, c.servers[0]
 	if l.hasSent.Swap(false) {
-		l.owingTicks = 0
+		l.unansweredTicks = 0
 	}
-	l.owingTicks = countTick(l.owingTicks, l.owesAnswer.Load() || !c.isShared && sender.unansweredCount.Load() > 0)
-	if l.owingTicks >= keepaliveTicks && sender.getQueuedBytes() == 0 {
+	l.unansweredTicks = countTick(l.unansweredTicks, l.owesAnswer.Load() || !c.isShared && sender.unansweredCount.Load() > 0)
+	if l.unansweredTicks >= keepaliveTicks && sender.getQueuedBytes() == 0 {
 		c.transport.metrics.keepalives.Inc()
 		sender.sendSignal(frameHeader{kind: kindKeepalive})
 	}

@@ -89,6 +89,7 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 			led = control.LedShard{}
 		}
 		status.addShard(snapshot, shard, led, reports)
+		status.addRolledBackVoters(snapshot, shard, led.Report.GetShard())
 	}
 	status.addShardProblems()
 	status.addUnreachableNodes(reports)
@@ -98,6 +99,18 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	}
 	status.Healthy = len(status.Problems) == 0
 	return status
+}
+
+// addRolledBackVoters names the voters that the map lists, and whose addition a rollback has removed from served, which may be nil.
+func (s *Status) addRolledBackVoters(snapshot *topology.Snapshot, listed, served *topology.Shard) {
+	if served == nil || served.Generation > listed.Generation {
+		return
+	}
+	lost := slices.DeleteFunc(slices.Clone(listed.Voters), func(voter topology.StoreID) bool { return slices.Contains(served.Voters, voter) })
+	if len(lost) > 0 {
+		s.addProblem("shard %d was rolled back to before it had its voters on %s, which may hold the lost writes: "+
+			"set their journal stores aside, or stop and decommission those nodes", listed.Id, strings.Join(listNodeNames(snapshot, lost), ", "))
+	}
 }
 
 func (s *Status) addUnreachableNodes(reports *control.ReportsResponse) {

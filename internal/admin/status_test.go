@@ -35,3 +35,17 @@ func TestStatusHasTheProtocolVersionOfAStoppedGateway(t *testing.T) {
 	status := BuildStatus(&control.ReportsResponse{Map: &topology.Map{Nodes: []*topology.Node{{Id: 1, Name: "g1", ProtocolVersion: 2}}}})
 	require.Equal(t, []NodeStatus{{Name: "g1", Disks: []DiskStatus{}, ProtocolVersion: 2}}, status.Nodes)
 }
+
+func TestVoterThatARollbackHasLostIsNamed(t *testing.T) {
+	kept, lost := topology.MakeStoreID(1, 1), topology.MakeStoreID(2, 1)
+	status := BuildStatus(&control.ReportsResponse{
+		Map: &topology.Map{
+			Nodes:  []*topology.Node{{Id: 1, Name: "a1"}, {Id: 2, Name: "a4"}},
+			Shards: []*topology.Shard{{Id: 1, Generation: 4, Voters: []topology.StoreID{kept, lost}}},
+		},
+		Heartbeats: map[topology.NodeID]*control.HeartbeatRequest{
+			1: {Shards: []*control.ShardReport{{Term: 1, Shard: &topology.Shard{Id: 1, Generation: 1, Voters: []topology.StoreID{kept}}}}},
+		},
+	})
+	require.Contains(t, status.Problems[0], "shard 1 was rolled back to before it had its voters on a4,")
+}

@@ -38,19 +38,21 @@ func (g *group) getSupersedingGeneration() uint64 {
 
 // getGenerationAfterLostMembers returns the generation that replaces the directory's entry of the leader's shard, if a
 // saved map has outlasted a rollback of the journals and lists changes of members that the shard has lost. Otherwise it
-// returns 0. An entry with another range or from a rebuild stays, since the operator decides about those.
+// returns 0. An entry with another range stays, since the operator decides about that.
 func (g *group) getGenerationAfterLostMembers() uint64 {
 	clusterMap, shard := g.store.config.View.Snapshot(), g.state.Shard
 	listed := clusterMap.FindShard(shard.StartKey)
 	if listed.GetId() != g.id || listed.Generation < shard.Generation || listed.EqualVT(shard) ||
-		!bytes.Equal(listed.EndKey, shard.EndKey) || IsRebuiltSince(shard, listed) || g.state.IsFrozen {
+		!bytes.Equal(listed.EndKey, shard.EndKey) || g.state.IsFrozen {
 		return 0
 	}
 	followers := g.listFollowers()
 	// Such a member would take a higher generation for its removal, and delete the writes that the shard has lost.
+	// The decommission of a node that is down gives those up.
 	mayHoldListedHistory := func(member topology.StoreID) bool {
 		node := clusterMap.FindNode(topology.GetStoreNode(member))
 		return member != g.store.ID() && node != nil && (node.StoreId == member || node.StoreId == 0) &&
+			(!node.Draining || g.store.config.View.GetDowntime(node.Id) == 0) &&
 			!slices.ContainsFunc(followers, func(f FollowerStatus) bool { return f.Store == member && f.IsCaughtUp })
 	}
 	if slices.ContainsFunc(slices.Concat(listed.Voters, listed.Learners), mayHoldListedHistory) {

@@ -1,7 +1,6 @@
 package journal_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/journal/journaltest"
-	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -48,12 +46,14 @@ func TestLeaderRaisesItsGenerationOnlyAboveLostMembers(t *testing.T) {
 		replacedCount                        int
 		changeMap                            func(*topology.Map)
 	}{
-		"current entry":                           {listedGeneration: 1, expectedGeneration: 1},
-		"equal generation":                        {listedGeneration: 1, expectedGeneration: 2, replacedCount: 1, changeMap: replaceSpareStores},
-		"equal members":                           {listedGeneration: 3, expectedGeneration: 4},
-		"five erased stores":                      {listedGeneration: 16, expectedGeneration: 17, replacedCount: 5, changeMap: replaceSpareStores},
-		"one voter that may have the lost writes": {listedGeneration: 4, expectedGeneration: 1, replacedCount: 1},
-		"five voters that may serve":              {listedGeneration: 16, expectedGeneration: 1, replacedCount: 5},
+		"current entry":    {listedGeneration: 1, expectedGeneration: 1},
+		"equal generation": {listedGeneration: 1, expectedGeneration: 2, replacedCount: 1, changeMap: replaceSpareStores},
+		"equal members":    {listedGeneration: 3, expectedGeneration: 4},
+		"lost rebuild":     {listedGeneration: journal.RebuildGenerationStep + 4, expectedGeneration: journal.RebuildGenerationStep + 5},
+		"lost rebuild with a voter that may serve": {listedGeneration: journal.RebuildGenerationStep + 4, expectedGeneration: 1, replacedCount: 1},
+		"five erased stores":                       {listedGeneration: 16, expectedGeneration: 17, replacedCount: 5, changeMap: replaceSpareStores},
+		"one voter that may have the lost writes":  {listedGeneration: 4, expectedGeneration: 1, replacedCount: 1},
+		"five voters that may serve":               {listedGeneration: 16, expectedGeneration: 1, replacedCount: 5},
 		"one voter with a closed store": {listedGeneration: 4, expectedGeneration: 1, replacedCount: 1, changeMap: func(clusterMap *topology.Map) {
 			clusterMap.Nodes[9].StoreId = 0
 		}},
@@ -88,24 +88,13 @@ func TestFormerLeaderCannotRaiseItsGeneration(t *testing.T) {
 	})
 }
 
-func TestKnownIssueRestoredMapKeepsLostVoters(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		listedGeneration uint64
-		replacedCount    int
-		changeMap        func(*topology.Map)
-	}{
-		"registered store": {listedGeneration: 4, replacedCount: 1},
-		"lost rebuild":     {listedGeneration: 1 + journal.RebuildGenerationStep + 3},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, withFiveSpares, func(t *testing.T, c *testCluster) {
-				var violation error
-				if shard := c.installLostEntry(test.listedGeneration, test.replacedCount, test.changeMap); shard.Generation <= test.listedGeneration {
-					violation = fmt.Errorf("generation %d of the leader does not replace listed generation %d", shard.Generation, test.listedGeneration)
-				}
-				knownissue.ExpectFailure(t, violation)
-			})
-		})
-	}
+func TestDecommissionOfALostVoterThatIsDownCorrectsTheMap(t *testing.T) {
+	runCluster(t, withFiveSpares, func(t *testing.T, c *testCluster) {
+		require.EqualValues(t, 1, c.installLostEntry(4, 1, func(clusterMap *topology.Map) { clusterMap.Nodes[9].Draining = true }).Generation)
+		for _, node := range c.Nodes {
+			node.View.SetLiveness(&topology.Liveness{DownMilliseconds: map[uint32]int64{c.Map.Nodes[9].Id: 3000}})
+		}
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 5, c.getLeaderReplica(1).Shard().Generation)
+	})
 }

@@ -16,13 +16,11 @@ The directory's rule is unchanged. A former leader can see such an entry in plai
 - Raising the generation unconditionally. If only former voters were rolled back, the listed ones may still serve, and the gateways would leave them for the older history.
   So every listed member must be caught up with this leader, or have a store that the map no longer lists. A majority [was not enough](raised-generation-deletes-newer-replica.md).
 
-**Open** (`TestKnownIssueRestoredMapKeepsLostVoters`, which installs the maps directly):
+**Later cases.**
 
-- A listed voter is a store that the map still has and that does not follow the leader. It may hold the lost writes.
-- The lost history has a rebuild. A higher generation would remove the entry by which superseded replicas stop.
-- A node still runs `b42705b`, which ignores the generation in the change. The correction follows the upgrade.
-
-The first of these cases also follows [two rebuilds](map-of-earlier-rebuild-keeps-its-voters.md), without a restore.
+- The lost history has a rebuild. Its entry used to stay, because superseded replicas stopped by it. [Incarnations](../decisions/forced-recovery-by-exclusion.md) do that now, so the leader replaces it too.
+- A listed voter is a store that the map still has and that does not follow the leader. It may hold the lost writes, so the status is rightly unhealthy, but it did not say why,
+  and a decommission waited for ever. The status now names the node, and the decommission of a node that is down lets the leader correct the entry.
 
 **Cost.** One binary search of the directory for each leader and tick. No format or message changes.
 

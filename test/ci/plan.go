@@ -22,13 +22,22 @@ const releasePath = "bin/last-release"
 // withoutCgo is the setting of the Makefile, so that the tests, the linters and the release share their compiled packages.
 const withoutCgo = "CGO_ENABLED=0"
 
+// raceFlags leave the arithmetic of the TLS connections between nodes uninstrumented, which saves a tenth of the CPU time.
+// It has no mutable state that goroutines could share. Hash functions have, and so stay instrumented.
+var raceFlags = []string{
+	"-race",
+	"-gcflags=crypto/internal/fips140/edwards25519/...=-race=false",
+	"-gcflags=crypto/internal/fips140/mlkem=-race=false",
+	"-gcflags=crypto/internal/fips140/aes/...=-race=false",
+}
+
 // buildConfigs has the flags and packages of each suite. The plain suite is `go test ./...`.
 var buildConfigs = map[string]struct {
 	flags, patterns []string
 	cgoSetting      string
 }{
 	plainSuite:    {patterns: []string{"./..."}, cgoSetting: withoutCgo},
-	raceSuite:     {flags: []string{"-race"}, patterns: []string{"./internal/..."}, cgoSetting: "CGO_ENABLED=1"},
+	raceSuite:     {flags: raceFlags, patterns: []string{"./internal/..."}, cgoSetting: "CGO_ENABLED=1"},
 	mutationSuite: {flags: []string{"-tags=mutation"}, patterns: []string{"./test/mutation"}, cgoSetting: withoutCgo},
 	browserSuite:  {flags: []string{"-tags=browser"}, patterns: []string{"./test/console"}, cgoSetting: withoutCgo},
 }

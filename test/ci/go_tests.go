@@ -23,8 +23,8 @@ const (
 	cpuTimePerThread = time.Minute
 	// noRaceExitDelay saves the second for which the race detector sleeps before each exit.
 	noRaceExitDelay = "GORACE=atexit_sleep_ms=0"
-	// skippedRaceCases add over 5 minutes each under the race detector. The same tests run with nine nodes.
-	skippedRaceCases = `JournalDisksWereFull/18_nodes|HistoryOfOneReturningVoter/12_nodes$`
+	// skippedRaceCases add over 5 minutes each under the race detector. The same test runs with nine nodes.
+	skippedRaceCases = `JournalDisksWereFull/18_nodes`
 )
 
 // raceServerTests selects, by package, the tests that also run on servers with the race detector.

@@ -69,6 +69,12 @@ groups:
         expr: tyto_repair_unverified_age_seconds > 2.1 * tyto_repair_scrub_period_seconds + 3600 or tyto_journal_unverified_age_seconds > 86400
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has data that may not have been verified for {{ $value | humanizeDuration }}."}
+      - alert: TytoClockWrong
+        # The clock of Prometheus is the reference, so this also fires if most nodes agree on a wrong time.
+        expr: abs(tyto_node_wall_time_seconds - timestamp(tyto_node_wall_time_seconds)) > 600
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."}
       - alert: TytoServerErrors
         # 501 is the correct answer to a request for an unsupported feature.
         expr: sum(rate(tyto_s3_requests_total{status=~"5..", status!="501"}[5m])) / sum(rate(tyto_s3_requests_total[5m])) > 0.01

@@ -18,7 +18,7 @@ type Status struct {
 	// Healthy is true if Problems is empty: every shard has nine live voters and every extent its copies.
 	Healthy  bool     `json:"healthy"`
 	Problems []string `json:"problems"`
-	// Warnings describe a configuration that tolerates fewer failures than its numbers of nodes and disks suggest.
+	// Warnings describe a configuration that tolerates fewer failures than its numbers of nodes and disks suggest, and wrong clocks.
 	Warnings             []string      `json:"warnings,omitempty"`
 	UnderReplicatedBytes uint64        `json:"under_replicated_bytes"`
 	Redundancy           Redundancy    `json:"redundancy"`
@@ -40,7 +40,7 @@ type NodeStatus struct {
 	Draining   bool         `json:"draining"`
 	HasJournal bool         `json:"has_journal"`
 	Disks      []DiskStatus `json:"disks"`
-	// ProtocolVersion is that of the build that the node last ran. It is 0 in a status from a build of protocol version 2.
+	// ProtocolVersion is that of the build that the node last ran.
 	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
 	// FailedJournalDisk is the path of the node's --journal-disk while that has failed. Disks has only the data disks.
 	FailedJournalDisk string `json:"failed_journal_disk,omitempty"`
@@ -94,6 +94,7 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	status.addShardProblems()
 	status.addUnreachableNodes(reports)
 	status.addSharedDevices()
+	status.addClockSkew(reports)
 	if !coversAllKeys(snapshot.Shards) {
 		status.addProblem("some keys belong to a new shard that has not had a leader yet")
 	}

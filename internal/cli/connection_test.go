@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -59,4 +61,35 @@ func TestCommandWithAClusterIDDoesNotReachAServerThatIgnoresTheHeader(t *testing
 	}
 	require.ErrorContains(t, createKey("actual"), "HTTP 404")
 	require.ErrorContains(t, createKey(" \t"), "--cluster-id is empty")
+}
+
+func TestClusterIDDefaultsToTheEnvironmentAndThenToTheFileBesideTheToken(t *testing.T) {
+	token, tokenFile := strings.Repeat("token", 10), filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(tokenFile, []byte(token), 0o600))
+	server := httptest.NewServer(admin.NewHandler(admin.Config{Backend: memberBackend{}, Token: token}))
+	defer server.Close()
+	runConsole := func(flags ...string) error {
+		command := newRootCommand()
+		command.SetOut(io.Discard)
+		command.SetArgs(append([]string{"console", "--admin", server.URL, "--token-file", tokenFile}, flags...))
+		return command.Execute()
+	}
+	writeClusterID := func(content string) {
+		require.NoError(t, os.WriteFile(tokenFile+clusterIDSuffix, []byte(content), 0o600))
+	}
+	require.NoError(t, runConsole())
+	writeClusterID("\uFEFFactual\r\n")
+	require.NoError(t, runConsole())
+	writeClusterID("\n")
+	require.ErrorContains(t, runConsole(), "token.cluster-id is empty")
+	writeClusterID("other")
+	require.ErrorContains(t, runConsole(), `belongs to cluster actual, expected "other"`)
+
+	t.Setenv(clusterIDVariable, "actual")
+	require.NoError(t, runConsole())
+	t.Setenv(clusterIDVariable, "")
+	require.ErrorContains(t, runConsole(), "TYTO_CLUSTER_ID is empty")
+	t.Setenv(clusterIDVariable, "third")
+	require.ErrorContains(t, runConsole(), `expected "third"`)
+	require.NoError(t, runConsole("--cluster-id", "actual"))
 }

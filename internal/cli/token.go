@@ -43,9 +43,14 @@ func readToken(path string) (string, error) {
 	} else if token == "" {
 		return "", errors.New("the join token is missing: set --token-file or " + tokenVariable)
 	}
-	token = strings.TrimSpace(strings.TrimPrefix(token, "\uFEFF"))
+	token = trimFileValue(token)
 	if len(token) < minTokenLength {
 		return "", fmt.Errorf("the join token has %d characters: expected at least %d", len(token), minTokenLength)
 	}
 	return token, nil
+}
+
+// trimFileValue removes the byte order mark and the white space that an editor adds to a file with one value.
+func trimFileValue(content string) string {
+	return strings.TrimSpace(strings.TrimPrefix(content, "\uFEFF"))
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxWallClockLead is the skew that Signature Version 4 tolerates.
-	maxWallClockLead = 15 * time.Minute
+	// MaxWallClockSkew is the skew that Signature Version 4 tolerates.
+	MaxWallClockSkew = 15 * time.Minute
 	// majorityTimeLifetime outlasts a failover of the controller, and bounds the effect of a stopped monotonic clock.
 	majorityTimeLifetime = time.Minute
 )
@@ -40,10 +40,10 @@ func (r *wallReading) extrapolateTo(now clock.Instant) (wall time.Time, isKnown 
 	return r.wall.Add(now.Sub(r.instant)), true
 }
 
-// Wall returns the local wall time, unless that is more than maxWallClockLead after the time of the majority.
+// Wall returns the local wall time, unless that is more than MaxWallClockSkew after the time of the majority.
 func (c *CappedClock) Wall() time.Time {
 	local := c.Clock.Wall()
-	if majority, isKnown := c.majorityTime.Load().extrapolateTo(c.Now()); isKnown && local.Sub(majority) > maxWallClockLead {
+	if majority, isKnown := c.majorityTime.Load().extrapolateTo(c.Now()); isKnown && local.Sub(majority) > MaxWallClockSkew {
 		return majority
 	}
 	return local
@@ -101,7 +101,7 @@ func findMajorityTime(membership *topology.Membership, nodeTimes map[topology.No
 	}
 	wall := time.UnixMilli(times[index])
 	if !canRenewKeyLease(membership, func(node topology.NodeID) bool {
-		return nodeTimes[node] != 0 && (isComplete || time.UnixMilli(nodeTimes[node]).Sub(wall).Abs() <= maxWallClockLead)
+		return nodeTimes[node] != 0 && (isComplete || time.UnixMilli(nodeTimes[node]).Sub(wall).Abs() <= MaxWallClockSkew)
 	}) {
 		return nil
 	}

@@ -19,6 +19,7 @@ var (
 	knownShardsMetric   = prometheus.NewDesc("tyto_node_known_shards", "Shards in this node's cluster map.", nil, nil)
 	ledShardsMetric     = prometheus.NewDesc("tyto_node_led_shards", "Shards that this node leads.", nil, nil)
 	liveVotersMetric    = prometheus.NewDesc("tyto_node_min_live_voters", "Fewest live voters of a shard that this node leads.", nil, nil)
+	wallTimeMetric      = prometheus.NewDesc("tyto_node_wall_time_seconds", "Unix time of this node's wall clock.", nil, nil)
 	heartbeatsMetric    = prometheus.NewDesc("tyto_node_heartbeats_total", "Heartbeats that the controller has accepted.", nil, nil)
 
 	closedDivergedMetric = prometheus.NewDesc("tyto_node_closed_diverged_replicas",
@@ -60,6 +61,7 @@ func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(metrics, totalInodesMetric, float64(usage.TotalInodes), measured.Path())
 		sendGauge(metrics, freeInodesMetric, float64(usage.AvailableInodes), measured.Path())
 	}
+	sendGauge(metrics, wallTimeMetric, float64(c.node.config.Clock.Wall().Unix()))
 	heartbeatCount := 0.0
 	if started := c.node.services.Load(); started != nil {
 		heartbeatCount = float64(started.agent.GetHeartbeatCount())

@@ -51,6 +51,15 @@ tests:
       - expr: count(ALERTS{alertname="TytoReplicaDiverged", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{labels: "{}", value: 1}]
+  - name: only a wrong clock fires its alert
+    interval: 1m
+    input_series:
+      - {series: 'tyto_node_wall_time_seconds{instance="a1"}', values: 5+60x10}
+      - {series: 'tyto_node_wall_time_seconds{instance="b1"}', values: -700+60x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="TytoClockWrong", instance="b1"}', value: 1}]
   - name: every other alert fires
     interval: 1m
     input_series:

@@ -1,4 +1,4 @@
-# Prometheus rules for one cluster, scraped from each node's admin port as job "tyto".
+# Prometheus rules for one cluster, scraped from each node's probe port as job "tyto".
 # docs/alerts.md has the procedure for each alert.
 groups:
   - name: tyto
@@ -13,6 +13,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "Node {{ $labels.instance }} runs, but does not reach the controller."}
+      - alert: TytoEntriesDiscarded
+        expr: tyto_journal_discarded_files > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has saved entries that a shard recovered without."}
       - alert: TytoDataLost
         # The range bridges a change of the leader that reports the extent.
         expr: max(max_over_time(tyto_repair_unrecoverable_extents[2m])) > 0

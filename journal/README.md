@@ -26,6 +26,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Downloads that outlast their version](decisions/download-pins.md)
 - [Exactly-once commits without a row per write](decisions/exactly-once-sessions.md)
 - [Which zones take the four synchronous copies](decisions/extent-placement.md)
+- [Two wrong answers that need a fact from outside the cluster](decisions/facts-from-outside.md)
 - [File descriptors](decisions/file-descriptors.md)
 - [Forced recovery excludes the absent journal stores](decisions/forced-recovery-by-exclusion.md)
 - [Forwarded lookups](decisions/forwarded-lookups.md) **(not in the product)**
@@ -59,6 +60,8 @@ Each entry records what was known when it was written: the problem, the options 
 - [Tables and field numbers for versioning, lifecycle, encryption and erasure coding](decisions/reserved-tables-and-fields.md)
 - [Unreferenced bytes stay while they may be all that is left of an object](decisions/retention-after-a-loss.md)
 - [A retried conditional write gets the result of its first attempt](decisions/retried-conditional-writes.md)
+- [A revocation floor in every shard](decisions/revocation-floor.md)
+- [A term gap after every recovery that cannot exclude a rollback](decisions/rollback-term-gaps.md)
 - [Error fields, listed times and probes](decisions/s3-answers.md)
 - [Scrub keeps its progress](decisions/scrub-progress.md)
 - [One connection for a pair of nodes](decisions/shared-connection.md)
@@ -70,6 +73,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Reclamation when a clock has stopped](decisions/stopped-writer.md)
 - [When a node may give up its journal store](decisions/store-replacement.md)
 - [The transport](decisions/transport.md)
+- [Rollbacks that cannot be detected](decisions/undetectable-rollbacks.md)
 - [Refusing the S3 requests that are not built](decisions/unknown-s3-requests.md)
 - [An unreadable sector is damage to one file](decisions/unreadable-sectors.md)
 - [Deciding a version's time in journal order](decisions/version-times.md)
@@ -137,7 +141,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A process on a copy of a running node's disks was admitted](bugs/copied-node-admitted.md)
 - [Two kinds of copy got 503 during a rolling upgrade (one is open)](bugs/copy-503-during-upgrade.md)
 - [CopyObject's LastModified was earlier than the key's previous time](bugs/copy-result-time-goes-back.md)
-- [A copy with its own seed and seeds of the original replaces its stopped original (open)](bugs/copy-with-mixed-seeds-replaces-original.md)
+- [A copy with its own seed and seeds of the original replaces its stopped original (a limit)](bugs/copy-with-mixed-seeds-replaces-original.md)
 - [A seal took referenced, damaged batches for a torn write](bugs/damaged-first-batch-seals-empty.md)
 - [A date with a zone name such as `CET` was read as UTC](bugs/date-zone-read-as-utc.md)
 - [A dead extent with a lost header repeated the scan of all records](bugs/dead-extent-repeats-reference-scan.md)
@@ -153,7 +157,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A new node at a reused address got another node's name](bugs/default-name-takes-over-node.md)
 - [A delayed read grant was accepted after a resigned leader's snapshot](bugs/delayed-read-grant-after-snapshot.md)
 - [A delayed attempt of a write applied again in a rebuilt shard](bugs/delayed-write-after-rebuild.md)
-- [A delayed attempt of a write applies again after a rollback (open)](bugs/delayed-write-after-rollback.md)
+- [A delayed attempt of a write applies again after a rollback](bugs/delayed-write-after-rollback.md)
 - [One reader kept DeleteBucket of an empty bucket with many shards from finishing](bugs/delete-bucket-livelock.md)
 - [DeleteObjects answered 404 NoSuchBucket after it had deleted a key](bugs/delete-objects-404-after-deleting.md)
 - [s3fs's `rm` succeeded and deleted nothing](bugs/delete-objects-hides-outage.md)

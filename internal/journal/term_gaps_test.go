@@ -46,7 +46,7 @@ func TestLineagesWithDifferentGapsBeforeOneTermExcludeEachOther(t *testing.T) {
 	}
 }
 
-// Release b42705b compared no gaps before a merge, so one inherited list can hold those of two histories.
+// Release 0.2 compared no gaps before a merge, so one inherited list can hold those of two histories.
 func TestListOfTermGapsDoesNotConflictWithItselfOrItsSuffix(t *testing.T) {
 	gaps := append(makeStateWithTerms(1, 5000).TermGaps, makeStateWithTerms(1, 7000, 9000).TermGaps...)
 	for index := range len(gaps) + 1 {
@@ -62,7 +62,7 @@ func TestInheritedTermGapDoesNotMatchOneWithAnotherHistoryID(t *testing.T) {
 	require.True(t, merged.lacksTermGapOf(revived))
 }
 
-// releasedMaxTermGaps is the length to which release b42705b cut each list of gaps.
+// releasedMaxTermGaps is the length to which release 0.2 cut each list of gaps.
 const releasedMaxTermGaps = 32
 
 func TestTruncatedTermGapsAgreeWithEveryStateOfTheirHistory(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"github.com/tyto-store/tyto/internal/object"
 )
 
-// Release b42705b accepted such tags.
+// Release 0.2 accepted such tags.
 func TestStoredTagWithACharacterThatXMLForbidsIsReadable(t *testing.T) {
 	store := &recordingStore{}
 	store.get.Tags = object.AppendPair(object.AppendPair(nil, "a\x00", "b\x1b\uffff"), "owner", "\t\r\n<é")

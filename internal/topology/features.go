@@ -16,26 +16,18 @@ type Feature uint8
 const (
 	// FeatureClusterIncarnations is forced recovery by exclusion.
 	FeatureClusterIncarnations Feature = iota
-
-	// FeatureRollbackTermGaps is the term gap after a recovery that cannot exclude a rollback.
-	FeatureRollbackTermGaps
-
 	// FeatureBucketConfiguration is the configuration generation that shards enforce.
 	FeatureBucketConfiguration
-
 	// FeatureRevocationFloor is the revocation version that shards enforce.
 	FeatureRevocationFloor
-
 	// FeatureRequestIDs is the client's request ID in the result of a conditional write.
 	FeatureRequestIDs
-
 	featureCount
 )
 
 // featureVersions has the first protocol version of each Feature.
 var featureVersions = [featureCount]uint32{
 	FeatureClusterIncarnations: 4,
-	FeatureRollbackTermGaps:    4,
 	FeatureBucketConfiguration: 4,
 	FeatureRevocationFloor:     4,
 	FeatureRequestIDs:          4,

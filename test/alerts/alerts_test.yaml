@@ -70,6 +70,7 @@ tests:
       - {series: tyto_journal_diverged_replicas, values: 1x70}
       - {series: tyto_node_superseded, values: 1x70}
       - {series: tyto_node_deletion_hold_nodes, values: 1x70}
+      - {series: tyto_journal_discarded_files, values: 1x70}
       - {series: tyto_node_disk_failed, values: 1x70}
       - {series: tyto_node_disk_available_bytes, values: 14x70}
       - {series: tyto_node_disk_total_bytes, values: 100x70}
@@ -81,4 +82,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 65m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]

@@ -15,8 +15,8 @@ const (
 	processCount = 32
 	// diskOverheadCount covers a disk's lock, and the writes of its label, its map and other small files.
 	diskOverheadCount = 4
-	// peerConnectionCount is one connection in each direction for each of the six classes of package rpc,
-	// as with a peer of protocol version 1. Later versions share one connection for three of them.
+	// peerConnectionCount is one connection in each direction for each of the six classes of package rpc.
+	// That is an upper bound, because three classes normally share one connection.
 	peerConnectionCount = 12
 	// unlistedPeerCount is the allowance for nodes that the local map does not list yet.
 	unlistedPeerCount = 4

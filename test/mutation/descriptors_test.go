@@ -4,7 +4,6 @@ package mutation
 
 import "testing"
 
-// I18
 func TestDescriptorRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "admit-every-connection", directory: "internal/httpserver", run: "TestConnectionLimit"},

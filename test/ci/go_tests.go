@@ -35,26 +35,24 @@ var raceServerTests = map[string]*regexp.Regexp{
 }
 
 // planGoTests returns the jobs that run the compiled tests.
-func (p *planner) planGoTests(ctx context.Context) ([]*job, error) {
+func (p *planner) planGoTests(ctx context.Context, suite string, binaries []testBinary) ([]*job, error) {
 	var (
 		listings errgroup.Group
 		mutex    sync.Mutex
 		jobs     []*job
 	)
 	listings.SetLimit(max(1, p.coreCount))
-	for suite, binaries := range p.binaries {
-		for _, binary := range binaries {
-			if p.isQuick && (binary.startsServers || binary.directory == simulationDirectory) {
-				continue
-			}
-			listings.Go(func() error {
-				tests, err := binary.listTests(ctx, p.getServerEnvironment(plainSuite))
-				mutex.Lock()
-				defer mutex.Unlock()
-				jobs = append(jobs, p.planPackage(suite, binary, tests)...)
-				return err
-			})
+	for _, binary := range binaries {
+		if p.isQuick && (binary.startsServers || binary.directory == simulationDirectory) {
+			continue
 		}
+		listings.Go(func() error {
+			tests, err := binary.listTests(ctx, p.getServerEnvironment(plainSuite))
+			mutex.Lock()
+			defer mutex.Unlock()
+			jobs = append(jobs, p.planPackage(suite, binary, tests)...)
+			return err
+		})
 	}
 	if err := listings.Wait(); err != nil {
 		return nil, err
@@ -101,7 +99,7 @@ func (p *planner) planSimulation(binary testBinary) []*job {
 }
 
 // garbageCollectorSettings trade memory for CPU time in tests that measure neither. See journal/decisions/ci-runner.md.
-var garbageCollectorSettings = []string{"GOGC=400"}
+var garbageCollectorSettings = []string{"GOGC=400", "GOMEMLIMIT=2GiB"}
 
 // newPackageJob runs a package's tests in one process, as `go test` does.
 func (p *planner) newPackageJob(suite string, binary testBinary, arguments ...string) *job {
@@ -116,12 +114,12 @@ func (p *planner) newPackageJob(suite string, binary testBinary, arguments ...st
 func (p *planner) planServerTest(suite string, binary testBinary, test string) []*job {
 	newJob := func(jobSuite, serverSuite string, arguments ...string) *job {
 		j := newGoJob(jobSuite, binary, test, append(arguments, "-test.run="+matchExactly(test))...)
-		j.isRealTime, j.environment = true, p.getServerEnvironment(serverSuite)
+		j.isRealTime, j.environment, j.dependencies = true, p.getServerEnvironment(serverSuite), []*job{p.buildServers[serverSuite]}
 		if binary.directory == "test/cluster" {
-			j.command, j.dependencies = append(j.command, "-release-binary="+filepath.Join(p.rootDirectory, releasePath)), []*job{p.buildRelease}
+			j.command, j.dependencies = append(j.command, "-release-binary="+filepath.Join(p.rootDirectory, releasePath)), append(j.dependencies, p.buildRelease)
 		}
 		if suite == browserSuite {
-			j.dependencies = []*job{p.installPackages}
+			j.dependencies = append(j.dependencies, p.installPackages)
 		}
 		return j
 	}
@@ -134,6 +132,10 @@ func (p *planner) planServerTest(suite string, binary testBinary, test string) [
 		jobs = append(jobs, newJob("18-nodes", plainSuite, "-seed=2"), newJob("lease", plainSuite, "-seed=2", "-server-flags=--coherence lease"))
 		powerLoss := newJob("power-loss", plainSuite, "-seed=3", "-power-loss")
 		powerLoss.command = slices.Concat([]string{"unshare", "--mount"}, powerLoss.command)
+		if hasLargeMemoryFileSystem() {
+			// The nodes sync to ext4 on loop devices either way. On a busy disk, the injection of faults times out.
+			powerLoss.command = append(powerLoss.command, "-cluster-directory="+memoryDirectory)
+		}
 		if !canRun("losetup", "--find") || !canRun("unshare", "--mount", "true") {
 			powerLoss.skipReason = "needs root and loop devices"
 		}

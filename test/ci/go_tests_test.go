@@ -34,19 +34,19 @@ func TestEveryTestRunsOnceDespiteEqualPackageNamesAndOutdatedTimes(t *testing.T)
 	binaries, builds, err := planBuilds(t.Context(), t.TempDir(), nil, "./...")
 	require.NoError(t, err)
 	for _, build := range builds {
-		r := executeJob(t.Context(), build, t.TempDir())
+		r := executor{logDirectory: t.TempDir()}.executeJob(t.Context(), build)
 		require.NoError(t, r.err, r.failureOutput)
 	}
 
-	p := &planner{jobPattern: regexp.MustCompile(""), binaries: map[string][]testBinary{raceSuite: binaries}, times: recordedTimes{}}
+	p := &planner{jobPattern: regexp.MustCompile(""), times: recordedTimes{}}
 	for _, subtest := range []string{"a", "a_(1|2)", "[x", "removed"} {
 		p.times["race one/sample TestTable/"+subtest] = defaultUsage
 	}
-	jobs, err := p.planGoTests(t.Context())
+	jobs, err := p.planGoTests(t.Context(), raceSuite, binaries)
 	require.NoError(t, err)
 	actual := map[string][]string{}
 	for _, j := range jobs {
-		r := executeJob(t.Context(), j, t.TempDir())
+		r := executor{logDirectory: t.TempDir()}.executeJob(t.Context(), j)
 		require.NoError(t, r.err, r.failureOutput)
 		for _, test := range r.tests {
 			actual[j.name] = append(actual[j.name], test.name)

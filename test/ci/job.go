@@ -52,7 +52,14 @@ type result struct {
 
 var unsafeFileNameCharacters = regexp.MustCompile(`[^\w.]+`)
 
-func executeJob(ctx context.Context, j *job, logDirectory string) *result {
+// executor runs jobs.
+type executor struct {
+	logDirectory string
+	// realTimePrefix precedes the commands of real-time jobs, and otherPrefix all other commands.
+	realTimePrefix, otherPrefix []string
+}
+
+func (e executor) executeJob(ctx context.Context, j *job) *result {
 	r := &result{job: j, startTime: time.Now()}
 	defer func() { r.wallTime = time.Since(r.startTime) }()
 	switch {
@@ -61,7 +68,7 @@ func executeJob(ctx context.Context, j *job, logDirectory string) *result {
 	case j.discover != nil:
 		r.discoveredJobs, r.err = j.discover(ctx)
 	default:
-		r.failureOutput, r.err = runCommand(ctx, r, logDirectory)
+		r.failureOutput, r.err = e.runCommand(ctx, r)
 		if j.parseOutput != nil {
 			r.tests, r.failureOutput = j.parseOutput(r.failureOutput)
 			if r.err == nil {
@@ -84,20 +91,21 @@ func checkTestResults(tests []testResult) error {
 
 // runCommand runs the command of r.job in a new process group, and adds its use of resources to r.
 // No process of that group outlives the call.
-func runCommand(ctx context.Context, r *result, logDirectory string) (output string, err error) {
+func (e executor) runCommand(ctx context.Context, r *result) (output string, err error) {
 	const maxNameLength = 200
 	name := unsafeFileNameCharacters.ReplaceAllString(r.job.name, "-")
-	log, err := os.CreateTemp(logDirectory, name[:min(len(name), maxNameLength)]+".*.log")
+	log, err := os.CreateTemp(e.logDirectory, name[:min(len(name), maxNameLength)]+".*.log")
 	if err != nil {
 		return "", err
 	}
 	defer log.Close()
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
-	arguments := r.job.command
-	if !r.job.isRealTime {
-		arguments = slices.Concat(getLowPriorityPrefix(), arguments)
+	prefix := e.otherPrefix
+	if r.job.isRealTime {
+		prefix = e.realTimePrefix
 	}
+	arguments := slices.Concat(prefix, r.job.command)
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.Stdout, command.Stderr = r.job.directory, log, log
 	command.Env = append(command.Environ(), r.job.environment...)

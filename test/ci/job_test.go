@@ -18,7 +18,7 @@ func TestJobPassesOnlyWithExitCodeZeroAndATest(t *testing.T) {
 		"echo 'FAIL model: invalid'":       "a test failed, although the exit code is 0",
 		"true":                             "the job ran no test",
 	} {
-		err := executeJob(t.Context(), &job{command: []string{"sh", "-c", script}, parseOutput: parseModelOutput}, t.TempDir()).err
+		err := executor{logDirectory: t.TempDir()}.executeJob(t.Context(), &job{command: []string{"sh", "-c", script}, parseOutput: parseModelOutput}).err
 		if expected == "" {
 			require.NoError(t, err)
 		} else {
@@ -34,7 +34,7 @@ func TestInterruptionEndsTheChildrenOfACommand(t *testing.T) {
 	defer cancel()
 	results := make(chan *result, 1)
 	go func() {
-		results <- executeJob(ctx, &job{command: []string{"sh", "-c", `sleep 3600 >"$0" & wait`, pipePath}}, t.TempDir())
+		results <- executor{logDirectory: t.TempDir()}.executeJob(ctx, &job{command: []string{"sh", "-c", `sleep 3600 >"$0" & wait`, pipePath}})
 	}()
 	pipe, err := os.Open(pipePath)
 	require.NoError(t, err)

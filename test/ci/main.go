@@ -86,9 +86,10 @@ func runChecks(ctx context.Context, o options) error {
 	}
 	fmt.Printf("running on %d cores; the logs are in %s\n", o.coreCount, logDirectory)
 	r := &report{output: os.Stdout, startTime: time.Now()}
+	e := executor{logDirectory, getAffinityPrefix(getRealTimeCoreCount(o.coreCount)), getLowPriorityPrefix()}
 	s := &scheduler{
 		coreCount: o.coreCount, times: times, onResult: r.addResult,
-		execute: func(j *job) *result { return executeJob(ctx, j, logDirectory) },
+		execute: func(j *job) *result { return e.executeJob(ctx, j) },
 	}
 	s.runJobs(ctx, jobs)
 	if ctx.Err() != nil {

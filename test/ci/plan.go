@@ -51,23 +51,22 @@ type planner struct {
 	// rootDirectory is the absolute path of the repository.
 	rootDirectory, binaryDirectory string
 
-	// binaries has the test binaries of each suite.
-	binaries map[string][]testBinary
 	// The jobs that the tests of real servers, the browser and the clients need.
 	buildRelease, installPackages, installClients *job
+	buildServers                                  map[string]*job
 }
 
-// planJobs returns the jobs that are known before the tests are compiled. One of them then discovers the Go tests.
-// Builds and installations occupy no cores: they are brief or wait for the network, and nothing else can start yet.
+// planJobs returns the jobs that are known before the tests are compiled. One for each suite then discovers its tests.
+// Builds and installations occupy no cores: they are brief or wait for the network.
 func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
-	discovery := &job{name: "list the tests", discover: p.planGoTests}
 	suites := []string{plainSuite, raceSuite, mutationSuite, browserSuite}
 	if p.isQuick {
 		suites = suites[:1]
 	}
 	// Concurrent go commands share no work, so whatever compiles the same packages waits for the first build.
 	firstBuilds := map[string]*job{}
-	p.binaries = map[string][]testBinary{}
+	var discoveries []*job
+	p.buildServers = map[string]*job{}
 	for _, suite := range suites {
 		config := buildConfigs[suite]
 		binaries, builds, err := planBuilds(ctx, filepath.Join(p.binaryDirectory, suite), config.flags, config.patterns...)
@@ -75,11 +74,11 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 			return nil, err
 		}
 		if suite == plainSuite || suite == raceSuite {
-			server := &job{
+			p.buildServers[suite] = &job{
 				name:    "build " + suite + " server",
 				command: slices.Concat([]string{"go", "build", "-buildvcs=false", "-o", p.getServerPath(suite)}, config.flags, []string{"./cmd/tyto"}),
 			}
-			builds = append(builds, server)
+			builds = append(builds, p.buildServers[suite])
 		}
 		for _, build := range builds {
 			build.environment = []string{config.cgoSetting}
@@ -89,7 +88,10 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 				firstBuilds[config.cgoSetting] = build
 			}
 		}
-		p.binaries[suite], discovery.dependencies = binaries, append(discovery.dependencies, builds...)
+		discoveries = append(discoveries, &job{
+			name: "list " + suite, dependencies: append(builds, p.buildServers[plainSuite]),
+			discover: func(ctx context.Context) ([]*job, error) { return p.planGoTests(ctx, suite, binaries) },
+		})
 	}
 	installLinter := &job{name: "install golangci-lint", command: []string{"make", "bin/golangci-lint"}}
 	lint := &job{
@@ -97,7 +99,7 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 		threadCount: p.getMaxThreadCount(), environment: []string{fmt.Sprint("GOMAXPROCS=", p.getMaxThreadCount())},
 	}
 	if p.isQuick {
-		return append(p.selectJobs(lint), discovery), nil
+		return append(p.selectJobs(lint), discoveries...), nil
 	}
 
 	p.buildRelease = &job{name: "build the last release", command: []string{"make", releasePath}}
@@ -117,10 +119,10 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 		jobs = append(jobs, &job{
 			name: "clients " + scheme, command: []string{"test/clients/run.sh"}, isRealTime: true, parseOutput: parsePytestOutput,
 			environment:  append(p.getServerEnvironment(plainSuite), "TYTO_CLIENT_SCHEMES="+scheme, "PYTEST_ADDOPTS=-rpfEsxX"),
-			dependencies: []*job{p.installClients, discovery},
+			dependencies: []*job{p.installClients, discoveries[0]},
 		})
 	}
-	return append(p.selectJobs(jobs...), discovery, p.buildRelease), nil
+	return slices.Concat(p.selectJobs(jobs...), discoveries, []*job{p.buildRelease}), nil
 }
 
 func (p *planner) selectJobs(jobs ...*job) []*job {

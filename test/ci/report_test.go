@@ -15,7 +15,7 @@ func TestSummaryCountsSplitTestsOnceAndEveryFailedJob(t *testing.T) {
 
 	split := &job{name: "part", suite: "race a"}
 	r.addResult(&result{job: split, tests: []testResult{{name: "TestA/1", status: statusPassed}, {name: "TestA", status: statusPassed}}})
-	r.addResult(executeJob(t.Context(), &job{name: "power-loss", skipReason: "needs root"}, ""))
+	r.addResult(executor{logDirectory: t.TempDir()}.executeJob(t.Context(), &job{name: "power-loss", skipReason: "needs root"}))
 	require.True(t, r.printSummary())
 	require.True(t, strings.HasSuffix(output.String(), "SKIPPED: power-loss (needs root)\n2 passed, 0 failed, 1 skipped\n"), output.String())
 

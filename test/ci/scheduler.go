@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 )
 
-// coresPerRealTimeJob limits how many real-time jobs run at once, because they also share the disk.
-const coresPerRealTimeJob = 5
+const (
+	// coresPerRealTimeJob limits the number of real-time jobs that run at once, because those also share the disk.
+	coresPerRealTimeJob = 5
+	// coresPerExtraJob adds jobs beyond the number of cores, which use the time in which real-time jobs wait.
+	coresPerExtraJob = 8
+)
 
 // scheduler starts jobs while cores are free: real-time jobs before the others, and each kind longest first.
-// A job that does not fit blocks the later ones, so that small jobs cannot starve it.
+// A job that lacks free cores blocks the later ones, so that small jobs cannot starve it.
 type scheduler struct {
 	coreCount int
 	times     recordedTimes
@@ -22,14 +25,14 @@ type scheduler struct {
 
 	pending []*job
 	// running has the number of cores that each job occupies.
-	running  map[*job]int
+	running  map[*job]float64
 	finished map[*job]*result
 }
 
 // runJobs runs jobs, their dependencies and the jobs that they discover, each once.
 // If ctx ends, it starts no further job, and returns when the running ones have ended.
 func (s *scheduler) runJobs(ctx context.Context, jobs []*job) {
-	s.running, s.finished = map[*job]int{}, map[*job]*result{}
+	s.running, s.finished = map[*job]float64{}, map[*job]*result{}
 	results := make(chan *result)
 	for s.addJobs(jobs); ; {
 		for j := s.selectNextJob(); j != nil && ctx.Err() == nil; j = s.selectNextJob() {
@@ -67,28 +70,31 @@ func (s *scheduler) addJobs(jobs []*job) {
 
 // selectNextJob returns the job to start now, or nil.
 func (s *scheduler) selectNextJob() *job {
-	usedCoreCount, realTimeCount := 0, 0
+	usedCoreCount, realTimeCoreCount, realTimeCount := 0.0, 0.0, 0
 	for j, coreCount := range s.running {
 		usedCoreCount += coreCount
 		if j.isRealTime {
-			realTimeCount++
+			realTimeCoreCount, realTimeCount = realTimeCoreCount+coreCount, realTimeCount+1
 		}
 	}
-	hasRealTimeSlot := realTimeCount < max(1, s.coreCount/coresPerRealTimeJob)
+	canStartRealTimeJob := func(j *job) bool {
+		return realTimeCount == 0 ||
+			realTimeCount < s.coreCount/coresPerRealTimeJob && realTimeCoreCount+s.getCoreDemand(j) <= float64(getRealTimeCoreCount(s.coreCount))
+	}
 	candidates := slices.DeleteFunc(slices.Clone(s.pending), func(j *job) bool {
-		return j.isRealTime && !hasRealTimeSlot ||
+		return j.isRealTime && !canStartRealTimeJob(j) ||
 			slices.ContainsFunc(j.dependencies, func(dependency *job) bool { return s.finished[dependency] == nil })
 	})
 	if len(candidates) == 0 {
 		return nil
 	}
 	next := slices.MaxFunc(candidates, func(a, b *job) int { return cmp.Compare(s.getPriority(a), s.getPriority(b)) })
-	limit := s.coreCount
+	limit := s.coreCount + s.coreCount/coresPerExtraJob
 	if next.isRealTime {
-		// The other jobs yield their cores, and a shortage of an eighth brings none of them near its timeout.
-		limit += s.coreCount / 8
+		// The other jobs yield their cores, and this shortage brings none of them near its timeout.
+		limit += s.coreCount / coresPerExtraJob
 	}
-	if usedCoreCount+s.getCoreDemand(next) > limit {
+	if usedCoreCount+s.getCoreDemand(next) > float64(limit) {
 		return nil
 	}
 	return next
@@ -104,11 +110,11 @@ func (s *scheduler) getPriority(j *job) float64 {
 }
 
 // getCoreDemand gives a real-time job the cores that it used on average. In a burst it preempts the other jobs.
-func (s *scheduler) getCoreDemand(j *job) int {
-	demand := j.threadCount
+func (s *scheduler) getCoreDemand(j *job) float64 {
+	demand := float64(j.threadCount)
 	if j.isRealTime {
 		recorded := s.times.getUsage(j.name)
-		demand = int(math.Ceil(recorded.cpuTime.Seconds() / recorded.wallTime.Seconds()))
+		demand = max(1, recorded.cpuTime.Seconds()/recorded.wallTime.Seconds())
 	}
-	return min(demand, s.coreCount)
+	return min(demand, float64(s.coreCount))
 }

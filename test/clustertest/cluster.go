@@ -44,6 +44,9 @@ var Binary string
 // NodeCountFlag is the value of -nodes, or 0 without that flag.
 var NodeCountFlag = flag.Int("nodes", 0, "number of nodes with disks, in each test that does not need a fixed number (default: 9 in most tests)")
 
+// directoryFlag does not change TMPDIR, which holds the locks that reserve the ports of all tests.
+var directoryFlag = flag.String("cluster-directory", "", "parent directory of the clusters' files (default: the temporary directory)")
+
 var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)(.*\n){1,40}`)
 
 // Main builds the executable, runs the tests and returns the exit code.
@@ -86,7 +89,7 @@ type Cluster struct {
 // the logs of a failed test are kept.
 func Start(t testing.TB, config devcluster.Config) *Cluster {
 	t.Helper()
-	directory, err := os.MkdirTemp("", "tyto-cluster-")
+	directory, err := os.MkdirTemp(*directoryFlag, "tyto-cluster-")
 	require.NoError(t, err)
 	config.Directory, config.Binary = cmp.Or(config.Directory, directory), cmp.Or(config.Binary, Binary)
 	config.BasePort, config.Nodes = cmp.Or(config.BasePort, devcluster.AnyBasePort), cmp.Or(config.Nodes, *NodeCountFlag, defaultNodeCount)

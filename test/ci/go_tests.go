@@ -92,14 +92,15 @@ func (p *planner) planSimulation(binary testBinary) []*job {
 	jobs := []*job{p.newPackageJob(plainSuite, binary, "-test.skip="+pattern)}
 	for seed := 1; seed <= seedCount; seed++ {
 		j := newGoJob(plainSuite, binary, fmt.Sprint("seed ", seed), "-test.run="+pattern, fmt.Sprint("-first-seed=", seed), "-seeds=1")
-		j.environment = garbageCollectorSettings
+		j.environment = runtimeSettings
 		jobs = append(jobs, j)
 	}
 	return jobs
 }
 
-// garbageCollectorSettings trade memory for CPU time in tests that measure neither. See journal/decisions/ci-runner.md.
-var garbageCollectorSettings = []string{"GOGC=400", "GOMEMLIMIT=2GiB"}
+// runtimeSettings trade memory for CPU time in the race tests and the seeds, and spare each connection between nodes
+// the generation of an ML-KEM key. See journal/decisions/ci-runner.md.
+var runtimeSettings = []string{"GOGC=400", "GOMEMLIMIT=2GiB", "GODEBUG=tlsmlkem=0,madvdontneed=0,gcshrinkstackoff=1,memprofilerate=0"}
 
 // newPackageJob runs a package's tests in one process, as `go test` does.
 func (p *planner) newPackageJob(suite string, binary testBinary, arguments ...string) *job {
@@ -151,8 +152,7 @@ func (p *planner) planServerTest(suite string, binary testBinary, test string) [
 func (p *planner) planRaceTest(binary testBinary, test string) (jobs []*job) {
 	addJob := func(name, runPattern, skipPattern string) {
 		j := newGoJob(raceSuite, binary, name, "-test.run="+runPattern, "-test.skip="+skipPattern)
-		// Each connection between nodes would generate an ML-KEM key, in code of the standard library.
-		j.environment = append([]string{"GOMAXPROCS=1", noRaceExitDelay, "GODEBUG=tlsmlkem=0"}, garbageCollectorSettings...)
+		j.environment = append([]string{"GOMAXPROCS=1", noRaceExitDelay}, runtimeSettings...)
 		jobs = append(jobs, j)
 	}
 	remainderSkipPattern := skippedRaceCases

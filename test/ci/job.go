@@ -24,7 +24,7 @@ type job struct {
 	command     []string
 	directory   string
 	environment []string
-	// threadCount is the number of cores that the job occupies, unless it is a real-time job.
+	// threadCount is the number of cores that the job occupies, unless it is a real-time job. It is 0 for builds and installations.
 	threadCount int
 	// isRealTime marks tests of real servers, which assert on timeouts of the wall clock.
 	isRealTime bool
@@ -55,8 +55,8 @@ var unsafeFileNameCharacters = regexp.MustCompile(`[^\w.]+`)
 // executor runs jobs.
 type executor struct {
 	logDirectory string
-	// realTimePrefix precedes the commands of real-time jobs, and otherPrefix all other commands.
-	realTimePrefix, otherPrefix []string
+	// realTimePrefix precedes the commands of real-time jobs, and lowPriorityPrefix those of the other jobs that occupy cores.
+	realTimePrefix, lowPriorityPrefix []string
 }
 
 func (e executor) executeJob(ctx context.Context, j *job) *result {
@@ -101,9 +101,11 @@ func (e executor) runCommand(ctx context.Context, r *result) (output string, err
 	defer log.Close()
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
-	prefix := e.otherPrefix
+	var prefix []string
 	if r.job.isRealTime {
 		prefix = e.realTimePrefix
+	} else if r.job.threadCount > 0 {
+		prefix = e.lowPriorityPrefix
 	}
 	arguments := slices.Concat(prefix, r.job.command)
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)

@@ -73,6 +73,10 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 		if err != nil {
 			return nil, err
 		}
+		discovery := &job{
+			name: "list " + suite, dependencies: slices.Clone(builds),
+			discover: func(ctx context.Context) ([]*job, error) { return p.planGoTests(ctx, suite, binaries) },
+		}
 		if suite == plainSuite || suite == raceSuite {
 			p.buildServers[suite] = &job{
 				name:    "build " + suite + " server",
@@ -88,10 +92,7 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 				firstBuilds[config.cgoSetting] = build
 			}
 		}
-		discoveries = append(discoveries, &job{
-			name: "list " + suite, dependencies: append(builds, p.buildServers[plainSuite]),
-			discover: func(ctx context.Context) ([]*job, error) { return p.planGoTests(ctx, suite, binaries) },
-		})
+		discoveries = append(discoveries, discovery)
 	}
 	installLinter := &job{name: "install golangci-lint", command: []string{"make", "bin/golangci-lint"}}
 	lint := &job{
@@ -119,7 +120,7 @@ func (p *planner) planJobs(ctx context.Context) ([]*job, error) {
 		jobs = append(jobs, &job{
 			name: "clients " + scheme, command: []string{"test/clients/run.sh"}, isRealTime: true, parseOutput: parsePytestOutput,
 			environment:  append(p.getServerEnvironment(plainSuite), "TYTO_CLIENT_SCHEMES="+scheme, "PYTEST_ADDOPTS=-rpfEsxX"),
-			dependencies: []*job{p.installClients, discoveries[0]},
+			dependencies: []*job{p.installClients, p.buildServers[plainSuite]},
 		})
 	}
 	return slices.Concat(p.selectJobs(jobs...), discoveries, []*job{p.buildRelease}), nil

@@ -55,8 +55,14 @@ func TestLongestJobStartsFirstAndSmallJobsDoNotOvertakeIt(t *testing.T) {
 func TestRealTimeJobsReserveTheirCoresAndAreLimitedInNumber(t *testing.T) {
 	times := recordedTimes{"a": newUsage(30, 150), "b": newUsage(20, 80), "c": newUsage(10, 5), "x": newUsage(100, 0), "y": newUsage(90, 0)}
 	jobs := []*job{newTestJob("x", 1), newTestJob("y", 1), newRealTimeJob("a"), newRealTimeJob("b"), newRealTimeJob("c")}
-	actual, _ := simulateJobs(t, 10, times, jobs...)
-	require.Equal(t, map[string]int{"a": 0, "b": 0, "x": 0, "c": 20, "y": 20}, actual)
+	actual, _ := simulateJobs(t, 32, times, jobs...)
+	require.Equal(t, map[string]int{"a": 0, "b": 0, "c": 0, "x": 0, "y": 0}, actual)
+	// Jobs a and b need nine cores, and share eight. Job c fits beside either.
+	actual, _ = simulateJobs(t, 16, times, jobs...)
+	require.Equal(t, map[string]int{"a": 0, "b": 30, "c": 0, "x": 0, "y": 0}, actual)
+	// Eight cores allow one real-time job.
+	actual, _ = simulateJobs(t, 8, times, jobs...)
+	require.Equal(t, map[string]int{"a": 0, "b": 30, "c": 50, "x": 0, "y": 0}, actual)
 	actual, _ = simulateJobs(t, 2, times, jobs...)
 	require.Equal(t, map[string]int{"a": 0, "b": 30, "c": 50, "x": 50, "y": 60}, actual)
 }

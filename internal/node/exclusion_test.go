@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,17 +79,21 @@ func listKeyIDs(clusterMap *topology.Map) (ids []string) {
 	return ids
 }
 
-// The gateway has the map of the first recovery, which has the higher version, and whose voters never return.
+// The gateway has the map of the first recovery, which is more versions ahead than the nonces cover, and whose voters never return.
 func TestGatewayOfAnEarlierRecoveryDoesNotChangeTheMap(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.addGateway("g1")
+		cluster.createKey("kept")
 		cluster.stopNodes([]string{"a3", "b2", "c1"})
 		cluster.isolate(secondGroup)
 		cluster.forceRecovery("a1")
 		cluster.waitUntil(cluster.nodes["a1"].CheckReady)
-		for index := range 3 {
-			cluster.createKey(fmt.Sprint("superseded", index))
+		var creations sync.WaitGroup
+		for index := range 64 {
+			creations.Go(func() { cluster.createKey(fmt.Sprint("superseded", index)) })
 		}
+		creations.Wait()
+		require.Greater(t, cluster.getView("g1").Snapshot().Version, cluster.getView("c3").Snapshot().Version+16)
 		cluster.stopNodes(firstGroup)
 		cluster.runFor(2 * time.Second)
 		time.AfterFunc(journal.LostShardDelay+3*time.Second, cluster.network.Heal) // During the command, after its adoption.
@@ -96,7 +101,7 @@ func TestGatewayOfAnEarlierRecoveryDoesNotChangeTheMap(t *testing.T) {
 		cluster.runFor(10 * time.Second)
 		for name := range cluster.nodes {
 			cluster.waitUntil(func() error { return cluster.nodes[name].CheckReady() })
-			require.Empty(t, cluster.getView(name).Snapshot().AccessKeys, name)
+			require.Equal(t, []string{"kept"}, listKeyIDs(cluster.getView(name).Snapshot().Map), name)
 		}
 		status, err := admin.GetStatus(t.Context(), cluster.nodes["g1"])
 		require.NoError(t, err)

@@ -21,6 +21,7 @@ import (
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
+	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -231,10 +232,29 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 			s.write("c3", "winner")
 			s.network.Heal()
 			s.startNodes(others)
+			// A lookup of the loser's bucket ID in the winner's shard would find no key.
+			s.waitUntil(func() error {
+				content := s.getContentOrError("a1", "both", "key")
+				require.NotContains(s.t, content, object.ErrNoSuchKey.Error())
+				if content != "c3" {
+					return fmt.Errorf("a1 returned %q, expected \"c3\"", content)
+				}
+				return nil
+			})
 			s.waitForOneHistory("winner")
-			require.Equal(s.t, "c3", s.getContentOrError("a1", "both", "key"))
 			require.NoError(s.t, s.putObject("a1", "both", "key", "new"))
 			require.Equal(s.t, "new", s.getContentOrError("c3", "both", "key"))
+		}},
+		"WinnerSplitsAShard": {diverged: firstGroup, run: func(s *recoveryScenario) {
+			splitKey := s.getSplitKey()
+			others := s.recoverTwoGroups()
+			s.writeToLoser("a1")
+			s.splitShardOn(secondGroup, splitKey, 1000)
+			s.write("c3", "winner")
+			s.network.Heal()
+			s.startNodes(others)
+			s.waitForOneHistory("winner")
+			require.Equal(s.t, topology.ShardID(1000), s.getView("a1").Snapshot().FindShard(splitKey).Id)
 		}},
 		"RepeatedRecoveries": {diverged: []string{"a2", "a3", "b2", "b3", "c2", "c3"}, run: func(s *recoveryScenario) {
 			absent := s.stopNodes(fiveOthers)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -75,7 +77,13 @@ func TestRebuildOfTheRootShardFromOldDisksReusesNoID(t *testing.T) {
 		for _, config := range backups {
 			cluster.startNode(config)
 		}
-		cluster.forceRecovery("a1")
+		cluster.runFor(2 * journal.LostShardDelay)
+		lostShards := cluster.callRecoverOnNode(t.Context(), "a1", admin.RecoverOptions{})
+		require.NotEmpty(t, lostShards)
+		for _, shard := range lostShards {
+			require.True(t, shard.MayLoseWrites, "shard %d", shard.ID)
+		}
+		require.NoError(t, cluster.tryForcedRecovery(t.Context(), "a1"))
 
 		added := cluster.addNode(cluster.newConfig("c5"))
 		require.Greater(t, added.Id, lostNode.Id)

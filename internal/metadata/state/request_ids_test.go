@@ -29,6 +29,19 @@ func (m *memoryShard) readRequestResult(key, requestID string) *metadata.Object 
 	return m.read(&metadata.ReadRequest{Query: metadata.Query_QUERY_REQUEST_RESULT, Key: encodeTestKey(key), RequestId: []byte(requestID)}).Completed
 }
 
+// addRequestResults adds the results of the request IDs prefix+"0" to prefix+(count-1), without an eviction.
+func (m *memoryShard) addRequestResults(t *testing.T, prefix string, count int) {
+	t.Helper()
+	for index := range count {
+		require.NoError(t, m.state.requests.setResult(m, hashRoutingKey(fmt.Append(nil, prefix, index)), m.state.requests.lastSequence+1, nil))
+	}
+}
+
+func (m *memoryShard) hasRequestResult(requestID string) bool {
+	_, found := m.state.requests.sequenceByHash[hashRoutingKey([]byte(requestID))]
+	return found
+}
+
 func TestRetriedRequestSucceedsWithoutAnEffect(t *testing.T) {
 	t.Parallel()
 	runAcrossHandovers(t, func(shard *memoryShard, handOver func() *memoryShard) {
@@ -49,32 +62,39 @@ func TestRetriedRequestSucceedsWithoutAnEffect(t *testing.T) {
 
 func TestRequestLogKeepsTheLatestResultsOfBothHalvesOfAMerge(t *testing.T) {
 	t.Parallel()
-	fillLog := func(shard *memoryShard, prefix string, count int) {
-		for index := range count {
-			require.NoError(t, shard.state.requests.setResult(shard, hashRoutingKey(fmt.Append(nil, prefix, index)), shard.state.requests.lastSequence+1, nil))
-		}
-	}
-	hasResult := func(shard *memoryShard, requestID string) bool {
-		_, found := shard.state.requests.sequenceByHash[hashRoutingKey([]byte(requestID))]
-		return found
-	}
 	left, right := newMemoryShard(t), newMemoryShard(t)
 	require.Equal(t, metadata.Status_STATUS_OK, left.applyNext(makeCreation("a", "current", false)))
-	fillLog(left, "left", 2*minRequestResults-1)
+	left.addRequestResults(t, "left", 2*minRequestResults-1)
 	require.Equal(t, metadata.Status_STATUS_OK, left.applyNext(makeCreation("b", "latest", false)))
 	require.Len(t, left.state.requests.sequenceByHash, minRequestResults)
-	require.False(t, hasResult(left, "current"))
+	require.False(t, left.hasRequestResult("current"))
 	require.Equal(t, metadata.Status_STATUS_OK, left.applyNext(makeCreation("a", "current", true)), "the record has the ID")
 
-	fillLog(right, "right", minRequestResults+1)
+	right.addRequestResults(t, "right", minRequestResults+1)
 	require.NoError(t, left.state.MergeLocal(left, right))
 	inMemory := left.state.requests
 	left.reopen()
 	require.Equal(t, inMemory, left.state.requests)
 	require.Len(t, inMemory.sequenceByHash, minRequestResults)
 	for _, requestID := range []string{"latest", fmt.Sprint("left", 3*minRequestResults/2), fmt.Sprint("right", minRequestResults/2+1)} {
-		require.True(t, hasResult(left, requestID), requestID)
+		require.True(t, left.hasRequestResult(requestID), requestID)
 	}
+}
+
+// A merge counts a result's age in the commands of its own shard, so old results of idle shards evict recent ones.
+func TestKnownIssueSeveralMergesEvictRecentRequestResults(t *testing.T) {
+	t.Parallel()
+	left, idleShards := newMemoryShard(t), []*memoryShard{newMemoryShard(t), newMemoryShard(t)}
+	for index, shard := range idleShards {
+		shard.addRequestResults(t, fmt.Sprint("idle", index, "-"), minRequestResults)
+	}
+	left.addRequestResults(t, "left", minRequestResults)
+	requestID := fmt.Sprint("left", minRequestResults-3000)
+
+	require.NoError(t, left.state.MergeLocal(left, idleShards[0]))
+	require.True(t, left.hasRequestResult(requestID))
+	require.NoError(t, left.state.MergeLocal(left, idleShards[1]))
+	require.False(t, left.hasRequestResult(requestID), "the second merge has kept the 3,000th latest result: the issue is fixed")
 }
 
 func TestI2RetryOfAConditionalDeleteReturnsItsFirstResult(t *testing.T) {

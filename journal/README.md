@@ -100,6 +100,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Review of forced recovery by exclusion](reviews/forced-recovery-design.md)
 - [Three extent faults that had been fixed on an inferred cause](reviews/inferred-extent-faults.md)
 - [Four faults that the first reviews left open](reviews/known-faults.md)
+- [The fixes for ordinary use, tested on real processes](reviews/plain-use-fixes-on-real-processes.md)
 - [Faults that only repetition found](reviews/rare-faults.md)
 - [Review of the read leases](reviews/read-leases-review.md)
 - [Four observations about deleted extents](reviews/reclamation-faults.md)

@@ -154,6 +154,28 @@ func TestKeyThatTheExcludedSideHasRevokedStaysRevoked(t *testing.T) {
 	})
 }
 
+// The kept stores and their last maps predate the revocation, so only the nodes' saved maps list it.
+func TestKeyThatWasRevokedAfterTheRejoinStaysRevokedWithTheKeptStores(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.createKey("kept")
+		cluster.createKey("revoked")
+		cluster.isolate([]string{"c3"})
+		cluster.forceRecovery("c3")
+		cluster.createKey("later")
+		cluster.network.Heal()
+		cluster.waitForVoterCount(len(nineNodes))
+		cluster.revokeKey("revoked")
+		cluster.runFor(time.Second)
+		cluster.startWithKeptStores(cluster.stopNodes(nineNodes)[:3])
+		cluster.forceRecovery("a1")
+		for name, running := range cluster.nodes {
+			cluster.waitUntil(running.CheckReady)
+			cluster.runFor(time.Second)
+			require.Equal(t, []string{"kept", "later"}, listKeyIDs(cluster.getView(name).Snapshot().Map), name)
+		}
+	})
+}
+
 func TestHoldLastsUntilEveryExcludedStoreIsResolved(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		absent := cluster.stopNodes(zoneA)

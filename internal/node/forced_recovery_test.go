@@ -300,11 +300,7 @@ func TestForcedRecoveriesEndWithOneHistory(t *testing.T) {
 			s.waitForVoterCount(len(nineNodes))
 			s.writeToLoser("c3")
 			configs := s.stopNodes(nineNodes)
-			for _, config := range configs[:8] {
-				oldest := listStoreNames(s.t, config.JournalDisk)[0]
-				require.NoError(s.t, config.JournalDisk.WriteFileAtomic(config.JournalDisk.Join(oldest, "keep"), nil))
-			}
-			s.startNodes(configs[:8])
+			s.startWithKeptStores(configs[:8])
 			s.forceRecovery("a1")
 			s.startNodes(configs[8:])
 		}},
@@ -435,6 +431,15 @@ func listStoreNames(t *testing.T, device *disk.Disk) []string {
 	require.NoError(t, err)
 	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, journalstore.DirectoryPrefix) })
+}
+
+// startWithKeptStores starts each node with a file "keep" in its oldest store.
+func (c *testCluster) startWithKeptStores(configs []Config) {
+	for _, config := range configs {
+		oldest := listStoreNames(c.t, config.JournalDisk)[0]
+		require.NoError(c.t, config.JournalDisk.WriteFileAtomic(config.JournalDisk.Join(oldest, "keep"), nil))
+	}
+	c.startNodes(configs)
 }
 
 // setExcludedStoresAside restarts the named nodes with each store but the open one renamed.

@@ -106,7 +106,7 @@ func (n *Node) start(inherited inheritance) (err error) {
 		return err
 	}
 	if kept != nil {
-		savedMap, state = cmp.Or(kept.LastMap, savedMap), &incarnation.State{Current: kept.Incarnation, SupersededBy: state.GetHighest()}
+		savedMap, state = kept.SelectMap(savedMap), &incarnation.State{Current: kept.Incarnation, SupersededBy: state.GetHighest()}
 	}
 	n.transport.SetCallerCheck(func(ctx context.Context, id topology.NodeID, address string) error {
 		return joiner.CheckCaller(ctx, savedMap, id, address)

@@ -16,5 +16,6 @@ func TestClusterIncarnationRules(t *testing.T) {
 		{failpoint: "time-out-voter-without-hold", directory: "internal/node", run: "TestHoldKeepsTheReplicasOfATimedOutVoter"},
 		{failpoint: "accept-incarnation-of-any-peer", directory: "internal/node", run: "TestForcedRecoveryOfARestoredCopyDoesNotSupersedeTheOriginal"},
 		{failpoint: "rejoin-without-revocations", directory: "internal/node", run: "TestKeyThatTheExcludedSideHasRevokedStaysRevoked"},
+		{failpoint: "keep-store-without-revocations", directory: "internal/node", run: "TestKeyThatWasRevokedAfterTheRejoinStaysRevokedWithTheKeptStores"},
 	})
 }

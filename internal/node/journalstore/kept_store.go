@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -21,6 +22,18 @@ type KeptStore struct {
 	Incarnation *topology.ClusterIncarnation
 	// LastMap is nil if the node has not rejoined since it ran the store.
 	LastMap *topology.Map
+}
+
+// SelectMap returns the map with which the node runs the store. The access keys that savedMap lists as revoked stay so.
+func (k *KeptStore) SelectMap(savedMap *topology.Map) *topology.Map {
+	if k.LastMap == nil {
+		return savedMap
+	}
+	clusterMap := k.LastMap.CloneSharingShards()
+	if !failpoint.IsEnabled("keep-store-without-revocations") {
+		clusterMap.RevokedAccessKeys = topology.MergeRevokedKeys(clusterMap.RevokedAccessKeys, savedMap.GetRevokedAccessKeys())
+	}
+	return clusterMap
 }
 
 // SaveLastMap precedes a rejoin, which replaces the node's saved map.

@@ -163,6 +163,7 @@ func TestForcedRecoveryRevivesAShardOnAStoreWithItsTombstone(t *testing.T) {
 		c.requireConvergence(2)
 		c.Kill(stale)
 		c.merge(1, 2)
+		c.publishDirectory() // A voter that has missed the freeze learns of the merge only from the directory.
 		c.WaitUntil("the merged replica is removed", func() bool { return !withTombstone.Store.HasGroup(2) })
 		c.keepOnly(stale, withTombstone)
 		require.NoError(t, c.forceRecovery(stale, false))

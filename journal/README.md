@@ -98,6 +98,7 @@ Each entry records what was known when it was written: the problem, the options 
 
 - [Twenty contradictions in the documents](reviews/contradictions.md)
 - [Review of forced recovery by exclusion](reviews/forced-recovery-design.md)
+- [Forced recovery on real processes](reviews/forced-recovery-on-real-processes.md)
 - [Three extent faults that had been fixed on an inferred cause](reviews/inferred-extent-faults.md)
 - [Four faults that the first reviews left open](reviews/known-faults.md)
 - [The fixes for ordinary use, tested on real processes](reviews/plain-use-fixes-on-real-processes.md)

@@ -96,6 +96,7 @@ Each entry records what was known when it was written: the problem, the options 
 
 ## Reviews
 
+- [Changed tests, and the reproductions of fixed bugs](reviews/changed-tests-and-old-reproductions.md)
 - [Twenty contradictions in the documents](reviews/contradictions.md)
 - [Review of forced recovery by exclusion](reviews/forced-recovery-design.md)
 - [Forced recovery on real processes](reviews/forced-recovery-on-real-processes.md)

@@ -132,7 +132,7 @@ func printExclusion(output io.Writer, exclusion *admin.Exclusion) {
 
 func checkRecovered(recovery admin.Recovery, isConfirmed bool) error {
 	if exclusion := recovery.Exclusion; exclusion != nil && exclusion.IsSuperseded && exclusion.Incarnation == "" {
-		return errors.New("this node is excluded: it rejoins by itself once it reaches the cluster that continues")
+		return errors.New("this node is excluded: unless its store has a file 'keep', it rejoins by itself once it reaches the cluster that continues")
 	}
 	for _, shard := range recovery.Shards {
 		switch {

@@ -10,7 +10,7 @@ The decision is made in journal order, so it does not matter which attempt commi
 | Stored in | Covers | Limit |
 |---|---|---|
 | The version's record | A retry after any time | Only while the version is current |
-| Shard-local rows, copied by a split and united by a merge | Deletions, and versions that a third party has replaced | The shard's latest 8,192 successes with an ID; 4,096 of each half just after a merge |
+| Shard-local rows, copied by a split and united by a merge | Deletions, and versions that a third party has replaced | The shard's latest 8,192 successes with an ID |
 
 Beyond both, the retry is evaluated like a new request, as before. The rows take about 100 bytes each, so at most 1.6 MB for each shard. An unconditional write stores nothing.
 
@@ -37,3 +37,7 @@ So their retries end with one read of the stored result.
 
 **Tests.** `test_boto3_retry_gets_the_result_of_its_first_attempt` fails in all five cases on 0.3. `TestRetriedConditionalWriteGetsItsFirstResult`, `TestReusedInvocationIDDoesNotMergeDifferentWrites`,
 `TestRequestLogKeepsTheLatestResultsOfBothHalvesOfAMerge`. The cost for conditional writes, one more read and one more row, was not measured.
+
+**Merges.** The first version interleaved the two shards' results by their age in commands, and promised 4,096 of each. [A test on real processes](../reviews/plain-use-fixes-on-real-processes.md)
+showed that every further merge halves that, because an idle shard's results never age. Sequence numbers now follow the gateways' times, and still rise in log order. A merge is then a union,
+which is less code (`TestMergesOfIdleShardsEvictNoRecentRequestResult`).

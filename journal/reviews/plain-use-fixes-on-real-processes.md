@@ -22,8 +22,8 @@ Twenty DeleteObjects requests deleted 1,000 keys each with an `ETag`, in key ord
 A first attempt with random keys missed it: every shard then has a part of every request, so the ages agree.
 
 The other retries are evaluated as new requests, as in 0.3. By default a shard merges only after ten idle minutes, and SDKs retry within seconds, so mainly a busy shard
-that absorbs two idle ones in quick succession is exposed. A fix needs an age that shards can compare, such as a time in each result. It changes the state machine, and was
-not made. `TestKnownIssueSeveralMergesEvictRecentRequestResults` shows the eviction.
+that absorbs two idle ones in quick succession is exposed. A fix needs an age that shards can compare, such as a time in each result. It [was made afterwards](../decisions/retried-conditional-writes.md),
+and tested only in the state machine.
 
 ## The checked load
 

@@ -40,7 +40,7 @@ func (s *Machine) MergeLocal(batch journal.Batch, right journal.Reader) error {
 			return err
 		}
 	}
-	if err := s.requests.merge(batch, right, &absorbed.requests); err != nil {
+	if err := s.requests.merge(batch, right); err != nil {
 		return err
 	}
 	s.sessions.Merge(absorbed.sessions)

@@ -17,8 +17,12 @@ import (
 // Replicas must agree on the value, so changing it needs a new protocol version.
 const minRequestResults = 8192
 
+// sequenceTimeShift leaves 1,024 sequence numbers for each millisecond.
+const sequenceTimeShift = 10
+
 // requestLog indexes the shard-local rows with the results of the latest successful commands that had a
 // Conditions.request_id. A row's key is the hash of that ID, and its value a sequence number and an Object without parts.
+// Sequence numbers increase in log order, and follow the gateways' times, so those of two shards can be compared.
 type requestLog struct {
 	sequenceByHash map[uint64]uint64
 	lastSequence   uint64
@@ -91,10 +95,14 @@ func (s *Machine) applyRequest(batch journal.Batch, operation *operation, comman
 		return 0, err
 	}
 	result := metadata.EncodeRecord(summarizeResult(version, requestID))
-	if err := s.requests.setResult(batch, xxhash.Sum64(requestID), s.requests.lastSequence+1, result); err != nil {
+	if err := s.requests.setResult(batch, xxhash.Sum64(requestID), s.requests.getNextSequence(command.GatewayTime), result); err != nil {
 		return 0, err
 	}
 	return metadata.Status_STATUS_OK, s.requests.evictIfFull(batch)
+}
+
+func (l *requestLog) getNextSequence(gatewayTime int64) uint64 {
+	return max(l.lastSequence+1, uint64(max(gatewayTime, 0))<<sequenceTimeShift)
 }
 
 func (l *requestLog) setResult(batch journal.Batch, hash, sequence uint64, result []byte) error {
@@ -118,30 +126,16 @@ func (l *requestLog) evictIfFull(batch journal.Batch) error {
 	return nil
 }
 
-// merge interleaves the results of both shards by age, counted in the commands of each.
-func (l *requestLog) merge(batch journal.Batch, right localReader, absorbed *requestLog) error {
-	type row struct {
-		hash, age uint64
-		result    []byte
-	}
-	var rows []row
-	for _, half := range []struct {
-		reader       localReader
-		lastSequence uint64
-	}{{batch, l.lastSequence}, {right, absorbed.lastSequence}} {
-		err := scanRequestResults(half.reader, func(hash, sequence uint64, result []byte) error {
-			rows = append(rows, row{hash, half.lastSequence - sequence, bytes.Clone(result)})
+// merge adds the results of the absorbed shard.
+func (l *requestLog) merge(batch journal.Batch, right localReader) error {
+	err := scanRequestResults(right, func(hash, sequence uint64, result []byte) error {
+		if sequence <= l.sequenceByHash[hash] {
 			return nil
-		})
-		if err != nil {
-			return err
 		}
-	}
-	lastSequence := max(l.lastSequence, absorbed.lastSequence)
-	for _, row := range rows {
-		if err := l.setResult(batch, row.hash, max(lastSequence-row.age, l.sequenceByHash[row.hash]), row.result); err != nil {
-			return err
-		}
+		return l.setResult(batch, hash, sequence, result)
+	})
+	if err != nil {
+		return err
 	}
 	return l.evictIfFull(batch)
 }

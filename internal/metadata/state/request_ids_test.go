@@ -30,10 +30,11 @@ func (m *memoryShard) readRequestResult(key, requestID string) *metadata.Object 
 }
 
 // addRequestResults adds the results of the request IDs prefix+"0" to prefix+(count-1), without an eviction.
-func (m *memoryShard) addRequestResults(t *testing.T, prefix string, count int) {
+// Their gateway times are 1 ms apart, from firstTime.
+func (m *memoryShard) addRequestResults(t *testing.T, prefix string, count int, firstTime int64) {
 	t.Helper()
 	for index := range count {
-		require.NoError(t, m.state.requests.setResult(m, hashRoutingKey(fmt.Append(nil, prefix, index)), m.state.requests.lastSequence+1, nil))
+		require.NoError(t, m.state.requests.setResult(m, hashRoutingKey(fmt.Append(nil, prefix, index)), m.state.requests.getNextSequence(firstTime+int64(index)), nil))
 	}
 }
 
@@ -64,37 +65,39 @@ func TestRequestLogKeepsTheLatestResultsOfBothHalvesOfAMerge(t *testing.T) {
 	t.Parallel()
 	left, right := newMemoryShard(t), newMemoryShard(t)
 	require.Equal(t, metadata.Status_STATUS_OK, left.applyNext(makeCreation("a", "current", false)))
-	left.addRequestResults(t, "left", 2*minRequestResults-1)
+	left.addRequestResults(t, "left", 2*minRequestResults-1, 1)
 	require.Equal(t, metadata.Status_STATUS_OK, left.applyNext(makeCreation("b", "latest", false)))
 	require.Len(t, left.state.requests.sequenceByHash, minRequestResults)
 	require.False(t, left.hasRequestResult("current"))
 	require.Equal(t, metadata.Status_STATUS_OK, left.applyNext(makeCreation("a", "current", true)), "the record has the ID")
 
-	right.addRequestResults(t, "right", minRequestResults+1)
+	right.addRequestResults(t, "right", minRequestResults+1, minRequestResults-2)
 	require.NoError(t, left.state.MergeLocal(left, right))
 	inMemory := left.state.requests
 	left.reopen()
 	require.Equal(t, inMemory, left.state.requests)
 	require.Len(t, inMemory.sequenceByHash, minRequestResults)
-	for _, requestID := range []string{"latest", fmt.Sprint("left", 3*minRequestResults/2), fmt.Sprint("right", minRequestResults/2+1)} {
+	for _, requestID := range []string{"latest", fmt.Sprint("left", 3*minRequestResults/2), fmt.Sprint("right", minRequestResults/2+3)} {
 		require.True(t, left.hasRequestResult(requestID), requestID)
 	}
 }
 
-// A merge counts a result's age in the commands of its own shard, so old results of idle shards evict recent ones.
-func TestKnownIssueSeveralMergesEvictRecentRequestResults(t *testing.T) {
+func TestMergesOfIdleShardsEvictNoRecentRequestResult(t *testing.T) {
 	t.Parallel()
-	left, idleShards := newMemoryShard(t), []*memoryShard{newMemoryShard(t), newMemoryShard(t)}
-	for index, shard := range idleShards {
-		shard.addRequestResults(t, fmt.Sprint("idle", index, "-"), minRequestResults)
+	left := newMemoryShard(t)
+	creation := makeCreation("a", "first", false)
+	creation.GatewayTime = 1_000_000
+	require.Equal(t, metadata.Status_STATUS_OK, left.applyNext(creation))
+	left.addRequestResults(t, "left", minRequestResults-1, 0) // A clock that is behind does not make these older.
+	for index := range 3 {
+		idle := newMemoryShard(t)
+		idle.addRequestResults(t, fmt.Sprint("idle", index, "-"), minRequestResults, 1)
+		require.NoError(t, left.state.MergeLocal(left, idle))
 	}
-	left.addRequestResults(t, "left", minRequestResults)
-	requestID := fmt.Sprint("left", minRequestResults-3000)
-
-	require.NoError(t, left.state.MergeLocal(left, idleShards[0]))
-	require.True(t, left.hasRequestResult(requestID))
-	require.NoError(t, left.state.MergeLocal(left, idleShards[1]))
-	require.False(t, left.hasRequestResult(requestID), "the second merge has kept the 3,000th latest result: the issue is fixed")
+	require.True(t, left.hasRequestResult("first"))
+	for index := range minRequestResults - 1 {
+		require.True(t, left.hasRequestResult(fmt.Sprint("left", index)), index)
+	}
 }
 
 func TestI2RetryOfAConditionalDeleteReturnsItsFirstResult(t *testing.T) {

@@ -167,6 +167,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [s3fs's `rm` succeeded and deleted nothing](bugs/delete-objects-hides-outage.md)
 - [An extent with a lost block was never freed](bugs/deleted-damaged-object-stays-unhealthy.md)
 - [A returning node deleted bytes before it had found its divergence](bugs/deletion-before-divergence-is-found.md)
+- [A deletion hold stopped rebalancing in the simulation](bugs/deletion-hold-stops-simulated-growth.md)
 - [A deletion that overlapped a rebuild escaped the record check](bugs/deletion-overlaps-a-rebuild.md)
 - [A node refused the documented minimum of descriptors](bugs/descriptor-limit-off-by-one.md)
 - [`tyto dev` could not reopen its directory after a decommission](bugs/dev-cannot-reopen.md)

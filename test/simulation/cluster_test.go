@@ -104,6 +104,8 @@ type machine struct {
 	injectedFailures uint
 	// injectedLabelDamage has a bit for each index of disks whose labels corruptDisk has damaged.
 	injectedLabelDamage uint
+	// hasLostJournalDisk is true once an injected fault has failed, emptied or corrupted a disk with a journal store.
+	hasLostJournalDisk bool
 	// hasRefusedStart is true if the last start failed because injected faults had left no usable disk.
 	hasRefusedStart bool
 	// process is nil while the machine is down.

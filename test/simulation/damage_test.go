@@ -77,13 +77,19 @@ func scheduleDiskDamage(inject func(s *simulation, target *machine, diskIndex in
 	}
 }
 
+func (m *machine) recordDiskDamage(diskIndex int) {
+	m.hasLostJournalDisk = m.hasLostJournalDisk || holdsJournal(m.disks[diskIndex])
+}
+
 func (*simulation) failDisk(target *machine, diskIndex int) {
+	target.recordDiskDamage(diskIndex)
 	target.disks[diskIndex].Fail()
 	target.injectedFailures |= 1 << diskIndex
 }
 
 func (s *simulation) emptyDisk(target *machine, diskIndex int) {
 	restart := s.kill([]*machine{target})
+	target.recordDiskDamage(diskIndex)
 	target.disks[diskIndex] = disk.NewMemory()
 	target.injectedFailures &^= 1 << diskIndex
 	target.injectedLabelDamage &^= 1 << diskIndex
@@ -91,6 +97,7 @@ func (s *simulation) emptyDisk(target *machine, diskIndex int) {
 }
 
 func (s *simulation) corruptDisk(target *machine, diskIndex int) {
+	target.recordDiskDamage(diskIndex)
 	damaged := target.disks[diskIndex]
 	path := damaged.Path()
 	// Half the time the labels are spared, since the node refuses a disk without one at its next start.
@@ -145,6 +152,9 @@ func (s *simulation) destroyZoneAndDisk(isJournalDisk bool) {
 		diskIndex = 1 - diskIndex
 	}
 	s.cluster.logger.Warn("FAULT destroy a zone and a disk", "zone", zone, "target", target.name, "disk", diskIndex)
+	for _, lost := range s.lostMachines {
+		lost.hasLostJournalDisk = true
+	}
 	s.crash(s.lostMachines, func(*disk.Disk) *disk.Disk { return disk.NewMemory() })
 	s.failDisk(target, diskIndex)
 }

@@ -12,6 +12,7 @@ import (
 // checkGrowth adds a machine to a healthy cluster, and cuts some power while replicas move to it. The
 // moves must end, and leave the machine with replicas that are older than itself.
 func (s *simulation) checkGrowth() {
+	s.releaseHoldOfLostStores()
 	s.cluster.logger.Warn("PHASE add a machine")
 	var oldReplicas []string
 	for _, existing := range s.cluster.machines {

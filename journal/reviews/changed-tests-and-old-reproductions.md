@@ -28,7 +28,10 @@ A shorter outage at about 800 shards had ended by itself within a minute. The lo
 Each node then used about one core, and had grown from 0.4 to 0.8 GB in three minutes. In a CPU profile of one, 67% was under `Store.update` and 53% under `handleEnvelope`.
 The likely cause is that the election messages of all shards saturate the store's one mutex, and expire before they are handled, so that the overload sustains itself.
 
-This was one run, and was not compared with 0.3 under the same load. So it is open whether it is a regression. The next step is to run both builds on an idle machine.
+This was one run.
+
+**On an idle machine** the script then ran three times each on 0.3 and on `4fdfd14`, alternately, and reported "absent" every time. Both grew to about 2,100 shards in 52 s.
+They served again after 5, 5 and 5 s, and after 7, 6 and 5 s, with a probe every 2 s. So the collapse needs a shortage of CPU. Whether 0.3 collapses under the same shortage was not compared.
 
 ## Changed tests
 

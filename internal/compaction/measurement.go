@@ -148,7 +148,7 @@ func (s *Service) measureContinuously() {
 	for delay, wasRoutine := s.config.Interval, true; clock.Sleep(s.ctx, delay); {
 		measurementBacklog, delay = max(0, measurementBacklog-delay), s.config.Interval
 		id, entry, isRoutine := s.garbage.chooseExtentByProgress(s.getThreshold(), math.Inf(1))
-		if wasRoutine || !isRoutineDue(entry) {
+		if id == 0 || wasRoutine || !isRoutineDue(entry) {
 			isRoutine = false
 			if id, entry = s.garbage.chooseUnmeasuredExtent(); id == 0 {
 				id, entry, isRoutine = s.garbage.chooseExtent(s.getThreshold())

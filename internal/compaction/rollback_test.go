@@ -174,6 +174,24 @@ func TestUnmeasuredExtentsHavePriorityOnlyWhileBytesAreUnreadable(t *testing.T) 
 	})
 }
 
+// No extent is below the threshold, so no routine measurement can alternate with those of the search.
+func TestSearchMeasuresEveryExtentWithoutRoutineMeasurements(t *testing.T) {
+	t.Parallel()
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		service := f.newReclaimer()
+		service.garbage.searchDeadline = time.Now().Add(time.Hour)
+		source := f.putObject("moved", 5000)
+		f.waitUntilClosed(source)
+		other := f.putObject("other", 5000)
+		f.waitUntilClosed(other)
+		f.moveToLostCopy(source, "moved")
+		service.garbage.recordEstimate(other, 1) // The higher estimate is measured first.
+		service.garbage.recordEstimate(source, minDeadShare)
+		service.workers.Go(service.measureContinuously)
+		f.extents.WaitUntil(waitTimeout, func() bool { return service.garbage.hasLostMove(source) })
+	})
+}
+
 // writeScannedSourceOfALostMove returns an extent with the only copy of a frame, in which a reference scan has found
 // no segment. incompleteCount of its replicas are listed as incomplete.
 func (f *fixture) writeScannedSourceOfALostMove(incompleteCount int) *extent.Row {

@@ -234,6 +234,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A moved journal store lost its marker](bugs/moved-store-loses-marker.md)
 - [A disk could lie in a directory that its node deletes](bugs/nested-disk.md)
 - [A cluster without free inodes answered PUT with 503](bugs/no-inodes-gives-503.md)
+- [Objects that only the excluded side had moved gave 500 after the rejoin](bugs/object-moved-by-excluded-side.md)
 - [A former leader deleted an extent that a download had pinned](bugs/old-leader-deletes-pinned-extent.md)
 - [An upgraded gateway could not join through one seed of b42705b](bugs/old-seed-closes-probe.md)
 - [On an overloaded node, one access key held every slot](bugs/one-key-holds-every-slot.md)

@@ -1,7 +1,7 @@
 # Forced recovery on real processes
 
 This is a model's test. It had not written the code, and tried to make `tyto recover --confirm --accept-data-loss` lose data that it
-had not given up, delete bytes of a kept store, serve two histories, answer stale, revive a key, or leave the cluster stuck. It found one fault, and left [one question](#objects-that-only-the-excluded-side-has-moved) open.
+had not given up, delete bytes of a kept store, serve two histories, answer stale, revive a key, or leave the cluster stuck. It found one fault, and left [one question](#objects-that-only-the-excluded-side-has-moved) open, which was answered later.
 
 ## Method
 
@@ -64,6 +64,8 @@ The member's records name the source extents, which the other side has deleted. 
 Run 3 ended there, so whether its last 19 objects return is **open**. The likely mechanism of the recovery, which was not traced, is the
 [repair of a lost move](../../docs/compaction.md#why-no-referenced-byte-is-deleted-i12). No run set the diverged stores aside meanwhile, which is the next thing to try.
 The status and the scrub reported lost extents in all four runs, which the revived records of deleted objects explain by themselves.
+
+[A later test in virtual time](../bugs/object-moved-by-excluded-side.md) found that such objects usually returned within 80 s, also if the stores were set aside, and fixed a stall during the deletion hold.
 
 ## A wrong guess
 

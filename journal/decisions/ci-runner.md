@@ -34,6 +34,9 @@ That is 15 min 45 s on 32 fully used cores, so **this run's work exceeds the goa
 the last runtime settings below. What is left to cut is coverage: for example, running only three of the fifteen cases
 of `TestForcedRecoveriesEndWithOneHistory` under the race detector would save over 1,000 s.
 
+The next whole run, in a fresh clone and with those settings, passed in 16 min 9 s and took 25,212 s of CPU time, while other work used up to four cores.
+So the first run had overstated the work by a fifth, and the expectation of 17 minutes was wrong.
+
 The estimate before the work was 22,000 s. It took one promise round for 820 s, but a round with 18 nodes takes 1,200 to 2,250 s,
 up to half of it in the kernel. A seed takes 20 s on the saturated machine, not 13 s.
 

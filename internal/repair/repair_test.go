@@ -101,7 +101,9 @@ func (f *fixture) startServiceWithTable(node *extenttest.Node, isLeader bool, ta
 		Incarnation: view.Self().Incarnation, GracePeriod: time.Minute, RebalanceMinAge: time.Second,
 		RotateExtents: func() {
 			if node == f.gateway {
-				node.Writer.RotateExtents()
+				if current := node.Writer; current != nil { // A request can arrive while the node stops.
+					current.RotateExtents()
+				}
 			}
 		},
 		GetAcknowledgedLengths: node.GetAcknowledgedLengths,

@@ -101,7 +101,7 @@ func (f *fixture) startServiceWithTable(node *extenttest.Node, isLeader bool, ta
 		Incarnation: view.Self().Incarnation, GracePeriod: time.Minute, RebalanceMinAge: time.Second,
 		RotateExtents: func() {
 			if node == f.gateway {
-				if current := node.Writer; current != nil { // A request can arrive while the node stops.
+				if current := node.Writer; current != nil { // A restarted node has no writer at first.
 					current.RotateExtents()
 				}
 			}

@@ -301,13 +301,9 @@ func (s *appendStream) startAttempt(target *openExtent) *attempt {
 		ExtentId: target.row.Id, Offset: target.length, Data: s.batch,
 		KeepInMemory: s.profile.class == rpc.ClassData,
 	}
-	for _, disk := range target.row.WriteDisks {
-		request.Disk = disk
-		extent.AppendMethod.WithClass(s.profile.class).Go(s.writer.config.Transport, s.writer.client.FindAddress(disk), request, appendTimeout,
-			func(response *extent.ReplicaResponse, err error) {
-				results <- appendResult{started, disk, extent.CheckStatus(disk, response.GetStatus(), err)}
-			})
-	}
+	s.writer.sendAppend(target.row.WriteDisks, request, s.profile.class, func(disk topology.DiskID, err error) {
+		results <- appendResult{started, disk, err}
+	})
 	return started
 }
 

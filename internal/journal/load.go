@@ -26,8 +26,8 @@ type loadMeter struct {
 	keys                [][]byte
 }
 
-// noteKey does reservoir sampling. At a high load, few calls take the mutex.
-func (m *loadMeter) noteKey(key []byte) {
+// noteKey does reservoir sampling. At a high load, few calls take the mutex or run appendKey.
+func (m *loadMeter) noteKey(appendKey func(buffer []byte) []byte) {
 	index := rand.Uint64N(m.keyCount.Add(1))
 	if index >= sampleSize {
 		return
@@ -35,11 +35,15 @@ func (m *loadMeter) noteKey(key []byte) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.keys) < sampleSize {
-		m.keys = append(m.keys, bytes.Clone(key))
+		m.keys = append(m.keys, appendKey(nil))
 	} else {
-		m.keys[index] = append(m.keys[index][:0], key...)
+		m.keys[index] = appendKey(m.keys[index][:0])
 	}
 }
+
+// RecordKeyAccess adds a read that bypasses the Reader to the Load. appendKey appends its key of table 0 to
+// buffer, and runs only if the key is sampled.
+func (r *Replica) RecordKeyAccess(appendKey func(buffer []byte) []byte) { r.load.noteKey(appendKey) }
 
 // TakeLoad returns the load since the previous call.
 func (r *Replica) TakeLoad() Load {

@@ -30,7 +30,7 @@ func (r *stateReader) encodeKey(table Table, key []byte) ([]byte, error) {
 		return nil, fmt.Errorf("journal: key %q of table %d is outside shard %d", key, table, r.shard.Id)
 	}
 	if r.load != nil && table == 0 {
-		r.load.noteKey(key)
+		r.load.noteKey(func(buffer []byte) []byte { return append(buffer, key...) })
 	}
 	r.keyBuffer = appendTableKey(r.keyBuffer[:0], table, key)
 	return r.keyBuffer, nil

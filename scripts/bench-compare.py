@@ -20,9 +20,9 @@ import time
 from pathlib import Path
 
 from bench_compare.clusters import Build, Cluster, HostCluster, LocalCluster
-from bench_compare.generator import run_generators
+from bench_compare.generator import read_phase_seconds, run_generators
 from bench_compare.supervisor import BenchError, Supervisor
-from bench_compare.table import Result, format_table
+from bench_compare.table import Result, format_phases, format_table
 
 MIN_SERVER_COUNT = 9
 
@@ -56,6 +56,13 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
         help="take a CPU profile of this server at the start of each measured step",
     )
     add("--profile-seconds", type=int, default=10, help="duration of that profile (default: 10)")
+    add(
+        "--observe-after",
+        type=float,
+        metavar="SECONDS",
+        help="from this time in each measured step, tabulate the machines' time and save traces and profiles",
+    )
+    add("--observe-seconds", type=float, default=10, help="duration that the table covers (default: 10)")
     add(
         "--start-timeout",
         type=int,
@@ -106,6 +113,8 @@ def parse_options(arguments: list[str]) -> argparse.Namespace:
         parser.error(f"--runs={options.runs}, --generators={options.generators}: expected at least 1")
     if options.profile not in [None, *range(options.nodes)]:
         parser.error(f"--profile={options.profile}: expected 0 to {options.nodes - 1}")
+    if options.profile is not None and options.observe_after is not None:
+        parser.error("--profile and --observe-after both take profiles: expected at most one of them")
     names = [build.name for build in options.builds]
     if len(set(names)) < len(names):
         parser.error(f'build names {names}: expected distinct names; start a BUILD with "NAME:"')
@@ -129,7 +138,9 @@ def run_build(cluster: Cluster, build: Build, run_number: int, results: list[Res
             load_name = f"{run_name}-load{load_number}"
             report, own_failures = run_generators(cluster, credentials, load, load_name)
             failures = cluster.wait_for_hosts(load_name, own_failures)
+            phases = cluster.wait_for_hosts(f"{load_name}-phases", read_phase_seconds(cluster, load_name))
             if cluster.is_reporter:
+                print(format_phases(list(phases.values())), end="", file=sys.stderr)
                 if failures:
                     print(
                         f"    {len(failures)} generators failed; {min(failures)}: {failures[min(failures)]}",

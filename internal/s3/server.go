@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"runtime/trace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -106,11 +107,14 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 func (s *Server) handleExchange(exchange *httpserver.Exchange) {
+	// scripts/tracestages divides this region of an execution trace into stages.
+	defer trace.StartRegion(context.Background(), "request").End()
 	c := s.calls.Get().(*call)
 	c.start(s, exchange)
 	if err := c.dispatch(); err != nil {
 		c.respondError(err)
 	}
+	trace.Log(context.Background(), "operation", c.operation.name)
 	c.finish()
 	s.calls.Put(c)
 }

@@ -1,13 +1,16 @@
 """Runs this host's `tyto bench` processes for one load."""
 
+import collections
 import contextlib
 import http.client
+import re
 import signal
 import sys
 import threading
 from typing import TextIO
 
 from .clusters import Cluster, Credentials, call_admin
+from .step_observer import observe_step
 from .supervisor import BenchError, read_last_line, run_process
 
 
@@ -30,43 +33,60 @@ def build_command(cluster: Cluster, load: list[str], client_index: int) -> list[
 
 
 class ProgressFollower:
-    """Reads the log of generator 0: prints the result of each step, and profiles the measured steps."""
+    """Reads the log of generator 0: prints the result of each step, and records the measured steps."""
 
     def __init__(self, cluster: Cluster, token: str, load_name: str, log: TextIO) -> None:
         self.cluster, self.token, self.load_name, self.log = cluster, token, load_name, log
         self.partial_line = ""
-        self.profile_threads: list[threading.Thread] = []
+        self.step_threads: list[threading.Thread] = []
 
     def read_new_lines(self) -> None:
         *lines, self.partial_line = (self.partial_line + self.log.read()).split("\n")
         for line in lines:
             if line.startswith("result: "):
                 print("   ", line.partition(" ")[2], file=sys.stderr)
-            elif (
-                line.startswith(("fixed step: ", "search step: "))
-                and self.cluster.options.profile is not None
-            ):
-                self.profile_threads.append(
-                    threading.Thread(
-                        target=self.save_profile, args=[len(self.profile_threads) + 1], daemon=True
-                    )
+            elif line.startswith(("fixed step: ", "search step: ")):
+                self.step_threads.append(
+                    threading.Thread(target=self.record_step, args=[len(self.step_threads) + 1], daemon=True)
                 )
-                self.profile_threads[-1].start()
+                self.step_threads[-1].start()
 
-    def save_profile(self, step_number: int) -> None:
+    def record_step(self, step_number: int) -> None:
+        options, step_name = self.cluster.options, f"{self.load_name}-step{step_number}"
+        if step_number > 1:
+            # A server takes one profile at a time, and the previous step may have ended early.
+            self.step_threads[step_number - 2].join()
+        try:
+            if options.profile is not None:
+                self.save_profile(step_name)
+            elif options.observe_after is not None:
+                table = observe_step(self.cluster, self.token, step_name)
+                (options.output_directory / f"{step_name}-machines.txt").write_text(table)
+        except (OSError, http.client.HTTPException) as error:
+            print(f"    step {step_number} was not recorded: {error}", file=sys.stderr)
+
+    def save_profile(self, step_name: str) -> None:
         options = self.cluster.options
         address, seconds = self.cluster.admin_addresses[options.profile], options.profile_seconds
-        if (
-            step_number > 1
-        ):  # A server takes one profile at a time, and the previous step may have ended early.
-            self.profile_threads[step_number - 2].join()
-        try:
-            profile = call_admin(
-                address, self.token, f"/debug/pprof/profile?seconds={seconds}", timeout_seconds=seconds + 10
+        profile = call_admin(
+            address, self.token, f"/debug/pprof/profile?seconds={seconds}", timeout_seconds=seconds + 10
+        )
+        (options.output_directory / f"{step_name}.prof").write_bytes(profile)
+
+
+def read_phase_seconds(cluster: Cluster, load_name: str) -> dict[str, dict[str, int]]:
+    """Returns each own generator's seconds in each phase, in which it logs its progress once a second."""
+    logs = [f"{load_name}-client{index}.log" for index in cluster.own_generator_indexes]
+    return {
+        name: collections.Counter(
+            re.findall(
+                r"^(.+): \d+ of \d+$",
+                (cluster.options.output_directory / name).read_text(errors="replace"),
+                re.MULTILINE,
             )
-            (options.output_directory / f"{self.load_name}-step{step_number}.prof").write_bytes(profile)
-        except (OSError, http.client.HTTPException) as error:
-            print(f"    step {step_number} has no profile of {address}: {error}", file=sys.stderr)
+        )
+        for name in logs
+    }
 
 
 def run_generators(
@@ -107,9 +127,7 @@ def run_generators(
                         f"the generator exited with code {exit_code}: "
                         f"{read_last_line(log_path)} (see {log_path})"
                     )
-            return None not in exit_codes and not any(
-                thread.is_alive() for thread in follower.profile_threads
-            )
+            return None not in exit_codes and not any(thread.is_alive() for thread in follower.step_threads)
 
         cluster.supervisor.wait_until(have_finished)
     failures = {

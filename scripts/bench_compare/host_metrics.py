@@ -1,4 +1,4 @@
-"""Serves the packet and disk counters of this host, under the names of the Prometheus node exporter.
+"""Serves the CPU, packet and disk counters of this host, under the names of the Prometheus node exporter.
 
 They come from the kernel, so they mean the same for every build.
 """
@@ -17,6 +17,7 @@ from .supervisor import BenchError
 
 SIOCGIFADDR = 0x8915
 SECTOR_BYTES = 512
+CPU_MODES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 
 
 def find_interface(peer_host: str) -> str:
@@ -37,7 +38,11 @@ def find_interface(peer_host: str) -> str:
 
 
 def format_counters(interface: str, device: int) -> str:
-    lines = []
+    cpu_ticks = Path("/proc/stat").read_text().split()[1 : 1 + len(CPU_MODES)]
+    lines = [
+        f'node_cpu_seconds_total{{mode="{mode}"}} {int(ticks) / os.sysconf("SC_CLK_TCK")}\n'
+        for mode, ticks in zip(CPU_MODES, cpu_ticks, strict=True)
+    ]
     for name, *fields in map(str.split, Path("/proc/net/dev").read_text().replace(":", " ").splitlines()):
         if name == interface:
             lines += [
@@ -47,6 +52,7 @@ def format_counters(interface: str, device: int) -> str:
     for major, minor, _, *fields in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
         if os.makedev(int(major), int(minor)) == device:
             lines.append(f"node_disk_written_bytes_total {int(fields[6]) * SECTOR_BYTES}\n")
+            lines.append(f"node_disk_io_time_seconds_total {int(fields[9]) / 1000}\n")
     return "".join(lines)
 
 

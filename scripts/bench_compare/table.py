@@ -1,5 +1,6 @@
 """Formats the reports of `tyto bench`: one row for each measured step of each run."""
 
+import math
 from typing import Any, NamedTuple
 
 MIN_CALLS_PER_REQUEST = 0.005
@@ -94,3 +95,13 @@ def format_table(results: list[Result]) -> str:
         for row in cells
     ]
     return "\n".join(lines + [method_lines[key] for key in sorted(method_lines)]) + "\n"
+
+
+def format_phases(generators: list[dict[str, int]]) -> str:
+    """Gives the seconds after which half, 90% and all of the generators had finished each phase."""
+    lines = []
+    for phase in dict.fromkeys(phase for generator in generators for phase in generator):
+        seconds = sorted(generator.get(phase, 0) for generator in generators)
+        half, most = (seconds[math.ceil(share * len(seconds)) - 1] for share in (0.5, 0.9))
+        lines.append(f"    {phase}: half after {half} s, 90% after {most} s, all after {seconds[-1]} s\n")
+    return "".join(lines)

@@ -91,6 +91,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The runs behind the figures of release `b35770d`](measurements/release-measurements.md)
 - [Releases 0.1, 0.2 and 0.3 side by side](measurements/releases-compared.md)
 - [Scale-out to 120 machines](measurements/scale-out.md)
+- [Where the time goes on 120 machines](measurements/where-the-time-goes.md)
 - [Where a small PUT spends its time](measurements/write-path-speed.md)
 - [The main job through a zone's loss, before and after protocol version 4](measurements/zone-loss-on-36-nodes.md)
 

@@ -68,7 +68,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringSliceVar(&config.HostMetricsURLs, "host-metrics", nil, "node exporter URL of each server machine, for packets and device bytes")
 	flags.StringVar(&config.Bucket, "bucket", "", "bucket to use, created if absent (default: a new one)")
 	flags.StringVar(&config.Workload, "workload", "mixed", "one of "+strings.Join(workload.ListWorkloads(), ", "))
-	flags.StringVar(&config.Sizes, "sizes", "", "small (4 to 16 KiB), full (log-normal, to 64 MiB) or one size such as 1MiB (default by workload)")
+	flags.StringVar(&config.Sizes, "sizes", "", "small (4 to 16 KiB), full (log-normal, to 64 MiB), parquet (12 to 72 MB) or one size such as 1MiB (default by workload)")
 	flags.StringVar((*string)(&config.Payload), "payload", string(workload.PayloadUnsigned), "unsigned, sha256 or trailer")
 	flags.StringVar(&config.Mix, "mix", "", "ratio GET:PUT:LIST (default by workload)")
 	flags.BoolVar(&config.Multipart, "multipart", false, "send each PUT as a multipart upload of one part")

@@ -54,12 +54,12 @@ type Config struct {
 	MetricsURLs, HostMetricsURLs []string
 
 	Workload string
-	// Sizes is "small", "full" or one size such as "1MiB".
+	// Sizes is "small", "full", "parquet" or one size such as "1MiB".
 	Sizes   string
 	Payload Payload
 	// Mix is the ratio GET:PUT:LIST, such as "80:8:1".
 	Mix string
-	// Multipart sends each PUT as a multipart upload of one part.
+	// Multipart sends each PUT as a multipart upload, of one part unless the workload has a part size.
 	Multipart bool
 	// Objects is the number of objects written before the measurement.
 	Objects     int

@@ -12,8 +12,9 @@ const (
 	kibibyte = 1 << 10
 	mebibyte = 1 << 20
 
-	smallSizes = "small"
-	fullSizes  = "full"
+	smallSizes   = "small"
+	fullSizes    = "full"
+	parquetSizes = "parquet"
 
 	// minObjectSize leaves room for the stamp that makes every body unique.
 	minObjectSize = stampSize
@@ -33,16 +34,20 @@ func computeFullSize(quantile float64) int64 {
 	return int64(min(max(size, 4*kibibyte), 64*mebibyte))
 }
 
+func computeParquetSize(quantile float64) int64 { return int64(12e6 + 60e6*quantile) }
+
 func parseSizes(text string) (sizeDistribution, error) {
 	switch text {
 	case smallSizes:
 		return computeSmallSize, nil
 	case fullSizes:
 		return computeFullSize, nil
+	case parquetSizes:
+		return computeParquetSize, nil
 	}
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size < minObjectSize || size > maxObjectSize {
-		return nil, fmt.Errorf("sizes %q: expected %s, %s or a size from %d B to 5 GiB", text, smallSizes, fullSizes, minObjectSize)
+		return nil, fmt.Errorf("sizes %q: expected %s, %s, %s or a size from %d B to 5 GiB", text, smallSizes, fullSizes, parquetSizes, minObjectSize)
 	}
 	return func(float64) int64 { return int64(size) }, nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/hex"
+	"strconv"
 )
 
 // etag is the digest in an ETag. The part count of a multipart ETag is not kept.
@@ -29,10 +30,10 @@ func parseETag(text []byte) etag {
 	return digest
 }
 
-// formatHeader returns the value for If-Match or If-None-Match.
-func (e etag) formatHeader(isMultipart bool) string {
-	if isMultipart {
-		return `"` + e.String() + `-1"`
+// formatHeader returns the value for If-Match or If-None-Match. partCount is 0 after a plain PUT.
+func (e etag) formatHeader(partCount int) string {
+	if partCount > 0 {
+		return `"` + e.String() + "-" + strconv.Itoa(partCount) + `"`
 	}
 	return `"` + e.String() + `"`
 }

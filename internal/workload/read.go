@@ -16,6 +16,8 @@ import (
 type readOptions struct {
 	isHead      bool
 	ifNoneMatch etag
+	// ifMatch applies only to a data file that is not overwritten, so a 412 counts as an error.
+	ifMatch etag
 	// A positive length selects a range, which must lie inside the object. With isSuffix, the range
 	// ends the object and is requested by its length only.
 	offset, length int64
@@ -36,13 +38,17 @@ func (o *readOptions) appendBounds(buffer []byte) []byte {
 
 // readObject sends a GET or a HEAD, and reports whether the server answered it.
 func (w *worker) readObject(k key, options readOptions) bool {
-	var headers [2]sigv4.Field
+	var headers [3]sigv4.Field
 	kind, r := history.Get, request{method: http.MethodGet, path: w.getPath(k), headers: headers[:0], payloadHash: sigv4.EmptyPayloadHash}
 	if options.isHead {
 		kind, r.method = history.Head, http.MethodHead
 	}
+	if options.ifMatch != (etag{}) {
+		partCount := w.run.countParts(w.run.data.sizes.getSize(k.index))
+		r.headers = append(r.headers, sigv4.Field{Name: "if-match", Value: options.ifMatch.formatHeader(partCount)})
+	}
 	if options.ifNoneMatch != (etag{}) {
-		r.headers = append(r.headers, sigv4.Field{Name: "if-none-match", Value: options.ifNoneMatch.formatHeader(w.run.config.Multipart)})
+		r.headers = append(r.headers, sigv4.Field{Name: "if-none-match", Value: options.ifNoneMatch.formatHeader(w.run.countParts(0))})
 	}
 	if options.length > 0 {
 		r.headers = append(r.headers, sigv4.Field{Name: "range", Value: options.formatRange()})
@@ -94,6 +100,9 @@ func (w *worker) receiveObject(k key, options *readOptions) int64 {
 	}
 	if actual.ETag == options.ifNoneMatch && actual.ETag != (etag{}) {
 		w.reportIfWrong(k, fmt.Errorf("%w: If-None-Match %s returned that version", errCondition, actual.ETag))
+	}
+	if actual.ETag != options.ifMatch && options.ifMatch != (etag{}) {
+		w.reportIfWrong(k, fmt.Errorf("%w: If-Match %s returned version %s", errCondition, options.ifMatch, actual.ETag))
 	}
 	if k.space.isRemote && !options.isHead && actual.Size >= stampSize {
 		stamp, err := w.reader.Peek(stampSize)

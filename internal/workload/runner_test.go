@@ -58,6 +58,8 @@ func TestCorrectServerPassesEveryWorkload(t *testing.T) {
 		"hot-key":         {"hot-key", 2000, func(*Config) {}},
 		"ingest":          {"ingest", 200, func(*Config) {}},
 		"large":           {"large", 10, func(c *Config) { c.Sizes, c.Objects, c.Connections = "16MiB", 2, 2 }},
+		"scan":            {"scan", 60, func(c *Config) { c.Sizes, c.Objects, c.Connections, c.Mix = "17MiB", 1, 2, "60:1:0" }},
+		"point":           {"point", 100, func(c *Config) { c.Sizes, c.Objects = "1MiB", 2 }},
 		"list":            {"list", 300, func(c *Config) { c.Objects, c.Mix = 400, "0:1:1" }},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -49,13 +49,13 @@ type fakeServer struct {
 	mutex      sync.Mutex
 	defect     defect
 	objects    map[string]*fakeObject
-	parts      map[string][]byte
+	parts      map[string][][]byte
 	writeCount int
 }
 
 // startFakeServer returns a server with three endpoints, and a small configuration for it.
 func startFakeServer(t *testing.T, workload string) (*fakeServer, Config) {
-	server := &fakeServer{objects: map[string]*fakeObject{}, parts: map[string][]byte{}}
+	server := &fakeServer{objects: map[string]*fakeObject{}, parts: map[string][][]byte{}}
 	config := Config{AccessKey: "access", SecretKey: "secret", Workload: workload, Objects: 120, Connections: 6, Writers: 3, WriteRate: 500}
 	for range 3 {
 		listener := httptest.NewServer(server)
@@ -100,11 +100,14 @@ func (s *fakeServer) respond(writer http.ResponseWriter, r *http.Request, body [
 		s.writeCount++
 		fmt.Fprintf(writer, "<Result><UploadId>%d</UploadId></Result>", s.writeCount)
 	case query.Has("partNumber"):
-		s.parts[query.Get("uploadId")] = body
+		s.parts[query.Get("uploadId")] = append(s.parts[query.Get("uploadId")], body)
 	case query.Has("uploadId"):
-		body = s.parts[query.Get("uploadId")]
-		digest := md5.Sum(body)
-		s.putObject(writer, r, name, &fakeObject{body: body, etag: fmt.Sprintf(`"%x-1"`, md5.Sum(digest[:]))})
+		parts, digests := s.parts[query.Get("uploadId")], md5.New()
+		for _, part := range parts {
+			digest := md5.Sum(part)
+			digests.Write(digest[:])
+		}
+		s.putObject(writer, r, name, &fakeObject{body: bytes.Join(parts, nil), etag: fmt.Sprintf(`"%x-%d"`, digests.Sum(nil), len(parts))})
 	case r.Method == http.MethodPut:
 		s.putObject(writer, r, name, &fakeObject{body: body, etag: fmt.Sprintf(`"%x"`, md5.Sum(body))})
 	case r.Method == http.MethodDelete:

@@ -44,6 +44,8 @@ type definition struct {
 	hasChurn bool
 	// hasDeletedRuns deletes runs of keys before the measurement.
 	hasDeletedRuns bool
+	// partSize, if not 0, makes a larger object a multipart upload with parts of that size.
+	partSize       int64
 	get, put, list func(*worker)
 }
 
@@ -69,6 +71,14 @@ var definitions = map[string]*definition{
 		sizes: "64MiB", mix: "9:1:0", connections: 18, objects: 16, tableCount: tableCount, keysPerDirectory: 1,
 		get: (*worker).getLargeObject, put: (*worker).overwriteRandomObject,
 	},
+	"scan": {
+		sizes: parquetSizes, mix: "300:1:0", connections: 128, objects: 50, objectsPerServer: 50, tableCount: tableCount, keysPerDirectory: 100,
+		partSize: scanPartSize, get: (*worker).getScannedRange, put: (*worker).putScannedFile,
+	},
+	"point": {
+		sizes: parquetSizes, mix: "1:0:0", connections: 128, objects: 50, objectsPerServer: 50, tableCount: tableCount, keysPerDirectory: 100,
+		partSize: scanPartSize, get: (*worker).getPointRange, put: (*worker).putScannedFile,
+	},
 	"uniform": {
 		sizes: "64B", mix: "9:0:1", connections: 512, objects: 500_000, tableCount: tableCount, keysPerDirectory: 100,
 		objectsPerServer: lakeObjectsPerServer, get: (*worker).getRandomObject, put: (*worker).overwriteRandomObject, list: (*worker).listRandomDirectory,
@@ -89,6 +99,8 @@ type dataSet struct {
 	// freeKeys holds the absent keys of a workload with churn. Reusing names keeps directories at
 	// about 100 objects, and the checker's memory flat, for any duration.
 	freeKeys chan key
+
+	recentRanges rangeHistory
 }
 
 func newDataSet(spaces [keySpaceCount]*keySpace, sizes sizeDistribution, definition *definition, objectCount int) *dataSet {

@@ -26,11 +26,12 @@ const sendSize = 128 * kibibyte
 
 func newWriteID() uint64 { return rand.Uint64() | 1 }
 
-// payload is the body of a PUT, with the digests that must be known before it is sent.
+// payload is the body of a PUT or of a part, with the digests that must be known before it is sent.
 type payload struct {
 	writeID uint64
-	size    int64
-	md5     etag
+	// start is the offset in the object.
+	start, size int64
+	md5         etag
 	// sha256 is set for PayloadSHA256 and crc32 for PayloadTrailer, both as header values.
 	sha256, crc32 string
 }
@@ -39,12 +40,40 @@ type payload struct {
 func (w *worker) appendContent(buffer []byte, p *payload, offset int64) []byte {
 	start, length := len(buffer), int(min(sendSize, p.size-offset))
 	buffer = slices.Grow(buffer, length)[:start+length]
-	w.run.pool.fill(buffer[start:], p.writeID, offset)
+	w.run.pool.fill(buffer[start:], p.writeID, p.start+offset)
 	return buffer
 }
 
-func (w *worker) newPayload(size int64) payload {
-	p, mode := payload{writeID: newWriteID(), size: size}, w.run.config.Payload
+// countParts returns the number of parts in which an object is uploaded, or 0 for a plain PUT.
+func (r *Runner) countParts(size int64) int {
+	if partSize := r.definition.partSize; partSize > 0 && size > partSize {
+		return int((size + partSize - 1) / partSize)
+	} else if r.config.Multipart {
+		return 1
+	}
+	return 0
+}
+
+// newPayloads returns the bodies of a new version, and its ETag.
+func (w *worker) newPayloads(size int64, partCount int) ([]payload, etag) {
+	parts, writeID := make([]payload, max(partCount, 1)), newWriteID()
+	var digests []byte
+	for index := range parts {
+		start, end := int64(index)*w.run.definition.partSize, size
+		if index < len(parts)-1 {
+			end = start + w.run.definition.partSize
+		}
+		parts[index] = w.newPayload(writeID, start, end-start)
+		digests = append(digests, parts[index].md5[:]...)
+	}
+	if partCount == 0 {
+		return parts, parts[0].md5
+	}
+	return parts, md5.Sum(digests)
+}
+
+func (w *worker) newPayload(writeID uint64, start, size int64) payload {
+	p, mode := payload{writeID: writeID, start: start, size: size}, w.run.config.Payload
 	md5Hash := md5.New()
 	var sha256Hash hash.Hash
 	if mode == PayloadSHA256 {
@@ -110,8 +139,8 @@ func (w *worker) sendDocument(r request, document string) bool {
 	return w.receiveHeader() && w.receiveDocument()
 }
 
-// sendMultipart uploads p as one part, and reports whether a whole response to the completion arrived.
-func (w *worker) sendMultipart(r request, p *payload) bool {
+// sendMultipart uploads parts in turn, and reports whether a whole response to the completion arrived.
+func (w *worker) sendMultipart(r request, parts []payload) bool {
 	succeeded := func(isReceived bool) bool {
 		if isReceived && w.current.status != http.StatusOK {
 			w.failWithStatus()
@@ -119,22 +148,28 @@ func (w *worker) sendMultipart(r request, p *payload) bool {
 		return w.current.failure == ""
 	}
 	create := request{method: http.MethodPost, path: r.path, query: []sigv4.Field{{Name: "uploads"}}}
-	checksumElement := ""
-	if p.crc32 != "" {
+	if parts[0].crc32 != "" {
 		create.headers = []sigv4.Field{{Name: "x-amz-checksum-algorithm", Value: "CRC32"}}
-		checksumElement = "<ChecksumCRC32>" + p.crc32 + "</ChecksumCRC32>"
 	}
 	if !succeeded(w.sendDocument(create, "")) {
 		return false
 	}
 	uploadID, _ := findElement(w.body.Bytes(), "<UploadId>")
-	query := []sigv4.Field{{Name: "partNumber", Value: "1"}, {Name: "uploadId", Value: html.UnescapeString(string(uploadID))}}
-	if !succeeded(w.sendPayload(request{method: http.MethodPut, path: r.path, query: query}, p)) {
-		return false
+	query := []sigv4.Field{{Name: "partNumber"}, {Name: "uploadId", Value: html.UnescapeString(string(uploadID))}}
+	var partList strings.Builder
+	for index, part := range parts {
+		query[0].Value = strconv.Itoa(index + 1)
+		if !succeeded(w.sendPayload(request{method: http.MethodPut, path: r.path, query: query}, &part)) {
+			return false
+		}
+		fmt.Fprintf(&partList, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag>", index+1, part.md5.formatHeader(0))
+		if part.crc32 != "" {
+			fmt.Fprintf(&partList, "<ChecksumCRC32>%s</ChecksumCRC32>", part.crc32)
+		}
+		partList.WriteString("</Part>")
 	}
 	r.method, r.query = http.MethodPost, query[1:]
-	isReceived := w.sendDocument(r, "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+
-		p.md5.formatHeader(false)+"</ETag>"+checksumElement+"</Part></CompleteMultipartUpload>")
+	isReceived := w.sendDocument(r, "<CompleteMultipartUpload>"+partList.String()+"</CompleteMultipartUpload>")
 	// S3 may report a failed completion in the body of a 200.
 	if isReceived && w.current.status == http.StatusOK && bytes.Contains(w.body.Bytes(), []byte("<Error>")) {
 		w.failWithStatus()
@@ -145,27 +180,25 @@ func (w *worker) sendMultipart(r request, p *payload) bool {
 
 // putObject writes a new version of k, and reports whether the server acknowledged it.
 func (w *worker) putObject(k key, size int64, c condition) bool {
-	p, isMultipart := w.newPayload(size), w.run.config.Multipart
-	put := write{id: p.writeID, etag: p.md5, size: size, condition: c}
-	if isMultipart {
-		put.etag = md5.Sum(p.md5[:])
-	}
+	partCount := w.run.countParts(size)
+	parts, expectedETag := w.newPayloads(size, partCount)
+	put := write{id: parts[0].writeID, etag: expectedETag, size: size, condition: c}
 	r := request{method: http.MethodPut, path: w.getPath(k)}
 	if c.ifAbsent {
 		r.headers = []sigv4.Field{{Name: "if-none-match", Value: "*"}}
 	} else if c.ifMatch != (etag{}) {
 		// Ceph 16 answers 412 to every quoted ETag here.
-		r.headers = []sigv4.Field{{Name: "if-match", Value: strings.Trim(c.ifMatch.formatHeader(isMultipart), `"`)}}
+		r.headers = []sigv4.Field{{Name: "if-match", Value: strings.Trim(c.ifMatch.formatHeader(partCount), `"`)}}
 	}
 	w.beginWrite(history.Put, k, &put)
 	var isReceived bool
 	var actualETag etag
-	if isMultipart {
-		isReceived = w.sendMultipart(r, &p)
+	if partCount > 0 {
+		isReceived = w.sendMultipart(r, parts)
 		text, _ := findElement(w.body.Bytes(), "<ETag>")
 		actualETag = parseETag(text)
 	} else {
-		isReceived = w.sendPayload(r, &p)
+		isReceived = w.sendPayload(r, &parts[0])
 		actualETag = w.response.etag
 	}
 	isAcknowledged := w.endWrite(k, &put, isReceived)

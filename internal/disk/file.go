@@ -40,6 +40,15 @@ type File interface {
 	DropCache(offset, length int64)
 }
 
+// IsSameFile reports whether two results of Stat on one Disk describe the same file.
+func IsSameFile(first, second fs.FileInfo) bool {
+	firstStatus, isReal := first.Sys().(*syscall.Stat_t)
+	if secondStatus, _ := second.Sys().(*syscall.Stat_t); isReal && secondStatus != nil {
+		return firstStatus.Dev == secondStatus.Dev && firstStatus.Ino == secondStatus.Ino
+	}
+	return first.Sys() == second.Sys()
+}
+
 // OpenMode is a set of flags for OpenFile. With none, an existing file is opened for reading.
 type OpenMode uint8
 

@@ -114,7 +114,7 @@ func (n *inode) countBytes() uint64 {
 }
 
 func (n *inode) getInfo(name string) vfs.FileInfo {
-	info := memoryFileInfo{name: name, size: int64(len(n.data)), mode: 0o644}
+	info := memoryFileInfo{node: n, name: name, size: int64(len(n.data)), mode: 0o644}
 	if n.isDirectory() {
 		info.mode = fs.ModeDir | 0o755
 	}
@@ -122,6 +122,7 @@ func (n *inode) getInfo(name string) vfs.FileInfo {
 }
 
 type memoryFileInfo struct {
+	node *inode
 	name string
 	size int64
 	mode fs.FileMode
@@ -132,7 +133,7 @@ func (i memoryFileInfo) Size() int64          { return i.size }
 func (i memoryFileInfo) Mode() fs.FileMode    { return i.mode }
 func (i memoryFileInfo) IsDir() bool          { return i.mode.IsDir() }
 func (memoryFileInfo) ModTime() time.Time     { return time.Time{} }
-func (memoryFileInfo) Sys() any               { return nil }
+func (i memoryFileInfo) Sys() any             { return i.node }
 func (memoryFileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
 
 type memoryFile struct {

@@ -21,3 +21,10 @@ func TestDiskRules(t *testing.T) {
 		{failpoint: "ignore-refused-direct-io", directory: "internal/disk", run: "TestCheckAlignment|TestRefusedDirectWrite"},
 	})
 }
+
+// I10
+func TestAppendRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "append-to-open-file-after-fence", directory: "internal/extent/store", run: "TestAppendNoticesAChangeOfItsOpenFile"},
+	})
+}

@@ -216,6 +216,9 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 func (s *Store) serveFence(ctx context.Context, target *volume, request *extent.ReplicaRequest, response *extent.ReplicaResponse) error {
 	return target.writeQueue.run(ctx, func() (err error) {
 		response.Length, err = target.fence(extent.ID(request.ExtentId))
+		if err == nil && s.findVolume(request.Disk) != target {
+			return disk.ErrFailed // The volume that replaced target may have opened the replica before the fence existed.
+		}
 		return err
 	})
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -31,16 +32,18 @@ const (
 	// maxStall is the age of a pending operation at which a disk refuses further requests.
 	maxStall = 5 * time.Second
 	// maxQueueLength bounds the requests that wait for one disk in each queue.
-	maxQueueLength = 2048
+	maxQueueLength      = 2048
+	defaultMaxOpenFiles = 64
 )
 
-// volume is the replicas of one disk. It opens a file for each
-// operation: that costs little beside the I/O, and a file that was truncated or deleted behind the
-// store's back is noticed at once.
+// volume is the replicas of one disk. Each operation resolves the path of its file, so a file that another
+// program has truncated, replaced or deleted is noticed at once.
 type volume struct {
 	device    *disk.Disk
 	directory string
 	space     spaceGuard
+	// appendFiles keeps files open between appends.
+	appendFiles appendFileCache
 	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
 	writeQueue, readQueue, backgroundQueue *diskQueue
 	// unreferencedLengths maps the ID of a replica that was too long to delete to the length that is proven
@@ -82,7 +85,8 @@ func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
 		return nil, err
 	}
 	writeCount, readCount, backgroundCount := 32, 16, 4
-	if total := writeCount + readCount + backgroundCount; maxOpenFiles != 0 && maxOpenFiles < total {
+	total := writeCount + readCount + backgroundCount
+	if maxOpenFiles != 0 && maxOpenFiles < total {
 		readCount, backgroundCount = max(1, readCount*maxOpenFiles/total), max(1, backgroundCount*maxOpenFiles/total)
 		writeCount = max(1, maxOpenFiles-readCount-backgroundCount)
 	}
@@ -90,6 +94,7 @@ func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
 		device: device, directory: device.Join(DirectoryName), space: spaceGuard{device: device}, busy: make(map[extent.ID]chan struct{}),
 		writeQueue: newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
 	}
+	v.appendFiles.capacity = cmp.Or(maxOpenFiles, defaultMaxOpenFiles) - total
 	if spare, err := device.OpenFile(device.Join(spareFenceName), disk.ReadWrite); err == nil {
 		_ = spare.Close() // The disk is usable without the file.
 	}
@@ -154,22 +159,6 @@ func ignoreNotExist(err error) error {
 	return err
 }
 
-// appendBatch durably writes a writer's batch. A repeated request rewrites the same bytes (I10).
-func (v *volume) appendBatch(id extent.ID, offset int64, data []byte, mayUseReserve bool) error {
-	if isFenced, err := v.hasFence(id); err != nil {
-		return err
-	} else if isFenced {
-		return errFenced
-	}
-	if err := v.checkPrefix(id, uint64(offset)); err != nil {
-		return err
-	}
-	// A writer sends a later offset only after the first append has made the name durable.
-	return v.space.runWrite(uint64(len(data)), mayUseReserve, func() error {
-		return v.write(id, offset, data, syncLevel{data: true, name: offset == 0})
-	})
-}
-
 func (v *volume) hasFence(id extent.ID) (bool, error) {
 	_, err := v.device.FS().Stat(v.getPath(id) + fenceSuffix)
 	return err == nil, ignoreNotExist(err)
@@ -191,6 +180,10 @@ func (v *volume) write(id extent.ID, offset int64, data []byte, level syncLevel)
 	if err != nil {
 		return err
 	}
+	return errors.Join(v.writeFile(file, offset, data, level), file.Close())
+}
+
+func (v *volume) writeFile(file disk.File, offset int64, data []byte, level syncLevel) (err error) {
 	if len(data) > 0 {
 		if !disk.IsAligned(data) {
 			buffer := getAlignedBuffer(len(data))
@@ -205,7 +198,7 @@ func (v *volume) write(id extent.ID, offset int64, data []byte, level syncLevel)
 	if err == nil && level.data {
 		err = file.SyncData()
 	}
-	if err = errors.Join(err, file.Close()); err == nil && level.name {
+	if err == nil && level.name {
 		err = v.device.SyncDirectory(v.directory)
 	}
 	return err
@@ -261,6 +254,9 @@ func readBySector(file disk.File, buffer []byte, offset int64) (total int, err e
 
 // fence durably creates the marker that appendBatch checks, and returns the replica's length.
 func (v *volume) fence(id extent.ID) (uint64, error) {
+	if !failpoint.IsEnabled("append-to-open-file-after-fence") {
+		v.appendFiles.take(id).close()
+	}
 	path := v.getPath(id) + fenceSuffix
 	marker, err := v.device.OpenFile(path, disk.ReadWrite)
 	if errors.Is(err, disk.ErrFull) && v.device.FS().Link(v.device.Join(spareFenceName), path) == nil {
@@ -288,6 +284,7 @@ func (v *volume) remove(id extent.ID, deletableLength uint64) error {
 	if length > deletableLength && !failpoint.IsEnabled("delete-beyond-proven-length") {
 		return errReferenced
 	}
+	v.appendFiles.take(id).close()
 	if err := ignoreNotExist(v.device.FS().Remove(v.getPath(id))); err != nil {
 		return err
 	}

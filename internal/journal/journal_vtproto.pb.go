@@ -265,6 +265,7 @@ func (m *Message) CloneVT() *Message {
 	r.State = m.State.CloneVT()
 	r.Successor = m.Successor
 	r.HaveLeasesEnded = m.HaveLeasesEnded
+	r.AreLeasesRevoked = m.AreLeasesRevoked
 	r.Latencies = m.Latencies.CloneVT()
 	r.IsSlow = m.IsSlow
 	r.LeaseNonce = m.LeaseNonce
@@ -1027,6 +1028,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if this.AreLeasesRevoked != that.AreLeasesRevoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1979,6 +1983,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AreLeasesRevoked {
+		i--
+		if m.AreLeasesRevoked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HistoryId != 0 {
 		i -= 8
@@ -3321,6 +3337,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 10
+	}
+	if m.AreLeasesRevoked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5773,6 +5792,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreLeasesRevoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9630,6 +9669,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AreLeasesRevoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

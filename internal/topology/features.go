@@ -22,6 +22,8 @@ const (
 	FeatureRevocationFloor
 	// FeatureRequestIDs is the client's request ID in the result of a conditional write.
 	FeatureRequestIDs
+	// FeatureViews is the witnesses, the logged groups and their closure by a new leader.
+	FeatureViews
 	featureCount
 )
 
@@ -30,6 +32,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureClusterIncarnations: 4,
 	FeatureBucketConfiguration: 4,
 	FeatureRevocationFloor:     4,
+	FeatureViews:               4,
 	FeatureRequestIDs:          4,
 }
 

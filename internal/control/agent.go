@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,10 +30,13 @@ type Agent struct {
 	isStopping atomic.Bool
 	// heartbeatCount counts the heartbeats that the controller has accepted.
 	heartbeatCount atomic.Uint64
+	// clusterLoad is the last HeartbeatResponse.ClusterLoad.
+	clusterLoad atomic.Uint64
 
 	mutex      sync.Mutex
 	busyShards map[topology.ShardID]bool
-	hotShards  map[topology.ShardID]bool
+	// shardLoads has ShardReport.Load of the shards that the node leads.
+	shardLoads map[topology.ShardID]uint32
 	// unreachableNodes is HeartbeatRequest.UnreachableNodes.
 	unreachableNodes map[topology.NodeID]bool
 	actions          sync.WaitGroup
@@ -114,6 +116,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				a.config.View.SetLiveness(response.Liveness)
 			}
 			livenessVersion = response.LivenessVersion
+			a.clusterLoad.Store(response.ClusterLoad)
 			a.heartbeatCount.Add(1)
 			for _, action := range response.Actions {
 				a.startAction(ctx, action)
@@ -130,6 +133,13 @@ func (a *Agent) Run(ctx context.Context) error {
 func (a *Agent) listReplicas() []*journal.Replica {
 	if store := a.config.GetStore(); store != nil {
 		return store.Replicas()
+	}
+	return nil
+}
+
+func (a *Agent) findReplica(shard topology.ShardID) *journal.Replica {
+	if store := a.config.GetStore(); store != nil {
+		return store.Replica(shard)
 	}
 	return nil
 }
@@ -166,7 +176,7 @@ func (a *Agent) ReportShards() []*ShardReport {
 				LiveVoters: append(listCaughtUpVoters(status), status.Leader),
 				SlowVoters: listSlowVoters(status),
 				IsBusy:     a.busyShards[status.Shard.Id] || status.IsChangingVoters,
-				IsHot:      a.hotShards[status.Shard.Id],
+				Load:       a.shardLoads[status.Shard.Id],
 			})
 		}
 	}
@@ -176,16 +186,13 @@ func (a *Agent) ReportShards() []*ShardReport {
 // startAction ignores an action that is outdated or whose shard is busy. The controller repeats
 // whatever is still needed.
 func (a *Agent) startAction(ctx context.Context, action *ShardAction) {
-	replicas := a.listReplicas()
-	index := slices.IndexFunc(replicas, func(replica *journal.Replica) bool {
-		return replica.ShardID() == action.ShardId && replica.Shard().GetGeneration() == action.Generation
-	})
-	if index < 0 || !a.reserveShard(action.ShardId) {
+	replica := a.findReplica(action.ShardId)
+	if replica == nil || replica.Shard().GetGeneration() != action.Generation || !a.reserveShard(action.ShardId) {
 		return
 	}
 	a.actions.Go(func() {
 		defer a.releaseShard(action.ShardId)
-		err := a.executeAction(ctx, replicas[index], action)
+		err := a.executeAction(ctx, replica, action)
 		a.config.Logger.Info("shard action ended", "shard", action.ShardId,
 			"replaced_store", action.ReplacedStore, "target_store", action.TargetStore, "error", err)
 	})

@@ -237,8 +237,8 @@ type ShardReport struct {
 	SizeBytes  uint64   `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// The leader is executing a ShardAction.
 	IsBusy bool `protobuf:"varint,5,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	// The leader has measured a considerable load.
-	IsHot bool `protobuf:"varint,6,opt,name=is_hot,json=isHot,proto3" json:"is_hot,omitempty"`
+	// Key accesses a second. It is 1 for a cold shard, and 0 until the leader has measured it.
+	Load uint32 `protobuf:"varint,7,opt,name=load,proto3" json:"load,omitempty"`
 	// The followers that would hand over leadership again, because they are much slower than the others.
 	SlowVoters    []uint64 `protobuf:"varint,15,rep,packed,name=slow_voters,json=slowVoters,proto3" json:"slow_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -310,11 +310,11 @@ func (x *ShardReport) GetIsBusy() bool {
 	return false
 }
 
-func (x *ShardReport) GetIsHot() bool {
+func (x *ShardReport) GetLoad() uint32 {
 	if x != nil {
-		return x.IsHot
+		return x.Load
 	}
-	return false
+	return 0
 }
 
 func (x *ShardReport) GetSlowVoters() []uint64 {
@@ -698,6 +698,8 @@ type HeartbeatResponse struct {
 	// The earliest time that the wall clocks of a majority of the storage nodes do not exceed, or 0 if it is unknown.
 	// Only the nodes that report count.
 	MajorityUnixMilliseconds int64 `protobuf:"varint,9,opt,name=majority_unix_milliseconds,json=majorityUnixMilliseconds,proto3" json:"majority_unix_milliseconds,omitempty"`
+	// The recent peak of the sum of all shards' loads.
+	ClusterLoad uint64 `protobuf:"varint,10,opt,name=cluster_load,json=clusterLoad,proto3" json:"cluster_load,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -793,6 +795,13 @@ func (x *HeartbeatResponse) GetUptimeNanoseconds() int64 {
 func (x *HeartbeatResponse) GetMajorityUnixMilliseconds() int64 {
 	if x != nil {
 		return x.MajorityUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetClusterLoad() uint64 {
+	if x != nil {
+		return x.ClusterLoad
 	}
 	return 0
 }
@@ -1977,7 +1986,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"totalBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x05 \x01(\x04R\x0eavailableBytes\x12\x1d\n" +
 	"\n" +
-	"device_ids\x18\x06 \x03(\tR\tdeviceIds\"\xde\x01\n" +
+	"device_ids\x18\x06 \x03(\tR\tdeviceIds\"\xe1\x01\n" +
 	"\vShardReport\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
@@ -1985,10 +1994,10 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"liveVoters\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x04 \x01(\x04R\tsizeBytes\x12\x17\n" +
-	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\x12\x15\n" +
-	"\x06is_hot\x18\x06 \x01(\bR\x05isHot\x12\x1f\n" +
+	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\x12\x12\n" +
+	"\x04load\x18\a \x01(\rR\x04load\x12\x1f\n" +
 	"\vslow_voters\x18\x0f \x03(\x04R\n" +
-	"slowVoters\"\xb3\x01\n" +
+	"slowVotersJ\x04\b\x06\x10\a\"\xb3\x01\n" +
 	"\vShardAction\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
@@ -2025,7 +2034,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12:\n" +
-	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\x85\x04\n" +
+	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\xa8\x04\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
@@ -2035,7 +2044,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\x12,\n" +
 	"\x12is_map_unconfirmed\x18\a \x01(\bR\x10isMapUnconfirmed\x12-\n" +
 	"\x12uptime_nanoseconds\x18\b \x01(\x03R\x11uptimeNanoseconds\x12<\n" +
-	"\x1amajority_unix_milliseconds\x18\t \x01(\x03R\x18majorityUnixMilliseconds\x123\n" +
+	"\x1amajority_unix_milliseconds\x18\t \x01(\x03R\x18majorityUnixMilliseconds\x12!\n" +
+	"\fcluster_load\x18\n" +
+	" \x01(\x04R\vclusterLoad\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\\\n" +
 	"\bMapOffer\x126\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\x12\x18\n" +

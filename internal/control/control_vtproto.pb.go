@@ -89,7 +89,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Term = m.Term
 	r.SizeBytes = m.SizeBytes
 	r.IsBusy = m.IsBusy
-	r.IsHot = m.IsHot
+	r.Load = m.Load
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -234,6 +234,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.IsMapUnconfirmed = m.IsMapUnconfirmed
 	r.UptimeNanoseconds = m.UptimeNanoseconds
 	r.MajorityUnixMilliseconds = m.MajorityUnixMilliseconds
+	r.ClusterLoad = m.ClusterLoad
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -851,7 +852,7 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 	if this.IsBusy != that.IsBusy {
 		return false
 	}
-	if this.IsHot != that.IsHot {
+	if this.Load != that.Load {
 		return false
 	}
 	if len(this.SlowVoters) != len(that.SlowVoters) {
@@ -1112,6 +1113,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.MajorityUnixMilliseconds != that.MajorityUnixMilliseconds {
+		return false
+	}
+	if this.ClusterLoad != that.ClusterLoad {
 		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
@@ -2004,15 +2008,10 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.IsHot {
+	if m.Load != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Load))
 		i--
-		if m.IsHot {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x38
 	}
 	if m.IsBusy {
 		i--
@@ -2508,6 +2507,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.ClusterLoad != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterLoad))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.MajorityUnixMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MajorityUnixMilliseconds))
@@ -3911,8 +3915,8 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.IsBusy {
 		n += 2
 	}
-	if m.IsHot {
-		n += 2
+	if m.Load != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Load))
 	}
 	if len(m.SlowVoters) > 0 {
 		l = 0
@@ -4126,6 +4130,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.MajorityUnixMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MajorityUnixMilliseconds))
+	}
+	if m.ClusterLoad != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterLoad))
 	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
@@ -5337,11 +5344,11 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
-		case 6:
+		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
 			}
-			var v int
+			m.Load = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5351,12 +5358,11 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Load |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsHot = bool(v != 0)
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -6809,6 +6815,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterLoad", wireType)
+			}
+			m.ClusterLoad = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterLoad |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10312,11 +10337,11 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBusy = bool(v != 0)
-		case 6:
+		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsHot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
 			}
-			var v int
+			m.Load = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10326,12 +10351,11 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Load |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsHot = bool(v != 0)
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -11800,6 +11824,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MajorityUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterLoad", wireType)
+			}
+			m.ClusterLoad = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterLoad |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

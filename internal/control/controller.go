@@ -292,7 +292,7 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 		if wall, isKnown := observed.majorityTime.extrapolateTo(now); isKnown {
 			response.MajorityUnixMilliseconds = wall.UnixMilli()
 		}
-		response.Actions = observed.actions[node.Id]
+		response.Actions, response.ClusterLoad = observed.actions[node.Id], uint64(observed.loads.clusterLoad)
 		delete(observed.actions, node.Id)
 		return true, nil
 	})

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,8 +15,6 @@ const (
 	// than one part in spaceResolution. Both limit how often every node receives a new map.
 	spaceInterval   = 30 * time.Second
 	spaceResolution = 16
-	// hotDuration outlasts a lull, and the time for which a new leader has not measured its load.
-	hotDuration = time.Minute
 )
 
 type observedNode struct {
@@ -39,8 +36,7 @@ type observations struct {
 	// actions are delivered with the next heartbeat of each node.
 	actions map[topology.NodeID][]*ShardAction
 
-	// lastHot has the shards that were reported hot within hotDuration.
-	lastHot map[topology.ShardID]clock.Instant
+	loads loadEstimates
 
 	recentMaps recentMaps
 	liveness   *topology.Liveness
@@ -60,7 +56,6 @@ func newObservations(term uint64, view *topology.View, now clock.Instant) *obser
 	observed := &observations{
 		term: term, start: now, lastPlan: now, lastSpaceCheck: now,
 		nodes: map[topology.NodeID]observedNode{}, registrations: map[string]*Registration{},
-		lastHot: map[topology.ShardID]clock.Instant{},
 	}
 	for _, node := range view.Snapshot().Nodes {
 		observed.nodes[node.Id] = observedNode{lastSeen: now.Add(-view.GetDowntime(node.Id))}
@@ -155,16 +150,8 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 			divergedShards:   slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetBlockedShards()),
 		}
 	}
-	plan.shards = slices.SortedFunc(maps.Values(FindLedShards(o.getHeartbeats(now))), func(left, right LedShard) int {
-		return cmp.Compare(left.Report.Shard.Id, right.Report.Shard.Id)
-	})
-	maps.DeleteFunc(o.lastHot, func(_ topology.ShardID, last clock.Instant) bool { return now.Sub(last) > hotDuration })
-	for index, shard := range plan.shards {
-		if shard.Report.IsHot {
-			o.lastHot[shard.Report.Shard.Id] = now
-		}
-		_, plan.shards[index].isHot = o.lastHot[shard.Report.Shard.Id]
-	}
+	plan.shards = slices.Collect(maps.Values(FindLedShards(o.getHeartbeats(now))))
+	o.loads.updateLoads(plan.shards)
 	o.actions, o.lastPlan = plan.planActions(), now
 }
 

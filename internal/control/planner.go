@@ -3,13 +3,19 @@ package control
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// nodesPerMove bounds the share of the nodes that balancing disturbs at once.
-const nodesPerMove = 6
+const (
+	// nodesPerMove bounds the share of the nodes that balancing disturbs at once.
+	nodesPerMove = 6
+	// The voter move of a shard above smallShardBytes counts as largeMoveCost other moves.
+	smallShardBytes = 32 << 20
+	largeMoveCost   = 3
+)
 
 // nodeCondition is what the planner knows of a node beyond the map.
 type nodeCondition struct {
@@ -27,29 +33,15 @@ type nodeCondition struct {
 type LedShard struct {
 	Report *ShardReport
 	Leader topology.NodeID
-	isHot  bool
+	// load is the smoothed load of a hot shard, and 0 for a cold one.
+	load float64
 }
 
-// roleCounts counts the voters or the leaders of each node. Hot shards are counted and balanced apart
-// from the others, since equal totals could leave all of them on a few nodes.
-type roleCounts map[roleKey]int
-
-type roleKey struct {
-	node  topology.NodeID
-	isHot bool
-}
-
-func (c roleCounts) getCount(node topology.NodeID, shard LedShard) int {
-	return c[roleKey{node, shard.isHot}]
-}
-
-func (c roleCounts) addCount(node topology.NodeID, shard LedShard, delta int) {
-	c[roleKey{node, shard.isHot}] += delta
-}
-
-// hasFewer reports whether left has fewer shards like shard than right, or as many and fewer others.
-func (c roleCounts) hasFewer(left, right topology.NodeID, shard LedShard) bool {
-	return cmp.Or(c.getCount(left, shard)-c.getCount(right, shard), c[roleKey{left, !shard.isHot}]-c[roleKey{right, !shard.isHot}]) < 0
+func (s LedShard) getVoterMoveCost() int {
+	if s.Report.SizeBytes > smallShardBytes {
+		return largeMoveCost
+	}
+	return 1
 }
 
 // planner decides which voters and leaders move. It does no I/O.
@@ -60,23 +52,26 @@ type planner struct {
 	// voterGracePeriod is how long a node may be down before its voters move to other nodes.
 	voterGracePeriod time.Duration
 
-	voterCounts  roleCounts
-	leaderCounts roleCounts
+	voters, leaders roleWeights
 }
 
 // planActions returns the next action of each shard that needs one, by the node that leads it.
-// Lost voters are replaced in all shards at once. Balancing adds moves only while fewer shards are
-// changing than one for every nodesPerMove nodes. The counts include the moves that are planned.
+// Lost voters are replaced in all shards at once. Balancing adds moves, those of the hottest shards first, only
+// while they cost less than one large move for every nodesPerMove nodes. The weights include the planned moves.
 func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
-	p.voterCounts, p.leaderCounts = roleCounts{}, roleCounts{}
+	slices.SortFunc(p.shards, func(left, right LedShard) int {
+		return cmp.Or(cmp.Compare(right.load, left.load), cmp.Compare(left.Report.Shard.Id, right.Report.Shard.Id))
+	})
+	p.voters, p.leaders = roleWeights{}, roleWeights{}
 	for _, shard := range p.shards {
-		p.leaderCounts.addCount(shard.Leader, shard, 1)
+		p.leaders.addShard(shard.Leader, shard, 1)
 		for _, voter := range slices.Concat(shard.Report.Shard.Voters, shard.Report.Shard.Learners) {
-			p.voterCounts.addCount(topology.GetStoreNode(voter), shard, 1)
+			p.voters.addShard(topology.GetStoreNode(voter), shard, 1)
 		}
 	}
 	actions := map[topology.NodeID][]*ShardAction{}
 	changingShards := map[topology.ShardID]bool{}
+	budget := largeMoveCost * max(1, countStoreNodes(p.snapshot)/nodesPerMove)
 	addAction := func(shard LedShard, action *ShardAction) {
 		if action == nil {
 			return
@@ -84,38 +79,45 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 		action.ShardId, action.Generation = shard.Report.Shard.Id, shard.Report.Shard.Generation
 		actions[shard.Leader] = append(actions[shard.Leader], action)
 		changingShards[action.ShardId] = true
-		p.countAction(shard, action)
+		budget -= p.countAction(shard, action)
 	}
 	for _, shard := range p.shards {
 		if shard.Report.IsBusy {
 			changingShards[shard.Report.Shard.Id] = true
+			budget -= shard.getVoterMoveCost()
 		} else {
 			addAction(shard, p.planReplacement(shard))
 		}
 	}
-	maxChangingShards := max(1, countStoreNodes(p.snapshot)/nodesPerMove)
-	for _, planMove := range []func(LedShard) *ShardAction{p.planLeaderMove, p.planVoterMove} {
-		for _, shard := range p.shards {
-			if len(changingShards) < maxChangingShards && !changingShards[shard.Report.Shard.Id] {
-				addAction(shard, planMove(shard))
+	leaderSummaries, voterSummaries := p.summarizeWeights(p.leaders, false), p.summarizeWeights(p.voters, true)
+	planMoves := func(shards []LedShard, planMove func(LedShard, weightSummaries) *ShardAction, summaries weightSummaries) {
+		for _, shard := range shards {
+			if budget > 0 && !changingShards[shard.Report.Shard.Id] {
+				addAction(shard, planMove(shard, summaries))
 			}
 		}
+	}
+	hotCount := sort.Search(len(p.shards), func(index int) bool { return p.shards[index].load == 0 })
+	for _, shards := range [][]LedShard{p.shards[:hotCount], p.shards[hotCount:]} {
+		planMoves(shards, p.planLeaderMove, leaderSummaries)
+		planMoves(shards, p.planVoterMove, voterSummaries)
 	}
 	return actions
 }
 
-// countAction changes the counts to what they will be after action.
-func (p *planner) countAction(shard LedShard, action *ShardAction) {
+// countAction changes the weights to what they will be after action, and returns its cost.
+func (p *planner) countAction(shard LedShard, action *ShardAction) int {
 	target := topology.GetStoreNode(action.TargetStore)
 	if action.ReplacedStore == 0 && !action.IsAddition {
-		p.leaderCounts.addCount(shard.Leader, shard, -1)
-		p.leaderCounts.addCount(target, shard, 1)
-		return
+		p.leaders.addShard(shard.Leader, shard, -1)
+		p.leaders.addShard(target, shard, 1)
+		return 1
 	}
-	p.voterCounts.addCount(topology.GetStoreNode(action.ReplacedStore), shard, -1)
+	p.voters.addShard(topology.GetStoreNode(action.ReplacedStore), shard, -1)
 	if !slices.Contains(shard.Report.Shard.Learners, action.TargetStore) {
-		p.voterCounts.addCount(target, shard, 1)
+		p.voters.addShard(target, shard, 1)
 	}
+	return shard.getVoterMoveCost()
 }
 
 // planReplacement replaces a voter whose store is gone or whose node is leaving.
@@ -185,10 +187,13 @@ func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zon
 	descriptor := shard.Report.Shard
 	var best *topology.Node
 	for _, node := range p.snapshot.Nodes {
+		if node.Zone != zone {
+			continue
+		}
 		holdsVoter := slices.ContainsFunc(descriptor.Voters, func(other topology.StoreID) bool {
 			return other == node.StoreId || other != voter && topology.GetStoreNode(other) == node.Id
 		})
-		if node.Zone != zone || node.StoreId == 0 || node.Draining || holdsVoter || p.conditions[node.Id].downtime > 0 ||
+		if node.StoreId == 0 || node.Draining || holdsVoter || p.conditions[node.Id].downtime > 0 ||
 			slices.Contains(p.conditions[shard.Leader].unreachableNodes, node.Id) || slices.Contains(p.conditions[node.Id].divergedShards, descriptor.Id) {
 			continue
 		}
@@ -196,14 +201,14 @@ func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zon
 		if slices.Contains(descriptor.Learners, node.StoreId) {
 			return node
 		}
-		if best == nil || p.voterCounts.hasFewer(node.Id, best.Id, shard) {
+		if best == nil || p.voters.isLighter(node.Id, best.Id, shard) {
 			best = node
 		}
 	}
 	return best
 }
 
-// chooseLeader returns the node of the live voter that leads the fewest shards, or nil.
+// chooseLeader returns the node of the live voter with the least weight as a leader, or nil.
 func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 	var best *topology.Node
 	for _, voter := range shard.Report.LiveVoters {
@@ -212,37 +217,42 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 			slices.Contains(shard.Report.SlowVoters, voter) {
 			continue
 		}
-		if best == nil || p.leaderCounts.hasFewer(node.Id, best.Id, shard) {
+		if best == nil || p.leaders.isLighter(node.Id, best.Id, shard) {
 			best = node
 		}
 	}
 	return best
 }
 
-func (p *planner) planLeaderMove(shard LedShard) *ShardAction {
+func (p *planner) planLeaderMove(shard LedShard, summaries weightSummaries) *ShardAction {
+	weight := p.leaders.getWeight(shard.Leader, shard)
+	if !summaries[""].isExcessive(weight, shard) {
+		return nil
+	}
 	target := p.chooseLeader(shard)
-	if target == nil || p.leaderCounts.getCount(shard.Leader, shard)-p.leaderCounts.getCount(target.Id, shard) < 2 {
+	if target == nil || weight-p.leaders.getWeight(target.Id, shard) <= shard.getMinImbalance() {
 		return nil
 	}
 	return &ShardAction{TargetStore: target.StoreId}
 }
 
-// planVoterMove returns the move that evens the counts most, or nil.
-func (p *planner) planVoterMove(shard LedShard) (action *ShardAction) {
+// planVoterMove returns the move that levels the weights most, or nil.
+func (p *planner) planVoterMove(shard LedShard, summaries weightSummaries) (action *ShardAction) {
 	if len(shard.Report.LiveVoters) < len(shard.Report.Shard.Voters) {
 		return nil
 	}
-	bestDifference := 1
+	bestDifference := shard.getMinImbalance()
 	for _, voter := range shard.Report.Shard.Voters {
 		source := topology.GetStoreNode(voter)
-		if source == shard.Leader || p.voterCounts.getCount(source, shard) <= bestDifference {
+		weight := p.voters.getWeight(source, shard)
+		if source == shard.Leader || weight <= bestDifference || !summaries[p.snapshot.FindNode(source).GetZone()].isExcessive(weight, shard) {
 			continue
 		}
 		target := p.chooseTarget(shard, voter)
 		if target == nil || !p.conditions[target.Id].isStable {
 			continue
 		}
-		if difference := p.voterCounts.getCount(source, shard) - p.voterCounts.getCount(target.Id, shard); difference > bestDifference {
+		if difference := weight - p.voters.getWeight(target.Id, shard); difference > bestDifference {
 			action, bestDifference = p.buildReplacement(shard, voter, target), difference
 		}
 	}

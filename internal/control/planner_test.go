@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ type plannedCluster struct {
 	leaders    map[topology.ShardID]topology.NodeID
 	downtimes  map[topology.NodeID]time.Duration
 	roundCount int
-	hotShards  []topology.ShardID
+	loads      map[topology.ShardID]float64
 }
 
 func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *plannedCluster {
@@ -47,7 +48,7 @@ func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *planne
 	}
 	clusterMap, err := buildInitialMap(newRegistrations(nodesPerZone, "a", "b", "c"), splitKeys)
 	require.NoError(t, err)
-	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, nil}
+	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, map[topology.ShardID]float64{}}
 	for _, shard := range clusterMap.Shards {
 		cluster.leaders[shard.Id] = topology.GetStoreNode(shard.Voters[0])
 	}
@@ -68,7 +69,7 @@ func (c *plannedCluster) converge() int {
 				return c.downtimes[node.GetId()] > 0 || node.GetStoreId() != voter
 			})
 			plan.shards = append(plan.shards, LedShard{
-				Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], isHot: slices.Contains(c.hotShards, shard.Id),
+				Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], load: c.loads[shard.Id],
 			})
 		}
 		planned := plan.planActions()
@@ -205,15 +206,60 @@ func TestPlannerSeparatesHotShardsAmongManyColdOnes(t *testing.T) {
 	cluster.converge()
 	for shard, leader := range cluster.leaders {
 		if leader == cluster.leaders[1] {
-			cluster.hotShards = append(cluster.hotShards, shard)
+			cluster.loads[shard] = 5000
 		}
 	}
 	cluster.converge()
 	leaders := map[topology.NodeID]bool{}
-	for _, shard := range cluster.hotShards {
+	for shard := range cluster.loads {
 		leaders[cluster.leaders[shard]] = true
 	}
 	require.Len(t, leaders, 5)
+}
+
+func TestPlannerLevelsLeadersAndVotersByLoad(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 30)
+	for _, registration := range newRegistrations(12, "a", "b", "c") {
+		if cluster.clusterMap.FindNodeByName(registration.Name) == nil {
+			applyRegistration(cluster.clusterMap, registration)
+		}
+	}
+	for _, shard := range cluster.clusterMap.Shards {
+		cluster.loads[shard.Id] = float64(1000 + 100*shard.Id)
+	}
+	cluster.converge()
+	require.Less(t, cluster.roundCount, 20)
+	leaderLoads, voterLoads, totalLoad := map[topology.NodeID]float64{}, map[topology.StoreID]float64{}, 0.0
+	for _, shard := range cluster.clusterMap.Shards {
+		load := cluster.loads[shard.Id]
+		leaderLoads[cluster.leaders[shard.Id]] += load
+		totalLoad += load
+		for _, voter := range shard.Voters {
+			voterLoads[voter] += load
+		}
+	}
+	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(leaderLoads))), 1.25*cluster.loads[30], "the hottest shard is a lower bound")
+	require.Less(t, slices.Max(slices.Collect(maps.Values(voterLoads))), 1.25*totalLoad*9/36)
+
+	for shard := range cluster.loads {
+		cluster.loads[shard] *= 0.97 + 0.06*float64(shard%2)
+	}
+	require.Less(t, cluster.converge(), 6, "noise of 3% must move few shards")
+}
+
+func TestLoadEstimateOutlastsALeaderChangeButNotASplit(t *testing.T) {
+	var estimates loadEstimates
+	updateLoad := func(endKey string, load uint32) float64 {
+		shards := []LedShard{{Report: &ShardReport{Shard: &topology.Shard{Id: 2, EndKey: []byte(endKey)}, Load: load}}}
+		estimates.updateLoads(shards)
+		return shards[0].load
+	}
+	require.Zero(t, updateLoad("z", 1))
+	require.Equal(t, 8000.0, updateLoad("z", 8000))
+	require.Equal(t, 8000.0, updateLoad("z", 0), "a new leader has no measurement")
+	require.Greater(t, updateLoad("z", 1), 6000.0, "the clients pause")
+	require.Equal(t, 1000.0, updateLoad("m", 1000))
+	require.Greater(t, estimates.clusterLoad, 7000.0, "the other parts have no measurement yet")
 }
 
 func TestBalancingGivesNoLeadershipToASlowVoter(t *testing.T) {

@@ -23,21 +23,28 @@ const (
 	// DefaultMergeDelay is the default of ResizeConfig.MergeDelay.
 	DefaultMergeDelay = 10 * time.Minute
 
-	// The default split load is maxSplitLoad on nine nodes, and falls with their number to minSplitLoad.
-	// More gateways send the same accesses in more messages, and messages are what a leader pays for.
-	// Reads at followers do not count. See journal/measurements/scale-out.md and journal/decisions/read-designs.md.
-	maxSplitLoad, minSplitLoad = 60_000, 10_000
-	// A shard is hot above SplitLoad divided by hotLoadDivisor.
-	hotLoadDivisor = 8
+	// By default a shard splits above splitLoadFactor times the cluster's load per node, so that the number of
+	// leaders with load follows the number of nodes. See journal/decisions/load-levelling.md.
+	splitLoadFactor = 2
+	minSplitLoad    = 6000
+	// The default is at most smallClusterSplitLoad on nine nodes, and that limit falls with their number to
+	// largeClusterSplitLoad. More gateways send the same accesses in more messages, which are what a leader pays for.
+	smallClusterSplitLoad, largeClusterSplitLoad = 60_000, 10_000
+	// One decision divides a shard into at most maxPartCount parts, each with about partLoadShare of the split load
+	// and at least minPartSampleCount sampled keys. The shard serves for splitPause between two splits.
+	maxPartCount       = 8
+	partLoadShare      = 0.75
+	minPartSampleCount = 12
+	splitPause         = 50 * time.Millisecond
 	// scanLoad is the load of one listing, in accesses of single keys.
 	scanLoad = 15
 	// minSplitKeyCount is the number of key accesses in an interval that a split needs if listings make the shard
 	// exceed the split load. A listing may scan both halves, so the splits would otherwise not end.
 	minSplitKeyCount = 64
-	// A shard is cold below SplitLoad divided by coldLoadDivisor.
+	// A shard may merge below the highest split load divided by coldLoadDivisor.
 	coldLoadDivisor = 100
-	// minSplitShare is the part of the load that a split must take from the larger half.
-	minSplitShare = 0.2
+	// Each part of a split must get at least minPartShare of an equal share of the load.
+	minPartShare = 0.4
 	// nodesPerExtentShard spreads repair and compaction, which the leaders of the extent shards run.
 	nodesPerExtentShard = 8
 	resizeTimeout       = time.Minute
@@ -51,7 +58,7 @@ type ResizeConfig struct {
 	// SplitBytes is the size of the tables above which a shard splits.
 	SplitBytes uint64
 	// SplitLoad is the number of key accesses a second above which a shard splits. Its default
-	// depends on the number of nodes.
+	// depends on the number of nodes and on their load.
 	SplitLoad float64
 	// A shard merges when it has been cold for MergeDelay and holds at most MergeBytes.
 	MergeDelay time.Duration
@@ -65,55 +72,69 @@ func (c *ResizeConfig) applyDefaults() {
 	c.MergeBytes = cmp.Or(c.MergeBytes, int(min(journal.MaxMergeBytes/2, c.SplitBytes/8)))
 }
 
-func (c *ResizeConfig) getSplitLoad(nodeCount int) float64 {
+func (c *ResizeConfig) getSplitLoad(nodeCount int, clusterLoad float64) float64 {
 	const minNodeCount = topology.ZoneCount * topology.VotersPerZone
-	return cmp.Or(c.SplitLoad, float64(max(minSplitLoad, maxSplitLoad*minNodeCount/max(minNodeCount, nodeCount))))
+	nodeCount = max(minNodeCount, nodeCount)
+	limit := float64(max(largeClusterSplitLoad, smallClusterSplitLoad*minNodeCount/nodeCount))
+	return cmp.Or(c.SplitLoad, min(limit, max(minSplitLoad, splitLoadFactor*clusterLoad/float64(nodeCount))))
 }
 
 // shardHistory is what a leader remembers of one range between intervals. It does no I/O.
 type shardHistory struct {
-	// candidateKey is the median key of the previous interval if that was hot, and otherwise nil.
-	candidateKey []byte
-	coldFor      time.Duration
-	isHot        bool
+	// hotKeys is the sample of the previous interval if that exceeded the split load, and otherwise nil.
+	hotKeys [][]byte
+	coldFor time.Duration
+	// load is that of the previous interval, in key accesses a second.
+	load float64
 }
 
 // resize is at most one decision.
 type resize struct {
-	splitKey       []byte
+	// splitKeys are in ascending order.
+	splitKeys      [][]byte
 	isSplitBySize  bool
 	isMergeAttempt bool
 }
 
-func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapshot, status journal.Status, load journal.Load) resize {
-	rate := float64(load.KeyCount+scanLoad*load.ScanCount) / config.Interval.Seconds()
+func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapshot, clusterLoad float64, status journal.Status, load journal.Load) resize {
+	h.load = float64(load.KeyCount+scanLoad*load.ScanCount) / config.Interval.Seconds()
 	shard, nodeCount := status.Shard, countStoreNodes(snapshot)
-	candidate, splitLoad := h.candidateKey, config.getSplitLoad(nodeCount)
+	previousKeys, splitLoad := h.hotKeys, config.getSplitLoad(nodeCount, max(clusterLoad, h.load))
 	hasKeyLoad := float64(load.KeyCount) >= min(minSplitKeyCount, splitLoad*config.Interval.Seconds())
-	if h.candidateKey = nil; rate > splitLoad && hasKeyLoad && len(load.Keys) > 0 {
-		h.candidateKey = load.Keys[len(load.Keys)/2]
+	if h.hotKeys = nil; h.load > splitLoad && hasKeyLoad {
+		h.hotKeys = load.Keys
 	}
-	if h.coldFor += config.Interval; rate*coldLoadDivisor > splitLoad {
+	if h.coldFor += config.Interval; h.load*coldLoadDivisor > config.getSplitLoad(nodeCount, math.Inf(1)) {
 		h.coldFor = 0
 	}
-	h.isHot = rate*hotLoadDivisor > splitLoad
 	isExtentShard := keys.GetExtentSpan().Contains(shard.StartKey)
+	splitKeys := findSplitKeys(previousKeys, h.hotKeys, h.load/splitLoad)
 	switch {
 	case shard.Id == topology.RootShardID:
 	case status.SizeBytes > config.SplitBytes:
 		return resize{isSplitBySize: true}
-	case h.candidateKey != nil && !isExtentShard && dividesLoad(candidate, load.Keys):
+	case len(splitKeys) > 0 && !isExtentShard:
 		// An overloaded leader always has a follower that lags. The journal requires enough that do not.
-		return resize{splitKey: candidate}
+		return resize{splitKeys: splitKeys}
 	case len(listCaughtUpVoters(status))+1 < topology.ZoneCount*topology.VotersPerZone:
 		// The other changes can wait for a healthy shard.
 	case isExtentShard:
-		return resize{splitKey: findExtentSplitKey(shard, nodeCount/nodesPerExtentShard)}
+		if key := findExtentSplitKey(shard, nodeCount/nodesPerExtentShard); key != nil {
+			return resize{splitKeys: [][]byte{key}}
+		}
 	case h.coldFor >= config.MergeDelay:
 		h.coldFor = 0
 		return resize{isMergeAttempt: true}
 	}
 	return resize{}
+}
+
+// getReportedLoad returns ShardReport.Load. It is constant for a cold shard, whose report therefore does not change.
+func (h *shardHistory) getReportedLoad() uint32 {
+	if h.load < hotLoad {
+		return 1
+	}
+	return uint32(h.load)
 }
 
 func countStoreNodes(snapshot *topology.Snapshot) (count int) {
@@ -125,11 +146,21 @@ func countStoreNodes(snapshot *topology.Snapshot) (count int) {
 	return count
 }
 
-// dividesLoad tests the previous interval's median on new keys. It fails for time-ordered keys and
-// for a single hot key, which no split helps.
-func dividesLoad(splitKey []byte, sample [][]byte) bool {
-	leftCount, _ := slices.BinarySearchFunc(sample, splitKey, bytes.Compare)
-	return float64(min(leftCount, len(sample)-leftCount)) >= minSplitShare*float64(len(sample))
+// findSplitKeys divides a shard that has overload times the split load. It returns those quantiles of previousSample
+// that also divide sample. There are none for time-ordered keys or for a single hot key, which no split helps.
+func findSplitKeys(previousSample, sample [][]byte, overload float64) (splitKeys [][]byte) {
+	if len(previousSample) == 0 || len(sample) == 0 {
+		return nil
+	}
+	partCount := max(2, min(int(math.Ceil(min(overload/partLoadShare, maxPartCount))), len(sample)/minPartSampleCount))
+	minKeyCount, partStart := minPartShare*float64(len(sample))/float64(partCount), 0
+	for part := 1; part < partCount; part++ {
+		key := previousSample[part*len(previousSample)/partCount]
+		if partEnd, _ := slices.BinarySearchFunc(sample, key, bytes.Compare); float64(min(partEnd-partStart, len(sample)-partEnd)) >= minKeyCount {
+			splitKeys, partStart = append(splitKeys, key), partEnd
+		}
+	}
+	return splitKeys
 }
 
 // findExtentSplitKey returns the middle of a shard of the extent table if each half would have at
@@ -162,7 +193,7 @@ func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
 		measured.Interval, lastRound = time.Since(lastRound), time.Now()
 		previous := histories
 		histories = map[*journal.Replica]*shardHistory{}
-		hotShards := map[topology.ShardID]bool{}
+		shardLoads := map[topology.ShardID]uint32{}
 		for _, replica := range a.listReplicas() {
 			load := replica.TakeLoad()
 			if replica.LeaderTerm() == 0 {
@@ -172,15 +203,16 @@ func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
 				histories[replica] = &shardHistory{}
 				continue // The load covers only a part of the interval.
 			}
-			decision := histories[replica].planResize(measured, a.config.View.Snapshot(), replica.Status(), load)
-			hotShards[replica.ShardID()] = histories[replica].isHot
-			if (decision.splitKey != nil || decision.isSplitBySize || decision.isMergeAttempt) && a.reserveShard(replica.ShardID()) {
+			decision := histories[replica].planResize(measured, a.config.View.Snapshot(), float64(a.clusterLoad.Load()), replica.Status(), load)
+			shardLoads[replica.ShardID()] = histories[replica].getReportedLoad()
+			if (decision.splitKeys != nil || decision.isSplitBySize || decision.isMergeAttempt) && a.reserveShard(replica.ShardID()) {
 				a.executeResize(ctx, replica, decision, config)
+				delete(shardLoads, replica.ShardID())
 				a.releaseShard(replica.ShardID())
 			}
 		}
 		a.mutex.Lock()
-		a.hotShards = hotShards
+		a.shardLoads = shardLoads
 		a.mutex.Unlock()
 	}
 }
@@ -190,15 +222,34 @@ func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, dec
 	defer cancel()
 	var err error
 	if decision.isSplitBySize {
-		decision.splitKey, err = replica.FindMedianKey(ctx)
+		var median []byte
+		if median, err = replica.FindMedianKey(ctx); median != nil {
+			decision.splitKeys = [][]byte{median}
+		}
 	}
-	if decision.splitKey != nil {
-		err = replica.Split(ctx, decision.splitKey, minRandomShardID+rand.Uint64N(maxRandomShardID-minRandomShardID))
+	if decision.splitKeys != nil {
+		err = a.splitShard(ctx, replica, decision.splitKeys)
 	} else if decision.isMergeAttempt {
 		err = replica.Merge(ctx, config.MergeBytes)
 	}
 	if !errors.Is(err, journal.ErrNotMergeable) {
 		a.config.Logger.Info("shard resize ended", "shard", replica.ShardID(),
-			"is_merge", decision.isMergeAttempt, "is_by_size", decision.isSplitBySize, "error", err)
+			"is_merge", decision.isMergeAttempt, "is_by_size", decision.isSplitBySize, "split_key_count", len(decision.splitKeys), "error", err)
 	}
+}
+
+// splitShard starts with the highest key, because the lower part keeps the shard's ID and its leader.
+func (a *Agent) splitShard(ctx context.Context, replica *journal.Replica, splitKeys [][]byte) error {
+	for index, key := range slices.Backward(splitKeys) {
+		if err := replica.Split(ctx, key, minRandomShardID+rand.Uint64N(maxRandomShardID-minRandomShardID)); err != nil || index == 0 {
+			return err
+		}
+		if !clock.Sleep(ctx, splitPause) {
+			return ctx.Err()
+		}
+		if replica = a.findReplica(replica.ShardID()); replica == nil {
+			return &journal.NotLeaderError{}
+		}
+	}
+	return nil
 }

@@ -30,24 +30,45 @@ func newResizeFixture(t *testing.T) *resizeFixture {
 }
 
 func (f *resizeFixture) plan(load journal.Load) resize {
-	return f.planResize(f.config, f.snapshot, f.status, load)
+	return f.planResize(f.config, f.snapshot, 1_000_000, f.status, load)
 }
 
 // makeHotLoad samples 100 keys, from firstKey in steps of step.
 func makeHotLoad(firstKey, step int) journal.Load {
-	load := journal.Load{KeyCount: 1_000_000}
+	load := journal.Load{KeyCount: 80_000}
 	for index := range 100 {
 		load.Keys = append(load.Keys, fmt.Appendf(nil, "%04d", firstKey+index*step))
 	}
 	return load
 }
 
+func makeKeys(names ...string) (keys [][]byte) {
+	for _, name := range names {
+		keys = append(keys, []byte(name))
+	}
+	return keys
+}
+
+func TestOverloadedShardSplitsIntoSeveralPartsAtOnce(t *testing.T) {
+	sample := makeHotLoad(0, 1).Keys
+	require.Equal(t, makeKeys("0025", "0050", "0075"), findSplitKeys(sample, sample, 3))
+	require.Len(t, findSplitKeys(sample, sample, 100), maxPartCount-1)
+	skewed := slices.Concat(sample[:20], slices.Repeat(sample[20:21], 50), sample[70:])
+	require.Equal(t, makeKeys("0020", "0075"), findSplitKeys(skewed, skewed, 3), "a hot key is a boundary only once")
+}
+
+func TestSplitLoadFollowsTheLoadPerNode(t *testing.T) {
+	for clusterLoad, expected := range map[float64]float64{0: minSplitLoad, 180_000: 10_000, 900_000: 15_000} {
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(36, clusterLoad))
+	}
+}
+
 func TestHotShardSplitsOnlyIfThatDividesTheLoad(t *testing.T) {
 	cases := map[string]struct {
 		first, second journal.Load
-		expected      []byte
+		expected      [][]byte
 	}{
-		"stable keys":       {makeHotLoad(0, 1), makeHotLoad(0, 1), []byte("0050")},
+		"stable keys":       {makeHotLoad(0, 1), makeHotLoad(0, 1), makeKeys("0050")},
 		"time-ordered keys": {makeHotLoad(0, 1), makeHotLoad(100, 1), nil},
 		"one key":           {makeHotLoad(7, 0), makeHotLoad(7, 0), nil},
 		"one interval":      {makeHotLoad(0, 1), journal.Load{KeyCount: 10, Keys: makeHotLoad(0, 1).Keys}, nil},
@@ -55,7 +76,7 @@ func TestHotShardSplitsOnlyIfThatDividesTheLoad(t *testing.T) {
 	for name, testCase := range cases {
 		f := newResizeFixture(t)
 		require.Equal(t, resize{}, f.plan(testCase.first), name)
-		require.Equal(t, resize{splitKey: testCase.expected}, f.plan(testCase.second), name)
+		require.Equal(t, resize{splitKeys: testCase.expected}, f.plan(testCase.second), name)
 	}
 }
 
@@ -65,13 +86,13 @@ func TestListingsWithFewKeyAccessesSplitNoShard(t *testing.T) {
 	require.Equal(t, resize{}, f.plan(load))
 	f.config.SplitLoad = 1
 	f.plan(load)
-	require.Equal(t, resize{splitKey: []byte("0005")}, f.plan(load), "the key accesses alone exceed the split load")
+	require.Equal(t, resize{splitKeys: makeKeys("0005")}, f.plan(load), "the key accesses alone exceed the split load")
 }
 
 func TestSplitLoadFallsWithTheNumberOfNodes(t *testing.T) {
 	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 18: 30_000, 120: 10_000} {
-		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount))
-		require.Equal(t, 500.0, (&ResizeConfig{SplitLoad: 500}).getSplitLoad(nodeCount))
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount, 10_000_000))
+		require.Equal(t, 500.0, (&ResizeConfig{SplitLoad: 500}).getSplitLoad(nodeCount, 10_000_000))
 	}
 }
 
@@ -79,10 +100,10 @@ func TestHotShardSplitsAmongManyOtherShards(t *testing.T) {
 	f := newResizeFixture(t)
 	f.snapshot.Shards = make([]*topology.Shard, 20*len(f.snapshot.Nodes))
 	f.plan(makeHotLoad(0, 1))
-	require.Equal(t, resize{splitKey: []byte("0050")}, f.plan(makeHotLoad(0, 1)))
-	require.True(t, f.isHot)
+	require.Equal(t, resize{splitKeys: makeKeys("0050")}, f.plan(makeHotLoad(0, 1)))
+	require.EqualValues(t, 80_000, f.getReportedLoad())
 	f.plan(journal.Load{})
-	require.False(t, f.isHot)
+	require.EqualValues(t, 1, f.getReportedLoad())
 }
 
 func TestLargeShardSplitsUnlessItIsTheRoot(t *testing.T) {
@@ -131,5 +152,5 @@ func TestHotShardSplitsWhileFollowersLag(t *testing.T) {
 	f := newResizeFixture(t)
 	f.status.Followers[0].IsCaughtUp, f.status.Followers[1].IsCaughtUp = false, false
 	f.plan(makeHotLoad(0, 1))
-	require.Equal(t, resize{splitKey: []byte("0050")}, f.plan(makeHotLoad(0, 1)))
+	require.Equal(t, resize{splitKeys: makeKeys("0050")}, f.plan(makeHotLoad(0, 1)))
 }

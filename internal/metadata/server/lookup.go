@@ -248,6 +248,9 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 		if result.IsLeased = l.validations[index].IsLeased; result.IsLeased {
 			l.grantCount.Inc()
 		}
+		if l.term != nil && l.validations[index].IsCurrent {
+			l.shard.replica.RecordKeyAccess(func(buffer []byte) []byte { return keys.AppendObject(buffer, item.BucketId, item.Key) })
+		}
 		// Only here is a read from storage known to be proven.
 		if validation := &l.validations[index]; l.term != nil && !validation.IsCurrent && len(result.Record) > 0 {
 			l.records.add(validation.Hash, item, result.Record, l.stamp)

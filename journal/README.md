@@ -42,6 +42,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A row selects its layout](decisions/layout-interface.md)
 - [Leaving a silent leader](decisions/leader-discovery.md)
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
+- [Levelling the leaders by load](decisions/load-levelling.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)
 - [The admin API, the console and the config file](decisions/operator-interfaces.md)
 - [Deleting a replica needs a proof](decisions/orphan-proofs.md)

@@ -9,7 +9,7 @@ from .clusters import Cluster, call_admin
 
 TRACE_SECONDS = 3
 TRACED_SERVER_COUNT = 8
-BUSIEST_SERVER_COUNT = 5
+BUSIEST_SERVER_COUNT = SLOWEST_SERVER_COUNT = 4
 CPU_METRIC = "node_cpu_seconds_total"
 GET_BUCKET_PREFIX = 'tyto_s3_request_duration_seconds_bucket{operation="GetObject",le="'
 
@@ -71,8 +71,8 @@ def describe_server(rates: Metrics, gauges: Metrics, host_rates: Metrics) -> Met
     }
 
 
-def format_servers(servers: list[Metrics], busiest_indexes: list[int]) -> str:
-    headings = ["mean", "median", "90%", "max", *(f"#{index}" for index in busiest_indexes)]
+def format_servers(servers: list[Metrics], listed_indexes: list[int]) -> str:
+    headings = ["mean", "median", "90%", "max", *(f"#{index}" for index in listed_indexes)]
     lines = [" " * 26 + "".join(f"{heading:>8}" for heading in headings)]
     for name in servers[0]:
         values = sorted(server[name] for server in servers)
@@ -82,7 +82,7 @@ def format_servers(servers: list[Metrics], busiest_indexes: list[int]) -> str:
             values[len(values) * 9 // 10],
             values[-1],
         ]
-        cells += [servers[index][name] for index in busiest_indexes]
+        cells += [servers[index][name] for index in listed_indexes]
         lines.append(f"{name:<26}" + "".join(f"{cell:8.2f}" for cell in cells))
     return "\n".join(lines) + "\n"
 
@@ -108,11 +108,12 @@ def observe_step(cluster: Cluster, token: str, step_name: str) -> str:
             for index in range(server_count)
         ]
         ranking = sorted(range(server_count), key=lambda index: -servers[index]["cores of tyto"])
-        # Evenly spaced ranks represent all gateways. The profiles come later, because they would slow a traced server.
+        # Evenly spaced ranks represent all gateways. Profiles would slow the traces, so they come later.
         stride = server_count / TRACED_SERVER_COUNT
         traced = [ranking[int((rank + 0.5) * stride)] for rank in range(TRACED_SERVER_COUNT)]
         traces = {index: f"server{index}.trace" for index in traced} | {ranking[0]: "busiest.trace"}
         profiles = {ranking[0]: "busiest.prof", ranking[server_count // 2]: "median.prof"}
         for endpoint, suffixes in [("trace", traces), ("profile", profiles)]:
             list(pool.map(save_recording, suffixes, [endpoint] * len(suffixes), suffixes.values()))
-    return format_servers(servers, ranking[:BUSIEST_SERVER_COUNT])
+    slowest = sorted(range(server_count), key=lambda index: -servers[index]["GET p99 as gateway, ms"])
+    return format_servers(servers, ranking[:BUSIEST_SERVER_COUNT] + slowest[:SLOWEST_SERVER_COUNT])

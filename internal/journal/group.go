@@ -327,7 +327,7 @@ func (g *group) processReady(cause *Message) {
 			g.log.term, g.log.vote, g.log.commit = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 		}
 		if isVoteChanged || ready.SoftState != nil {
-			g.dropReadLease()
+			g.stopFollowing()
 		}
 		if ready.SoftState != nil && ready.RaftState == raft.StateLeader && g.role != raft.StateLeader {
 			g.assignHistoryID(&ready)
@@ -408,6 +408,7 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 		converted.Round, converted.IsUnverified = cause.Round, cause.Commit > g.log.commit
 		converted.IsStalled, converted.Latencies = g.store.isDiskStalled, g.store.latencyMeter.latencies
 		g.boots.stampResponse(converted)
+		g.publishFollowedLeader(message.GetTo(), converted)
 	}
 	g.store.send(message.GetTo(), converted)
 }

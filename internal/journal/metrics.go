@@ -9,6 +9,7 @@ type metrics struct {
 	commands, entries, messages, envelopes prometheus.Counter
 	logBytes, elections, snapshots         prometheus.Counter
 	splits, merges, waitingReads           prometheus.Counter
+	readProbes                             prometheus.Counter
 	syncSeconds                            prometheus.Histogram
 	roundTripSeconds, divergedReplicas     prometheus.Gauge
 	unverifiedAgeSeconds, discardedFiles   prometheus.Gauge
@@ -34,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.splits = newCounter("applied_splits", "Splits applied by a local replica.")
 	m.merges = newCounter("applied_merges", "Merges applied by a local replica.")
 	m.waitingReads = newCounter("waiting_reads", "Reads on a follower that waited for an entry to be applied.")
+	m.readProbes = newCounter("read_probes", "Calls that asked a voter to confirm this node's leadership for reads.")
 	m.syncSeconds = factory.NewHistogram(prometheus.HistogramOpts{
 		Name:    "tyto_journal_log_sync_seconds",
 		Help:    "Duration of a group commit's write and fsync.",

@@ -1,6 +1,7 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -14,8 +15,10 @@ type ReadMode int
 const (
 	// ReadLease uses the leader lease, and waits for a majority round only if the lease has lapsed.
 	ReadLease ReadMode = iota
-	// ReadQuorum waits for a majority round that starts after the call, and relies on no clock.
+	// ReadQuorum needs a majority round that starts after the call, and relies on no clock.
 	ReadQuorum
+	// ReadRenewal is ReadQuorum by a round of heartbeats, which also starts a leader lease after the call.
+	ReadRenewal
 )
 
 // ReadView is valid only during a read callback. Each Get and each new iterator sees the latest
@@ -26,7 +29,7 @@ type ReadView struct {
 	Term uint64
 	Mode ReadMode
 	// The leader lease lasts from LeaseStart to LeaseExpiry on the store's clock, with the drift margin
-	// already subtracted. In ReadQuorum mode it can have expired.
+	// already subtracted. Outside ReadLease mode it can have expired.
 	LeaseStart, LeaseExpiry clock.Instant
 }
 
@@ -37,29 +40,71 @@ type ReadView struct {
 // The applied state suffices, because a leader acknowledges a command only after applying it, and a
 // new leader first applies all that its predecessors committed (I4).
 func (r *Replica) Read(ctx context.Context, mode ReadMode, read func(view ReadView) error) error {
-	var term uint64
-	var requiredRound clock.Instant
-	if mode == ReadQuorum {
-		err := r.updateLeader(0, func(l *leadership) error {
-			term, requiredRound = l.term, r.group.requestRound()
-			return nil
-		})
-		if err != nil {
+	term := r.LeaderTerm()
+	if term == 0 {
+		return r.newNotLeaderError()
+	}
+	if mode == ReadRenewal {
+		if err := r.confirmByHeartbeats(ctx, term); err != nil {
 			return err
 		}
 	}
+	if mode != ReadQuorum {
+		return r.readInTerm(ctx, term, mode, read)
+	}
+	outcomes := make(chan bool, 1)
+	if !r.joinReadRound(term, func(isConfirmed bool) { outcomes <- isConfirmed }) {
+		return r.Read(ctx, ReadRenewal, read)
+	}
+	readError := r.ReadUnconfirmed(ctx, term, read)
+	select {
+	case isConfirmed := <-outcomes:
+		if isConfirmed {
+			return readError
+		}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return cmp.Or(r.confirmByHeartbeats(ctx, term), readError)
+}
+
+// ReadUnconfirmed is the half of a ReadQuorum in term that reads the state. ConfirmLeadership is the other, and may
+// run before, beside or after it. The result of read, also an error, may be used only once both have succeeded.
+func (r *Replica) ReadUnconfirmed(ctx context.Context, term uint64, read func(view ReadView) error) error {
+	return r.readInTerm(ctx, term, ReadQuorum, read)
+}
+
+// TryReadUnconfirmed is ReadUnconfirmed, except that it returns ErrWouldBlock instead of waiting.
+func (r *Replica) TryReadUnconfirmed(term uint64, read func(view ReadView) error) error {
+	current := r.lease.Load()
+	if current.term != term || !current.isReadable {
+		return ErrWouldBlock
+	}
+	return r.runRead(current, ReadQuorum, read)
+}
+
+func (r *Replica) readInTerm(ctx context.Context, term uint64, mode ReadMode, read func(view ReadView) error) error {
+	current, err := r.waitForLease(ctx, term, func(current *lease) bool { return r.isProven(current, mode) })
+	if err != nil {
+		return err
+	}
+	return r.runRead(current, mode, read)
+}
+
+// waitForLease returns the first lease of term that isReady accepts.
+func (r *Replica) waitForLease(ctx context.Context, term uint64, isReady func(*lease) bool) (*lease, error) {
 	for {
 		current := r.lease.Load()
-		if current.term == 0 || term != 0 && term != current.term {
-			return &NotLeaderError{Leader: current.leaderHint}
+		if current.term != term {
+			return nil, &NotLeaderError{Leader: current.leaderHint}
 		}
-		if current.round >= requiredRound && r.isProven(current, mode) {
-			return r.runRead(current, mode, read)
+		if isReady(current) {
+			return current, nil
 		}
 		select {
 		case <-current.replaced:
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -101,7 +146,7 @@ func (r *Replica) newNotLeaderError() error {
 }
 
 func (r *Replica) isProven(current *lease, mode ReadMode) bool {
-	return current.isReadable && (mode == ReadQuorum || r.group.store.config.Clock.Now() < current.expiry || failpoint.IsEnabled("read-after-leader-lease"))
+	return current.isReadable && (mode != ReadLease || r.group.store.config.Clock.Now() < current.expiry || failpoint.IsEnabled("read-after-leader-lease"))
 }
 
 func (r *Replica) runRead(before *lease, mode ReadMode, read func(view ReadView) error) error {

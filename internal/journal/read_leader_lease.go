@@ -38,6 +38,7 @@ func (g *group) publishLease() {
 	if g.replica == nil {
 		return
 	}
+	g.publishReadQuorum()
 	state := leaseState{leaderHint: g.getLeaderHint()}
 	if l := g.leadership; l != nil {
 		state.term, state.readEpoch, state.round = l.term, l.readEpoch, l.confirmedRound

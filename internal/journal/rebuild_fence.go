@@ -142,7 +142,10 @@ func (s *Store) addFence(fence *RebuildFence, requiresNoLeader bool) error {
 		return fmt.Errorf("%w: shard %d is absent or has a leader", ErrBusy, fence.ShardId)
 	}
 	s.fences[fence.ShardId] = append(s.fences[fence.ShardId], fence)
-	if g != nil && g.leadership != nil {
+	if g == nil {
+		return nil
+	}
+	if g.withdrawFollowedLeader(); g.leadership != nil {
 		g.resign(0, "the shard is being rebuilt")
 	}
 	return nil
@@ -245,6 +248,7 @@ func (g *group) noteSuperseded(successor *topology.Shard) {
 	if now >= g.supersededUntil {
 		g.logger.Warn(reason, "commit_index", g.log.commit, "voters", successor.Voters)
 	}
+	g.withdrawFollowedLeader()
 	if g.supersededUntil = now.Add(LostShardDelay); g.leadership != nil {
 		g.resign(0, reason)
 	}

@@ -101,7 +101,7 @@ func (g *group) repeatRecovery() {
 	}
 	_ = g.node.ForgetLeader() // Otherwise the library ignores the term that the recovery adopts.
 	g.processReady(nil)
-	g.dropReadLease()
+	g.stopFollowing()
 	g.boots.isUnannounced, g.election.hasStaleVote = true, true
 	previous := g.recovery
 	g.recovery = newRecovery()
@@ -129,11 +129,13 @@ func (g *group) recordBootID(store topology.StoreID, bootID uint64) {
 	maps.Copy(others, boots.others)
 	others[store] = bootID
 	boots.others, boots.digest = others, computeBootDigest(others)
+	g.withdrawFollowedLeader()
 	g.markBootIDs()
 	if failpoint.IsEnabled("keep-responses-of-earlier-boot") {
 		return
 	}
 	delete(g.recovery.evidence.answers, store)
+	g.closeReadQuorum()
 	if l := g.leadership; l != nil && l.followers[store] != nil {
 		// The earlier boot may still run, so its acknowledgment of a new round proves nothing.
 		l.followers[store].acknowledgedRound = min(l.followers[store].acknowledgedRound, l.confirmedRound)

@@ -20,6 +20,10 @@ type Replica struct {
 	lease   atomic.Pointer[lease]
 	// rebuilds is nil while the state is tentative.
 	rebuilds atomic.Pointer[RebuildSet]
+	// readQuorum is nil unless the replica leads, and was made for quorumVoters, which the store's mutex guards.
+	readQuorum     atomic.Pointer[readQuorum]
+	quorumVoters   []topology.StoreID
+	followedLeader atomic.Pointer[followedLeader]
 	// readLease is nil unless the replica is a follower with one.
 	readLease       atomic.Pointer[readLease]
 	roster          atomic.Pointer[[]topology.NodeID]
@@ -68,7 +72,8 @@ func (g *group) closeReplica() {
 		g.leadership.proposals.failQueued(&NotLeaderError{Leader: g.getLeaderHint()})
 	}
 	g.replica.replaceLease(leaseState{leaderHint: g.getLeaderHint()})
-	g.dropReadLease()
+	g.closeReadQuorum()
+	g.stopFollowing()
 	g.replica = nil
 	g.signalChange()
 }

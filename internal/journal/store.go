@@ -42,6 +42,8 @@ type Store struct {
 	// replicas maps to each shard's current handle. The map is replaced, never modified.
 	replicas atomic.Pointer[map[topology.ShardID]*Replica]
 
+	confirmer readConfirmer
+
 	// ctx ends when the store fails or is closed. From then on it acknowledges nothing.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -100,7 +102,7 @@ func Open(config Config) (*Store, error) {
 		latencyMeter:  newLatencyMeter(),
 		confirmations: confirmations{lastContacts: make(map[*group]clock.Instant)},
 	}
-	s.snapshotLimiter = newSnapshotLimiter()
+	s.snapshotLimiter, s.confirmer.store = newSnapshotLimiter(), s
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.replicas.Store(&map[topology.ShardID]*Replica{})
 	deliverMethod.HandleInline(config.Transport, s.handleEnvelopeWhileOpening)
@@ -171,6 +173,7 @@ func (s *Store) start() error {
 	s.startWorker(s.runInspections)
 	s.startWorker(s.runCommitHintWriter)
 	deliverMethod.HandleInline(s.config.Transport, s.handleEnvelope)
+	readRoundMethod.HandleInline(s.config.Transport, s.handleReadRound)
 	snapshotMethod.Handle(s.config.Transport, s.snapshots.handleRequest)
 	mergeMethod.Handle(s.config.Transport, s.handleMerge)
 	surveyMethod.Handle(s.config.Transport, s.handleSurvey)

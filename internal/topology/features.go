@@ -24,6 +24,8 @@ const (
 	FeatureRequestIDs
 	// FeatureViews is the witnesses, the logged groups and their closure by a new leader.
 	FeatureViews
+	// FeatureReadRounds is the confirmation of reads without heartbeats, and reads at followers by a read index.
+	FeatureReadRounds
 	featureCount
 )
 
@@ -34,6 +36,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureRevocationFloor:     4,
 	FeatureViews:               4,
 	FeatureRequestIDs:          4,
+	FeatureReadRounds:          4,
 }
 
 // GetVersion returns the first protocol version that has the feature.

@@ -52,6 +52,10 @@ type lookup struct {
 	leaseExpiry clock.Instant
 	mode        journal.ReadMode
 	proof       metadata.LeaseProof
+	reply       func(*metadata.LookupResponse, error)
+	// In serveByQuorum, each of two steps sets its error and then decrements pendingStepCount.
+	proofError, readError error
+	pendingStepCount      atomic.Int32
 }
 
 func newLookupServer(server *Server, config Config) *lookupServer {
@@ -75,14 +79,14 @@ func (s *lookupServer) close() {
 	s.cancel()
 }
 
-// serve answers on the connection's reader if it needs neither storage nor a quorum.
+// serve needs no goroutine if memory has the records and their blocks.
 //
 // It compares the stamps before it proves its leadership. That is sufficient: a replica that leads
 // the term now has led it since the stamps were issued, so no other leader has served a write.
 func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, reply func(*metadata.LookupResponse, error)) {
 	s.requestCount.Inc()
 	s.keyCount.Add(float64(len(request.Items)))
-	call := &lookup{lookupServer: s, peer: peer, request: request, shard: s.server.findShard(request.RouteKey)}
+	call := &lookup{lookupServer: s, peer: peer, request: request, reply: reply, shard: s.server.findShard(request.RouteKey)}
 	call.mode, call.proof.Arrival = s.server.getReadMode(request.NeedsQuorum), s.server.clockSource.TakeReading()
 	if call.shard == nil || call.shard.replica.ShardID() != request.ShardId {
 		reply(call.finish(&journal.NotLeaderError{}))
@@ -90,11 +94,18 @@ func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, rep
 	}
 	call.prepareItems()
 	if call.term = s.server.gate.findTerm(call.shard.replica); call.term == nil {
-		call.finishBlocking(reply, call.readAsFollower)
+		call.finishBlocking(call.readAsFollower)
 		return
 	}
 	if len(request.Items) > 0 {
 		s.server.countSharedRead(call.shard)
+	}
+	if call.mode == journal.ReadQuorum {
+		if !s.grantsLeases || request.Session == nil {
+			call.serveByQuorum()
+			return
+		}
+		call.mode = journal.ReadRenewal // The gateway bounds its session lease by the leader lease of this round (I6).
 	}
 	err := journal.ErrWouldBlock
 	if call.validate() && call.mode == journal.ReadLease {
@@ -102,18 +113,18 @@ func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, rep
 	}
 	switch {
 	case errors.Is(err, journal.ErrWouldBlock):
-		call.finishBlocking(reply, call.readBlocking)
+		call.finishBlocking(call.readBlocking)
 	case err == nil && len(call.attachCachedBlocks()) > 0:
-		call.finishBlocking(reply, call.readBlocking)
+		call.finishBlocking(call.readBlocking)
 	default:
 		reply(call.finish(err))
 	}
 }
 
 // finishBlocking runs read, fetches the missing blocks and replies, on another goroutine.
-func (l *lookup) finishBlocking(reply func(*metadata.LookupResponse, error), read func() error) {
+func (l *lookup) finishBlocking(read func() error) {
 	if !l.blockingSlots.TryAcquire(1) {
-		reply(nil, rpc.ErrOverloaded)
+		l.reply(nil, rpc.ErrOverloaded)
 		return
 	}
 	go func() {
@@ -122,7 +133,7 @@ func (l *lookup) finishBlocking(reply func(*metadata.LookupResponse, error), rea
 		if len(response.GetResults()) > 0 {
 			l.runFetches(l.attachCachedBlocks())
 		}
-		reply(response, err)
+		l.reply(response, err)
 	}()
 }
 

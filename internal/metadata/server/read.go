@@ -25,7 +25,7 @@ func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
 func describeLease(proof *metadata.LeaseProof, shard *localShard, view journal.ReadView) *metadata.LeaseProof {
 	proof.RevocationFloor = shard.GetRevocations().GetVersion()
 	proof.Start, proof.DurationNanoseconds = int64(view.LeaseStart), int64(view.LeaseExpiry.Sub(view.LeaseStart))
-	proof.IsQuorum, proof.Roster = view.Mode == journal.ReadQuorum, shard.replica.GetRoster()
+	proof.IsQuorum, proof.Roster = view.Mode != journal.ReadLease, shard.replica.GetRoster()
 	proof.RebuildIds, _ = shard.replica.GetRebuilds() // A replica with a lease has applied an entry of its rebuild.
 	return proof
 }

@@ -30,6 +30,7 @@ linters:
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/ascii
+            - github.com/tyto-store/tyto/internal/socketio
             - github.com/tyto-store/tyto/internal/descriptors
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint

@@ -3,8 +3,6 @@ package clock
 import (
 	"fmt"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // System is the operating system's clock.
@@ -12,9 +10,9 @@ type System struct{}
 
 // Now implements Clock. Go's own monotonic clock stops during a suspend, which would extend leases.
 func (System) Now() Instant {
-	var reading unix.Timespec
-	if err := unix.ClockGettime(suspendAwareClockID, &reading); err != nil {
-		panic(fmt.Sprintf("clock_gettime(%d): %v", suspendAwareClockID, err))
+	reading, err := readSuspendAwareClock()
+	if err != nil {
+		panic(fmt.Sprintf("clock_gettime: %v", err))
 	}
 	return Instant(reading.Nano())
 }

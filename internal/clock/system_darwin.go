@@ -2,4 +2,7 @@ package clock
 
 import "golang.org/x/sys/unix"
 
-const suspendAwareClockID = unix.CLOCK_MONOTONIC_RAW
+func readSuspendAwareClock() (reading unix.Timespec, err error) {
+	err = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading)
+	return reading, err
+}

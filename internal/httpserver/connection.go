@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/descriptors"
+	"github.com/tyto-store/tyto/internal/socketio"
 )
 
 const (
@@ -118,7 +119,7 @@ func (c *connection) serveUntilDeadline() (hasRequest, needsRecheck bool) {
 		defer func() { c.socket.hasDescriptor = false }()
 		c.acquireInput()
 		_, err := c.input.Peek(1)
-		if errors.Is(err, errWouldBlock) {
+		if errors.Is(err, socketio.ErrWouldBlock) {
 			c.releaseInput()
 			return false
 		}

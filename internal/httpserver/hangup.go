@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/socketio"
 )
 
 // journal/decisions/abandoned-writes.md has the reasons for these values.
@@ -124,20 +125,14 @@ func (p *Peer) pollEvents() int16 {
 	if p.raw == nil {
 		return 0
 	}
-	request := [1]unix.PollFd{{Events: hangupEvent}}
+	var events int16 = hangupEvent
 	if p.mayReadAhead.Load() {
-		request[0].Events |= unix.POLLIN
+		events |= unix.POLLIN
 	}
-	var pollErr error = unix.EINTR
-	err := p.raw.Control(func(descriptor uintptr) {
-		for request[0].Fd = int32(descriptor); errors.Is(pollErr, unix.EINTR); {
-			_, pollErr = unix.Poll(request[:], 0)
-		}
-	})
-	if err != nil || pollErr != nil {
+	if p.raw.Control(func(descriptor uintptr) { events = socketio.Poll(descriptor, events) }) != nil {
 		return unix.POLLERR
 	}
-	return request[0].Revents
+	return events
 }
 
 // probeLocked reports whether the client, which has sent a FIN, accepts data.

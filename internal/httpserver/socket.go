@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tyto-store/tyto/internal/socketio"
 )
 
 const (
@@ -18,10 +20,7 @@ const (
 	maxRecordSize = 16 << 10
 )
 
-var (
-	errWouldBlock = errors.New("the socket has no input")
-	recordPool    = sync.Pool{New: func() any { return new([maxRecordSize]byte) }}
-)
+var recordPool = sync.Pool{New: func() any { return new([maxRecordSize]byte) }}
 
 // socket applies the timeouts to a connection's reads and writes.
 type socket struct {
@@ -106,7 +105,8 @@ func (s *socket) fillReadAhead(deadline time.Time) (isFull bool, err error) {
 // Read counts only the time that it waits for the client, not the time between its calls.
 func (s *socket) Read(buffer []byte) (int, error) {
 	if s.hasDescriptor {
-		return readNonblocking(s.descriptor, buffer)
+		count, _, err := socketio.Read(s.descriptor, buffer)
+		return count, err
 	}
 	if len(s.readAhead) > 0 {
 		count := copy(buffer, s.readAhead)
@@ -144,7 +144,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 // writeParts sends head and then body, in one system call or TLS record if they are small.
 func (s *socket) writeParts(head, body []byte) error {
 	if s.hasDescriptor && len(head) > 0 {
-		count := writeNonblocking(s.descriptor, head, body[:min(len(body), maxWriteSize)])
+		count := socketio.Write(s.descriptor, head, body[:min(len(body), maxWriteSize)])
 		head, body = head[min(count, len(head)):], body[max(count-len(head), 0):]
 	} else if len(head) > 0 && len(head) < maxRecordSize && len(body) > 0 {
 		record := recordPool.Get().(*[maxRecordSize]byte)

@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tyto-store/tyto/internal/socketio"
 )
 
 // socket sits between TLS and the network. It buffers both directions, because crypto/tls makes
@@ -18,6 +20,7 @@ type socket struct {
 	descriptor syscall.RawConn
 
 	// Only the reading goroutine uses these fields.
+	polled polledInput
 	input  []byte
 	unread []byte
 
@@ -28,6 +31,14 @@ type socket struct {
 	// delayLine is nil unless a delay was injected. Only the goroutine that flushes sets it.
 	delayLine chan delayedWrite
 
+	// attempt holds the arguments of a callback, which would otherwise be allocated for each write. Only the holder
+	// of the right to write uses it.
+	attempt struct {
+		data  []byte
+		count int
+		run   func(descriptor uintptr)
+	}
+
 	// mutex guards output. The reading goroutine also writes, when TLS sends an alert.
 	mutex  sync.Mutex
 	output *buffer
@@ -37,6 +48,7 @@ func newSocket(raw net.Conn, owner *connection) *socket {
 	s := &socket{Conn: raw, owner: owner, input: make([]byte, 8<<10), writeThrough: true}
 	if system, ok := raw.(syscall.Conn); ok {
 		s.descriptor, _ = system.SyscallConn() // It fails only for an invalid connection, and so does the handshake.
+		s.attempt.run = func(descriptor uintptr) { s.attempt.count = socketio.Write(descriptor, s.attempt.data, nil) }
 	}
 	return s
 }
@@ -114,6 +126,11 @@ func (s *socket) write(data []byte) error {
 		return err
 	}
 	s.noteWrite(len(data))
+	if s.descriptor != nil && len(data) <= 2*sharedSocketBytes {
+		if data = data[s.writeAvailable(data):]; len(data) == 0 {
+			return nil
+		}
+	}
 	_, err := s.Conn.Write(data)
 	return err
 }
@@ -146,13 +163,12 @@ func (s *socket) flushWithoutBlocking() bool {
 	return true
 }
 
-// writeAvailable writes as much of data as the network accepts at once. After an error, count is at most 0.
+// writeAvailable writes as much of data as the network accepts at once. After an error, count is 0.
 func (s *socket) writeAvailable(data []byte) (count int) {
 	if s.descriptor != nil {
-		_ = s.descriptor.Write(func(descriptor uintptr) bool {
-			count, _ = unix.Write(int(descriptor), data)
-			return true
-		})
+		s.attempt.data, s.attempt.count = data, 0
+		_ = s.descriptor.Control(s.attempt.run)
+		count, s.attempt.data = s.attempt.count, nil
 	} else if stream, ok := s.Conn.(*memoryStream); ok && stream.hasCapacity() {
 		count, _ = stream.Write(data)
 	}

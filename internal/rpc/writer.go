@@ -54,7 +54,7 @@ func (c *connection) writeWithoutBlocking() bool {
 	}
 	isDrained, err := c.encryptBatch()
 	if err != nil {
-		_ = c.socket.Close() // The reader then closes the connection. Doing so here would run completions on the sender's goroutine.
+		go c.close(err) // Closing runs completions, which must not run on the sender's goroutine.
 		return false
 	}
 	return c.socket.flushWithoutBlocking() && isDrained

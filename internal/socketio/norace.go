@@ -1,0 +1,6 @@
+//go:build !race
+
+package socketio
+
+func noteSending()  {}
+func noteReceived() {}

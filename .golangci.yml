@@ -26,7 +26,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/flow/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/erasure/**", "**/internal/flow/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/ascii
@@ -40,6 +40,7 @@ linters:
           files: ["**/internal/journal/**", "**/internal/extent/*.go", "**/internal/coherence/**", "**/internal/witness/**", "**/internal/views/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/erasure
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/flow
@@ -58,7 +59,7 @@ linters:
             - github.com/tyto-store/tyto/internal/extent$
         extent-roles:
           list-mode: lax
-          files: ["**/internal/extent/store/**", "**/internal/extent/writer/**", "**/internal/extent/reader/**", "!$test"]
+          files: ["**/internal/extent/store/**", "**/internal/extent/writer/**", "**/internal/extent/reader/**", "**/internal/extent/encoder/**", "!$test"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/clock

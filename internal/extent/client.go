@@ -136,7 +136,7 @@ func (c *Client) DeleteReplica(ctx context.Context, disk topology.DiskID, id ID,
 	return err
 }
 
-// DeleteReplicas removes the replicas of an evacuated extent whose row has been deleted. It tries every disk and
+// DeleteReplicas removes the replicas and fragments of an evacuated extent whose row has been deleted. It tries every disk and
 // returns the first error. A replica that it misses, or that is longer than row, is checked by its own node.
 func (c *Client) DeleteReplicas(ctx context.Context, row *Row) error {
 	var group errgroup.Group
@@ -145,6 +145,7 @@ func (c *Client) DeleteReplicas(ctx context.Context, row *Row) error {
 			return c.DeleteReplica(ctx, disk, ID(row.Id), row.GetLayout().GetFileLength(disk, row.Length))
 		})
 	}
+	group.Go(func() error { return c.DeleteFragments(ctx, row.Encoding.GetSet(), row.Encoding.GetFragments()) })
 	return group.Wait()
 }
 
@@ -191,7 +192,7 @@ func (c *Client) ScanFrames(ctx context.Context, row *Row, visit func(*Frame) er
 	if !row.HasFinalLength() {
 		return fmt.Errorf("extent %v has no final length", ID(row.Id))
 	}
-	return visitFrames(ctx, &Scanner{ID: ID(row.Id), Limit: row.Length, Sources: row.GetLayout().OpenSources(c, ID(row.Id), c.SortByDistance(c.view.SelfID(), row.Disks))}, visit)
+	return visitFrames(ctx, &Scanner{ID: ID(row.Id), Limit: row.Length, Sources: row.GetLayout().OpenSources(c, ID(row.Id), c.SortByDistance(c.view.SelfID(), row.ListDataDisks()))}, visit)
 }
 
 // ReadFrame returns a frame that ScanOwners has visited, with its verified payload.

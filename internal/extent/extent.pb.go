@@ -78,15 +78,19 @@ type LayoutKind int32
 
 const (
 	LayoutKind_LAYOUT_KIND_REPLICATED LayoutKind = 0
+	// The fragments of Row.encoding are kept at full redundancy. Row.disks are replicas that await their deletion.
+	LayoutKind_LAYOUT_KIND_ENCODED LayoutKind = 56
 )
 
 // Enum value maps for LayoutKind.
 var (
 	LayoutKind_name = map[int32]string{
-		0: "LAYOUT_KIND_REPLICATED",
+		0:  "LAYOUT_KIND_REPLICATED",
+		56: "LAYOUT_KIND_ENCODED",
 	}
 	LayoutKind_value = map[string]int32{
 		"LAYOUT_KIND_REPLICATED": 0,
+		"LAYOUT_KIND_ENCODED":    56,
 	}
 )
 
@@ -242,7 +246,11 @@ type Row struct {
 	// The journal.HashRebuilds at the start of the scan that set reference_end. A rebuild can restore references and lose fences.
 	ReferenceRebuildHash uint64 `protobuf:"fixed64,21,opt,name=reference_rebuild_hash,json=referenceRebuildHash,proto3" json:"reference_rebuild_hash,omitempty"`
 	// Release 0.3 ignores this and format_version, so any other value needs a topology.Feature.
-	LayoutKind    LayoutKind `protobuf:"varint,22,opt,name=layout_kind,json=layoutKind,proto3,enum=tyto.extent.LayoutKind" json:"layout_kind,omitempty"`
+	LayoutKind LayoutKind `protobuf:"varint,22,opt,name=layout_kind,json=layoutKind,proto3,enum=tyto.extent.LayoutKind" json:"layout_kind,omitempty"`
+	// With LAYOUT_KIND_REPLICATED, an attempt that has not finished: its files are kept, and are neither read nor repaired.
+	Encoding *Encoding `protobuf:"bytes,56,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	// Compaction has merged cold extents into this one, so another rewrite would remove little padding.
+	IsMerged      bool `protobuf:"varint,57,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +439,233 @@ func (x *Row) GetLayoutKind() LayoutKind {
 	return LayoutKind_LAYOUT_KIND_REPLICATED
 }
 
+func (x *Row) GetEncoding() *Encoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return nil
+}
+
+func (x *Row) GetIsMerged() bool {
+	if x != nil {
+		return x.IsMerged
+	}
+	return false
+}
+
+// FragmentSet is the result of one attempt to encode an extent. With an index, it determines every byte of a fragment.
+type FragmentSet struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ExtentId uint64                 `protobuf:"fixed64,1,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
+	// Random.
+	Attempt     uint64 `protobuf:"fixed64,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	DataCount   uint32 `protobuf:"varint,3,opt,name=data_count,json=dataCount,proto3" json:"data_count,omitempty"`
+	ParityCount uint32 `protobuf:"varint,4,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
+	// The length of the extent.
+	Length        uint64 `protobuf:"varint,5,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentSet) Reset() {
+	*x = FragmentSet{}
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentSet) ProtoMessage() {}
+
+func (x *FragmentSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentSet.ProtoReflect.Descriptor instead.
+func (*FragmentSet) Descriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FragmentSet) GetExtentId() uint64 {
+	if x != nil {
+		return x.ExtentId
+	}
+	return 0
+}
+
+func (x *FragmentSet) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *FragmentSet) GetDataCount() uint32 {
+	if x != nil {
+		return x.DataCount
+	}
+	return 0
+}
+
+func (x *FragmentSet) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
+func (x *FragmentSet) GetLength() uint64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+// Fragment is one file of a FragmentSet. An index is on two disks during a move.
+type Fragment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Disk  uint32                 `protobuf:"varint,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The file is not known to be present and intact.
+	IsIncomplete  bool `protobuf:"varint,3,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fragment) Reset() {
+	*x = Fragment{}
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fragment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fragment) ProtoMessage() {}
+
+func (x *Fragment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
+func (*Fragment) Descriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Fragment) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Fragment) GetDisk() uint32 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
+}
+
+func (x *Fragment) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
+}
+
+// Encoding locates the fragments of an extent.
+type Encoding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Set   *FragmentSet           `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	// Of two that exclude each other in a placement, the later one is surplus.
+	Fragments []*Fragment `protobuf:"bytes,2,rep,name=fragments,proto3" json:"fragments,omitempty"`
+	// The CRC32C of the content of each fragment, by index. Empty if the row was restored from the files.
+	Checksums []uint32 `protobuf:"fixed32,3,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// The wall time in Unix seconds at which the attempt began.
+	StartTime     int64 `protobuf:"varint,4,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Encoding) Reset() {
+	*x = Encoding{}
+	mi := &file_internal_extent_extent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Encoding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Encoding) ProtoMessage() {}
+
+func (x *Encoding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_extent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Encoding.ProtoReflect.Descriptor instead.
+func (*Encoding) Descriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Encoding) GetSet() *FragmentSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *Encoding) GetFragments() []*Fragment {
+	if x != nil {
+		return x.Fragments
+	}
+	return nil
+}
+
+func (x *Encoding) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
+}
+
+func (x *Encoding) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
 // Batch lists every data frame from the offset of the first one to end. The frames have no weights.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +677,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	mi := &file_internal_extent_extent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +689,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	mi := &file_internal_extent_extent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +702,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{2}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Batch) GetFrames() []*SampledFrame {
@@ -494,7 +729,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	mi := &file_internal_extent_extent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +741,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	mi := &file_internal_extent_extent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +754,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{3}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sample) GetFrames() []*SampledFrame {
@@ -542,7 +777,7 @@ type SampledFrame struct {
 
 func (x *SampledFrame) Reset() {
 	*x = SampledFrame{}
-	mi := &file_internal_extent_extent_proto_msgTypes[4]
+	mi := &file_internal_extent_extent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +789,7 @@ func (x *SampledFrame) String() string {
 func (*SampledFrame) ProtoMessage() {}
 
 func (x *SampledFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[4]
+	mi := &file_internal_extent_extent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +802,7 @@ func (x *SampledFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledFrame.ProtoReflect.Descriptor instead.
 func (*SampledFrame) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{4}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SampledFrame) GetBucketId() uint64 {
@@ -608,7 +843,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xfd\x06\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\xcd\a\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -636,8 +871,27 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x17is_length_from_replicas\x18\x14 \x01(\bR\x14isLengthFromReplicas\x124\n" +
 	"\x16reference_rebuild_hash\x18\x15 \x01(\x06R\x14referenceRebuildHash\x128\n" +
 	"\vlayout_kind\x18\x16 \x01(\x0e2\x17.tyto.extent.LayoutKindR\n" +
-	"layoutKindB\x10\n" +
-	"\x0e_reference_end\"L\n" +
+	"layoutKind\x121\n" +
+	"\bencoding\x188 \x01(\v2\x15.tyto.extent.EncodingR\bencoding\x12\x1b\n" +
+	"\tis_merged\x189 \x01(\bR\bisMergedB\x10\n" +
+	"\x0e_reference_end\"\x9e\x01\n" +
+	"\vFragmentSet\x12\x1b\n" +
+	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x1d\n" +
+	"\n" +
+	"data_count\x18\x03 \x01(\rR\tdataCount\x12!\n" +
+	"\fparity_count\x18\x04 \x01(\rR\vparityCount\x12\x16\n" +
+	"\x06length\x18\x05 \x01(\x04R\x06length\"Y\n" +
+	"\bFragment\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04disk\x18\x02 \x01(\rR\x04disk\x12#\n" +
+	"\ris_incomplete\x18\x03 \x01(\bR\fisIncomplete\"\xa8\x01\n" +
+	"\bEncoding\x12*\n" +
+	"\x03set\x18\x01 \x01(\v2\x18.tyto.extent.FragmentSetR\x03set\x123\n" +
+	"\tfragments\x18\x02 \x03(\v2\x15.tyto.extent.FragmentR\tfragments\x12\x1c\n" +
+	"\tchecksums\x18\x03 \x03(\aR\tchecksums\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x04 \x01(\x03R\tstartTime\"L\n" +
 	"\x05Batch\x121\n" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\";\n" +
@@ -652,10 +906,11 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\n" +
 	"STATE_OPEN\x10\x00\x12\x10\n" +
 	"\fSTATE_CLOSED\x10\x01\x12\x10\n" +
-	"\fSTATE_SEALED\x10\x02*(\n" +
+	"\fSTATE_SEALED\x10\x02*A\n" +
 	"\n" +
 	"LayoutKind\x12\x1a\n" +
-	"\x16LAYOUT_KIND_REPLICATED\x10\x00B,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
+	"\x16LAYOUT_KIND_REPLICATED\x10\x00\x12\x17\n" +
+	"\x13LAYOUT_KIND_ENCODED\x108B,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
 
 var (
 	file_internal_extent_extent_proto_rawDescOnce sync.Once
@@ -670,28 +925,34 @@ func file_internal_extent_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_extent_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_extent_extent_proto_goTypes = []any{
 	(State)(0),           // 0: tyto.extent.State
 	(LayoutKind)(0),      // 1: tyto.extent.LayoutKind
 	(*Segment)(nil),      // 2: tyto.extent.Segment
 	(*Row)(nil),          // 3: tyto.extent.Row
-	(*Batch)(nil),        // 4: tyto.extent.Batch
-	(*Sample)(nil),       // 5: tyto.extent.Sample
-	(*SampledFrame)(nil), // 6: tyto.extent.SampledFrame
+	(*FragmentSet)(nil),  // 4: tyto.extent.FragmentSet
+	(*Fragment)(nil),     // 5: tyto.extent.Fragment
+	(*Encoding)(nil),     // 6: tyto.extent.Encoding
+	(*Batch)(nil),        // 7: tyto.extent.Batch
+	(*Sample)(nil),       // 8: tyto.extent.Sample
+	(*SampledFrame)(nil), // 9: tyto.extent.SampledFrame
 }
 var file_internal_extent_extent_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.Row.state:type_name -> tyto.extent.State
-	5, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
-	4, // 2: tyto.extent.Row.unconfirmed_batch:type_name -> tyto.extent.Batch
+	8, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
+	7, // 2: tyto.extent.Row.unconfirmed_batch:type_name -> tyto.extent.Batch
 	1, // 3: tyto.extent.Row.layout_kind:type_name -> tyto.extent.LayoutKind
-	6, // 4: tyto.extent.Batch.frames:type_name -> tyto.extent.SampledFrame
-	6, // 5: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 4: tyto.extent.Row.encoding:type_name -> tyto.extent.Encoding
+	4, // 5: tyto.extent.Encoding.set:type_name -> tyto.extent.FragmentSet
+	5, // 6: tyto.extent.Encoding.fragments:type_name -> tyto.extent.Fragment
+	9, // 7: tyto.extent.Batch.frames:type_name -> tyto.extent.SampledFrame
+	9, // 8: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_extent_proto_init() }
@@ -706,7 +967,7 @@ func file_internal_extent_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_extent_proto_rawDesc), len(file_internal_extent_extent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,8 @@ import (
 var ErrUnknownFormat = errors.New("the row of the extent has an unknown format")
 
 // Layout says which file each disk holds of one extent, and what a set of those files is worth. Its methods do no I/O.
-// A parameter named disks is a set of disks whose files are taken to be intact.
+// A parameter named disks is a set of disks whose files are taken to be intact. For CountCopies, IsFullyPlaced and
+// OpenSources it is a subset of Row.ListDataDisks. The other methods concern the replicas in Row.Disks.
 type Layout interface {
 	// GetDiskCount returns the number of disks at full redundancy, and GetMaxDisksPerZone the most that count in one zone.
 	GetDiskCount() int
@@ -38,7 +39,13 @@ func (r *Row) GetLayout() Layout {
 	if r.GetFormatVersion() <= RowFormatVersion && r.GetLayoutKind() == LayoutKind_LAYOUT_KIND_REPLICATED || failpoint.IsEnabled("ignore-row-format") {
 		return &Replicated
 	}
-	return unknownLayout{}
+	if r.GetFormatVersion() > RowFormatVersion || r.GetLayoutKind() != LayoutKind_LAYOUT_KIND_ENCODED || r.GetEncoding().GetSet().CheckFormat() != nil {
+		return unknownLayout{}
+	}
+	if r.IsEncoded() {
+		return encodedLayout{&Replicated, r.Encoding}
+	}
+	return &Replicated
 }
 
 // CheckFormat returns ErrUnknownFormat unless this build can interpret the row.

@@ -63,10 +63,27 @@ func (f *Frame) getRelocationEnd() uint64 {
 	return f.Relocation.Offset + uint64(GetFrameSize(int(f.Length), len(f.Owner.Key)))
 }
 
-// confirmLength returns a length that minRelocationCopies complete replicas of row have. It asks no further
+// confirmLength is confirmReplicaLength, which also accepts fragments that are worth minRelocationCopies.
+func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uint64) (confirmedLength, possibleLength uint64) {
+	confirmedLength, possibleLength = c.confirmReplicaLength(ctx, row, requiredLength)
+	if !row.IsEncoded() {
+		return confirmedLength, possibleLength
+	}
+	snapshot, set := c.view.Snapshot(), row.Encoding.Set
+	present, unanswered := c.ConfirmFragments(ctx, set, row.Encoding.ListCompleteFragments())
+	if set.CountCopies(snapshot, present) >= minRelocationCopies {
+		return row.Length, row.Length
+	}
+	if set.CountCopies(snapshot, append(present, FilterFragments(unanswered, c.isReportedUp)...)) >= minRelocationCopies {
+		possibleLength = row.Length
+	}
+	return confirmedLength, possibleLength
+}
+
+// confirmReplicaLength returns a length that minRelocationCopies complete replicas of row have. It asks no further
 // disk once that reaches requiredLength. possibleLength also counts the disks that are up but have not answered, and
 // the incomplete replicas up to the length of a complete one: after a seal, all but one await verification.
-func (c *Client) confirmLength(ctx context.Context, row *Row, requiredLength uint64) (confirmedLength, possibleLength uint64) {
+func (c *Client) confirmReplicaLength(ctx context.Context, row *Row, requiredLength uint64) (confirmedLength, possibleLength uint64) {
 	var lengths, possibleLengths []uint64
 	var maxCompleteLength uint64
 	disks := slices.DeleteFunc(c.SortByDistance(c.view.SelfID(), row.GetLayout().ListReplicas(row.Disks)), func(disk topology.DiskID) bool { return !row.IsComplete(disk) })

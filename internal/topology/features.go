@@ -26,6 +26,8 @@ const (
 	FeatureViews
 	// FeatureReadRounds is the confirmation of reads without heartbeats, and reads at followers by a read index.
 	FeatureReadRounds
+	// FeatureErasureCoding is Row.encoding, the files of fragments and their requests.
+	FeatureErasureCoding
 	featureCount
 )
 
@@ -37,6 +39,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureViews:               4,
 	FeatureRequestIDs:          4,
 	FeatureReadRounds:          4,
+	FeatureErasureCoding:       4,
 }
 
 // GetVersion returns the first protocol version that has the feature.

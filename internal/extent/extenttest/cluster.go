@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -53,6 +54,8 @@ type Node struct {
 	Transport *rpc.Transport
 	Store     *store.Store
 	Client    *extent.Client
+	// Registry has the metrics of Store.
+	Registry *prometheus.Registry
 	// Writer is nil until the node first writes.
 	Writer *writer.Writer
 	// lastWriter is the last value of Writer that was not nil, for other goroutines.
@@ -188,7 +191,8 @@ func (n *Node) Start() {
 	var err error
 	n.Transport, err = rpc.NewTransport(rpc.Config{Network: n.host, ListenAddress: n.Name, Token: "extenttest"})
 	require.NoError(c.t, err)
-	n.Store = store.New(store.Config{Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1, IsDeletionSuspended: c.IsDeletionSuspended.Load})
+	n.Registry = prometheus.NewRegistry()
+	n.Store = store.New(store.Config{Registerer: n.Registry, Transport: n.Transport, View: n.View, Table: c.Table, RecentBytes: -1, IsDeletionSuspended: c.IsDeletionSuspended.Load})
 	for id, device := range n.Disks {
 		if device.Err() == nil {
 			require.NoError(c.t, n.Store.AddDisk(id, device))

@@ -26,6 +26,8 @@ const (
 type locationCache struct {
 	signal chan struct{}
 	disks  *otter.Cache[extent.ID, []topology.DiskID]
+	// encodings has the extents that were encoded at their last lookup.
+	encodings *otter.Cache[extent.ID, *extent.Encoding]
 
 	mutex sync.Mutex // Guards stale.
 	// stale has the extents that await a lookup.
@@ -35,7 +37,8 @@ type locationCache struct {
 func newLocationCache() *locationCache {
 	// Eviction runs on the caller, so the cache owns no goroutine.
 	disks := otter.Must(&otter.Options[extent.ID, []topology.DiskID]{MaximumSize: maxCachedLocations, Executor: func(task func()) { task() }})
-	return &locationCache{signal: make(chan struct{}, 1), disks: disks, stale: make(map[extent.ID]bool)}
+	encodings := otter.Must(&otter.Options[extent.ID, *extent.Encoding]{MaximumSize: maxCachedEncodings, Executor: func(task func()) { task() }})
+	return &locationCache{signal: make(chan struct{}, 1), disks: disks, encodings: encodings, stale: make(map[extent.ID]bool)}
 }
 
 // findDisks returns a slice that must not be modified.
@@ -91,11 +94,13 @@ func (r *Reader) locateSegment(ctx context.Context, segment *extent.Segment) (di
 }
 
 // lookUpReplicas returns the disks on which a segment of the extent is at the segment's own offset.
+// It also caches the extent's fragments.
 func (r *Reader) lookUpReplicas(ctx context.Context, id extent.ID) ([]topology.DiskID, error) {
 	row, err := r.config.Table.GetExtent(ctx, id)
 	if err != nil {
 		return nil, err
 	}
+	r.locations.recordEncoding(row)
 	return row.GetLayout().ListReplicas(row.Disks), nil
 }
 

@@ -140,13 +140,15 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 	if block := r.readRecentBlock(blocks); block != nil {
 		return fetchResult{blocks: [][]byte{block}}, nil
 	}
-	id := extent.ID(blocks.segment.ExtentId)
+	id, verified := extent.ID(blocks.segment.ExtentId), fetchResult{blocks: make([][]byte, blocks.count)}
+	if isRead, _ := r.readFragments(ctx, blocks, &verified); isRead {
+		return verified, nil
+	}
 	disks, found := r.locateSegment(ctx, blocks.segment)
 	preferred := disks
 	if blocks.isNew && !found {
 		preferred = disks[:min(len(disks), extent.Replicated.WriteCopyCount)]
 	}
-	verified := fetchResult{blocks: make([][]byte, blocks.count)}
 	// Only the fifth copy may lag, so two replicas without the bytes suggest that the extent moved.
 	err := r.readReplicas(ctx, blocks, preferred, &verified, 2)
 	if err == nil {
@@ -163,8 +165,14 @@ func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResul
 		disks = current
 		r.locations.setDisks(id, disks)
 	}
+	isRead, fragmentError := r.readFragments(ctx, blocks, &verified)
+	if isRead {
+		return verified, nil
+	}
 	if err = r.readReplicas(ctx, blocks, disks, &verified, len(disks)+1); err == nil {
 		return verified, nil
+	} else if fragmentError != nil && errors.Is(err, extent.ErrCorrupt) {
+		err = fragmentError
 	}
 	// Compaction may have deleted the extent since the lookup.
 	if _, tableError = r.config.Table.GetExtent(ctx, id); errors.Is(tableError, extent.ErrNotFound) {
@@ -330,7 +338,9 @@ func (r *Reader) verifyBlocks(blocks blockRange, result readResult, verified [][
 	}
 	if !isIntact {
 		r.corruptReads.Inc()
-		r.reportDamage(extent.ID(blocks.segment.ExtentId), result.disk)
+		if result.disk != 0 { // A decode has no single disk.
+			r.reportDamage(extent.ID(blocks.segment.ExtentId), result.disk)
+		}
 	}
 	return !slices.ContainsFunc(verified, func(block []byte) bool { return block == nil })
 }

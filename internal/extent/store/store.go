@@ -56,6 +56,8 @@ type Store struct {
 	client *extent.Client
 	recent *blockcache.RecentAppends
 
+	fragments *fragmentServer
+
 	appendedBytes, memoryReads, diskReads, restoredBytes, deletedReplicas prometheus.Counter
 
 	ctx     context.Context
@@ -87,6 +89,7 @@ func New(config Config) *Store {
 	extent.RestoreMethod.Handle(config.Transport, serveReplica(s, s.serveRestore))
 	extent.LengthsMethod.Handle(config.Transport, s.serveLengths)
 	extent.ReadMethod.HandleInline(config.Transport, s.serveRead)
+	s.fragments = newFragmentServer(s)
 	return s
 }
 
@@ -131,6 +134,8 @@ func (s *Store) findVolume(id topology.DiskID) *volume {
 var (
 	errFenced     = errors.New("replica is fenced")
 	errReferenced = errors.New("the replica may be referenced")
+
+	errDeletionDeferred = fmt.Errorf("%w: a diverged or excluded journal store may reference the file", extent.ErrUnavailable)
 )
 
 func getStatus(err error) extent.Status {
@@ -243,20 +248,15 @@ func (s *Store) serveLengths(ctx context.Context, _ rpc.Peer, request *extent.Le
 // row before it restores the replica, so even a delayed request cannot delete a copy that counts (I12).
 func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent.ReplicaRequest, response *extent.ReplicaResponse) error {
 	id := extent.ID(request.ExtentId)
-	lookupContext, cancel := context.WithTimeout(ctx, extent.TableTimeout)
-	defer cancel()
-	row, err := s.config.Table.GetExtent(lookupContext, id)
-	if err != nil && !errors.Is(err, extent.ErrNotFound) {
-		return errors.Join(extent.ErrUnavailable, err)
+	row, err := s.lookUpRow(ctx, id)
+	if err != nil {
+		return err
 	}
 	if row != nil && row.GetLayout().NeedsFile(row, request.Disk) {
 		return errReferenced
 	}
-	// This follows the lookup, so that it covers the history from which the row was read.
-	isHeld := s.config.View.IsDeletionHeld(id.Epoch()) && !failpoint.IsEnabled("delete-despite-hold")
-	if isHeld || s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended() {
-		response.IsDeferred = true
-		return fmt.Errorf("%w: a diverged or excluded journal store may reference the replica", extent.ErrUnavailable)
+	if response.IsDeferred = s.isDeletionDeferred(id); response.IsDeferred {
+		return errDeletionDeferred
 	}
 	err = target.backgroundQueue.run(ctx, func() error { return target.remove(id, request.DeletableLength) })
 	if err == nil {
@@ -267,6 +267,23 @@ func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent
 		target.unreferencedLengths.Store(id, request.DeletableLength)
 	}
 	return err
+}
+
+// lookUpRow returns nil for an absent row.
+func (s *Store) lookUpRow(ctx context.Context, id extent.ID) (*extent.Row, error) {
+	ctx, cancel := context.WithTimeout(ctx, extent.TableTimeout)
+	defer cancel()
+	row, err := s.config.Table.GetExtent(ctx, id)
+	if err != nil && !errors.Is(err, extent.ErrNotFound) {
+		return nil, errors.Join(extent.ErrUnavailable, err)
+	}
+	return row, nil
+}
+
+// isDeletionDeferred must follow lookUpRow, so that it covers the history from which the row was read.
+func (s *Store) isDeletionDeferred(id extent.ID) bool {
+	isHeld := s.config.View.IsDeletionHeld(id.Epoch()) && !failpoint.IsEnabled("delete-despite-hold")
+	return isHeld || s.config.IsDeletionSuspended != nil && s.config.IsDeletionSuspended()
 }
 
 // ListDisks returns the disks that the store serves.
@@ -325,12 +342,7 @@ func (s *Store) serveRead(_ rpc.Peer, request *extent.ReadRequest, reply func(*e
 		s.memoryReads.Inc()
 		return
 	}
-	s.mutex.RLock()
-	source := s.volumes[request.Disk]
-	if source != nil {
-		s.readers.Add(1)
-	}
-	s.mutex.RUnlock()
+	source := s.beginRead(request.Disk)
 	if source == nil {
 		reply(&extent.ReplicaResponse{Status: extent.Status_STATUS_DISK_FAILED}, nil)
 		return
@@ -341,6 +353,17 @@ func (s *Store) serveRead(_ rpc.Peer, request *extent.ReadRequest, reply func(*e
 			reply(&extent.ReplicaResponse{Status: getStatus(err)}, nil)
 		}
 	}()
+}
+
+// beginRead returns nil if the node does not have the disk. Otherwise the caller must call s.readers.Done.
+func (s *Store) beginRead(id topology.DiskID) *volume {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	source := s.volumes[id]
+	if source != nil {
+		s.readers.Add(1)
+	}
+	return source
 }
 
 func (s *Store) readMemory(request *extent.ReadRequest, reply func(*extent.ReplicaResponse, error)) bool {

@@ -1,0 +1,67 @@
+package extenttest
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/encoder"
+	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// EnableFeatures makes the map support every topology.Feature.
+func (c *Cluster) EnableFeatures() {
+	c.UpdateMap(func(snapshot *topology.Snapshot) {
+		for _, node := range snapshot.Nodes {
+			node.ProtocolVersion = topology.ProtocolVersion
+		}
+	})
+}
+
+// NewEncoder returns an encoder that runs on the node. It needs EnableFeatures.
+func (n *Node) NewEncoder() *encoder.Encoder {
+	return &encoder.Encoder{Client: n.Client, View: n.View, Table: n.cluster.Table, Clock: n.Clock}
+}
+
+// GetFragmentPath returns the path of a fragment on its disk.
+func (c *Cluster) GetFragmentPath(set *extent.FragmentSet, fragment *extent.Fragment) string {
+	return store.GetFragmentPath(c.GetDisk(fragment.Disk), &extent.FragmentFile{Set: set, Index: fragment.Index})
+}
+
+// ReadFragment returns the file of a fragment, or nil if it cannot be read.
+func (c *Cluster) ReadFragment(set *extent.FragmentSet, fragment *extent.Fragment) []byte {
+	data, _ := c.GetDisk(fragment.Disk).ReadFile(c.GetFragmentPath(set, fragment))
+	return data
+}
+
+// RemoveFragments deletes the files of fragments.
+func (c *Cluster) RemoveFragments(set *extent.FragmentSet, fragments ...*extent.Fragment) {
+	for _, fragment := range fragments {
+		require.NoError(c.t, c.GetDisk(fragment.Disk).FS().Remove(c.GetFragmentPath(set, fragment)))
+	}
+}
+
+// CountFragmentFiles returns the number of files of fragments, partial ones too, on the working disks of running nodes.
+func (c *Cluster) CountFragmentFiles() (count int) {
+	for _, node := range c.Nodes {
+		for id := range node.Disks {
+			files, _ := node.Store.ListFragments(c.t.Context(), id)
+			count += len(files)
+		}
+	}
+	return count
+}
+
+// SumCounter returns the sum of a counter over the Registry of every node.
+func (c *Cluster) SumCounter(name string) (sum float64) {
+	for _, node := range c.Nodes {
+		families, err := node.Registry.Gather()
+		require.NoError(c.t, err)
+		for _, family := range families {
+			if family.GetName() == name {
+				sum += family.Metric[0].Counter.GetValue()
+			}
+		}
+	}
+	return sum
+}

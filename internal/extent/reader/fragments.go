@@ -1,0 +1,81 @@
+package reader
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/health"
+	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// maxCachedEncodings keeps the cache near 50 MB with the widest code.
+const maxCachedEncodings = 32 << 10
+
+// readFragments fills verified from the fragments of an extent. Without isRead, a nil error means that the extent
+// is not known to be encoded.
+func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified *fetchResult) (isRead bool, err error) {
+	id := extent.ID(blocks.segment.ExtentId)
+	encoding, found := r.locations.encodings.GetIfPresent(id)
+	if !found {
+		return false, nil
+	}
+	class, meanLatency, margin := rpc.ClassData, &r.smallLatency, smallHedgeMargin
+	if blocks.count > extent.MaxSmallSize/extent.BlockSize {
+		class, meanLatency, margin = rpc.ClassBulk, &r.bulkLatency, bulkHedgeMargin
+	}
+	startedAt := time.Now()
+	fragments := extent.FragmentReader{
+		Client: r.client, Set: encoding.Set, Fragments: encoding.Fragments, Class: class,
+		HedgeDelay: min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay),
+		IsSlow: func(disk topology.DiskID) bool {
+			return slices.Contains([]health.Condition{health.Slow, health.Down}, r.health.GetCondition(disk, startedAt))
+		},
+		OnResult: func(disk topology.DiskID, isLate bool, err error) { r.recordFragmentResult(id, disk, isLate, err) },
+	}
+	data, err := fragments.ReadRange(ctx, blocks.getStoredOffset(), blocks.getStoredSize())
+	if err != nil {
+		return false, err
+	}
+	if !r.verifyBlocks(blocks, readResult{data: data}, verified.blocks) {
+		return false, extent.ErrCorrupt
+	}
+	latency := time.Since(startedAt)
+	meanLatency.AddSample(min(latency, fragments.HedgeDelay), 16)
+	if class == rpc.ClassData {
+		r.config.Throttle.Observe(flow.SignalFetch, latency)
+	}
+	// Repair may have replaced a fragment that this read has skipped.
+	if slices.ContainsFunc(encoding.Fragments, func(fragment *extent.Fragment) bool { return !r.client.IsReachable(fragment.Disk) }) {
+		r.locations.markStale(id)
+	}
+	return true, nil
+}
+
+func (r *Reader) recordFragmentResult(id extent.ID, disk topology.DiskID, isLate bool, err error) {
+	switch {
+	case isLate:
+		r.hedges.Inc()
+		r.health.RecordLag(disk, health.LagSevere, slowReadPenalty)
+	case err == nil:
+		r.health.RecordLag(disk, health.LagNone, slowReadPenalty)
+	case extent.HasStatus(err, extent.Status_STATUS_MISSING):
+		r.locations.markStale(id)
+	case extent.HasStatus(err, extent.Status_STATUS_CORRUPT):
+		r.corruptReads.Inc() // The fragment's own node reports it.
+	case !extent.IsQueueFull(err):
+		r.health.RecordError(disk, err)
+	}
+}
+
+// recordEncoding makes later reads of the extent use its fragments exactly if row IsEncoded.
+func (l *locationCache) recordEncoding(row *extent.Row) {
+	if row.IsEncoded() {
+		l.encodings.Set(extent.ID(row.Id), &extent.Encoding{Set: row.Encoding.Set, Fragments: row.Encoding.Fragments})
+	} else {
+		l.encodings.Invalidate(extent.ID(row.Id))
+	}
+}

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
+)
+
+// FragmentDirectoryName is the directory of a data disk that holds the fragments. It has a subdirectory for each last
+// byte of an extent's ID, so that the fragments of one extent are found without a listing of all.
+const FragmentDirectoryName = "fragments"
+
+func getFragmentDirectory(device *disk.Disk, id uint64) string {
+	return device.Join(FragmentDirectoryName, fmt.Sprintf("%02x", uint8(id)))
+}
+
+// GetFragmentPath returns the path of file on device.
+func GetFragmentPath(device *disk.Disk, file *extent.FragmentFile) string {
+	return device.FS().PathJoin(getFragmentDirectory(device, file.Set.ExtentId), file.GetName())
+}
+
+func getPartialFile(file *extent.FragmentFile) *extent.FragmentFile {
+	return &extent.FragmentFile{Set: file.Set, Index: file.Index, IsPartial: true}
+}
+
+// hasFragment reports whether file exists with its full length.
+func (v *volume) hasFragment(file *extent.FragmentFile) (bool, error) {
+	info, err := v.device.FS().Stat(GetFragmentPath(v.device, file))
+	return err == nil && uint64(info.Size()) == file.Set.GetFileLength(), ignoreNotExist(err)
+}
+
+// listFragmentDirectory ignores other names.
+func (v *volume) listFragmentDirectory(directory string) (files []*extent.FragmentFile, err error) {
+	names, err := v.device.FS().List(directory)
+	for _, name := range names {
+		if file := extent.ParseFragmentName(name); file != nil {
+			files = append(files, file)
+		}
+	}
+	return files, ignoreNotExist(err)
+}
+
+func (v *volume) listFragments(ctx context.Context) (files []*extent.FragmentFile, err error) {
+	if err := v.checkUsable(); err != nil {
+		return nil, err
+	}
+	err = v.backgroundQueue.run(ctx, func() error {
+		names, err := v.device.FS().List(v.device.Join(FragmentDirectoryName))
+		for index := 0; index < len(names) && err == nil; index++ {
+			if len(names[index]) == 2 {
+				var listed []*extent.FragmentFile
+				listed, err = v.listFragmentDirectory(v.device.Join(FragmentDirectoryName, names[index]))
+				files = append(files, listed...)
+			}
+		}
+		return ignoreNotExist(err)
+	})
+	return files, err
+}
+
+// readFragment passes verified content to consume, which must not retain it. A short file or an unreadable sector gives extent.ErrCorrupt.
+func (v *volume) readFragment(file *extent.FragmentFile, offset uint64, length int, mode disk.OpenMode, consume func([]byte)) error {
+	opened, err := v.device.OpenFile(GetFragmentPath(v.device, file), mode)
+	if err != nil {
+		return err
+	}
+	start := extent.GetSectorOffset(offset)
+	buffer := getAlignedBuffer(int(extent.GetSectorOffset(offset+uint64(length)+extent.SectorContentSize-1) - start))
+	defer putAlignedBuffer(buffer)
+	count, err := opened.ReadAt(*buffer, int64(start))
+	if errors.Is(err, io.EOF) || errors.Is(err, disk.ErrUnreadable) {
+		if err = nil; count < len(*buffer) {
+			err = fmt.Errorf("fragment %s lacks the sector at %d: %w", file.GetName(), start+uint64(count), extent.ErrCorrupt)
+		}
+	}
+	if err = errors.Join(err, opened.Close()); err != nil {
+		return err
+	}
+	content, err := file.ExtractContent(*buffer, offset)
+	if err == nil {
+		consume(content[offset%extent.SectorContentSize:][:length])
+	}
+	return err
+}
+
+// writeFragment stores content in the partial file. It does not use the disk's reserve.
+func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content []byte) error {
+	buffer := getAlignedBuffer(int(extent.GetSectorOffset(uint64(len(content)))))
+	defer putAlignedBuffer(buffer)
+	sectors := file.AppendSectors((*buffer)[:0], offset, content)
+	return v.space.runWrite(uint64(len(sectors)), false, func() error {
+		if offset == 0 {
+			// The parent is named too, so that its own name is durable even if an earlier process created it.
+			if err := errors.Join(v.device.MakeDirectory(v.device.Join(FragmentDirectoryName)), v.device.MakeDirectory(getFragmentDirectory(v.device, file.Set.ExtentId))); err != nil {
+				return err
+			}
+		}
+		opened, err := v.device.OpenFile(GetFragmentPath(v.device, getPartialFile(file)), disk.ReadWrite|disk.Direct)
+		if err != nil {
+			return err
+		}
+		_, err = opened.WriteAt(sectors, int64(extent.GetSectorOffset(offset)))
+		return errors.Join(err, opened.Close())
+	})
+}
+
+// syncFragment makes the content of an existing file durable.
+func (v *volume) syncFragment(file *extent.FragmentFile) error {
+	if isPresent, err := v.hasFragment(file); err != nil || !isPresent {
+		return errors.Join(err, fs.ErrNotExist)
+	}
+	opened, err := v.device.OpenFile(GetFragmentPath(v.device, file), disk.ReadWrite)
+	if err != nil {
+		return err
+	}
+	if !failpoint.IsEnabled("skip-fragment-fsync") {
+		err = opened.SyncData()
+	}
+	return errors.Join(err, opened.Close())
+}
+
+// installFragment durably replaces file by its partial file.
+func (v *volume) installFragment(file *extent.FragmentFile) error {
+	if err := v.device.FS().Rename(GetFragmentPath(v.device, getPartialFile(file)), GetFragmentPath(v.device, file)); err != nil {
+		return err
+	}
+	return v.device.SyncDirectory(getFragmentDirectory(v.device, file.Set.ExtentId))
+}
+
+// removeFragment does not sync the directory: a file that returns after a power loss is an orphan again.
+func (v *volume) removeFragment(file *extent.FragmentFile) error {
+	err := ignoreNotExist(v.device.FS().Remove(GetFragmentPath(v.device, getPartialFile(file))))
+	if err != nil || file.IsPartial {
+		return err
+	}
+	return ignoreNotExist(v.device.FS().Remove(GetFragmentPath(v.device, file)))
+}

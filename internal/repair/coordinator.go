@@ -38,6 +38,7 @@ type coordinator struct {
 	*Service
 	planner  atomic.Pointer[planner]
 	progress rateMeter
+	search   fragmentSearch
 	// scanSignal asks for a scan, and taskSignal reports the end of a task.
 	scanSignal, taskSignal chan struct{}
 	// lengthChecks belongs to the goroutine that scans.
@@ -95,6 +96,7 @@ func (c *coordinator) run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { c.scanContinuously(ctx) })
 	tasks.Go(func() { c.scanReferencesContinuously(ctx) })
+	tasks.Go(func() { c.searchFragmentsContinuously(ctx) })
 	for {
 		select {
 		case <-c.taskSignal:

@@ -112,6 +112,7 @@ func (l *lengthChecker) checkRows(ctx context.Context, page []*extent.Row) {
 		}
 		l.due[disk] = q.err == nil
 	}
+	l.checkFragments(ctx, page)
 	l.checkOpenRows(ctx, page)
 	l.checkRestoredRows(ctx, page)
 }

@@ -113,6 +113,10 @@ func (s *Summary) add(other *Summary) {
 		s.BytesByCopyCount[min(count, extent.Replicated.CopyCount)] += byteCount
 	}
 	s.UnderReplicatedBytes += other.UnderReplicatedBytes
+	s.LogicalBytes += other.LogicalBytes
+	s.RawBytes += other.RawBytes
+	s.EncodedBytes += other.EncodedBytes
+	s.EncodingBacklogBytes += other.EncodingBacklogBytes
 	s.PendingBytes += other.PendingBytes
 	s.RebalanceBytes += other.RebalanceBytes
 	s.UnsealedCount += other.UnsealedCount

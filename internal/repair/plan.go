@@ -99,6 +99,8 @@ const (
 	stepDrop
 	// stepRestoreInPlace is stepRestore for a full disk. It fails if the file would have to grow.
 	stepRestoreInPlace
+	// stepFragments stands for the steps of planFragmentStep.
+	stepFragments
 )
 
 type step struct {
@@ -108,9 +110,9 @@ type step struct {
 
 func (p *planner) isReachable(disk topology.DiskID) bool { return p.disks[disk] >= diskDraining }
 
-// listIntactDisks returns the reachable disks that have every byte of row.
+// listIntactDisks returns the reachable disks that have a complete replica of row, or fragment if it IsEncoded.
 func (p *planner) listIntactDisks(row *extent.Row) []topology.DiskID {
-	return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return p.isReachable(disk) && row.IsComplete(disk) })
+	return topology.FilterDisks(row.ListCompleteDisks(), p.isReachable)
 }
 
 // countIntactCopies returns 0 if the intact disks do not supply every byte.
@@ -137,6 +139,9 @@ func (p *planner) isFullyPlaced(row *extent.Row, disks []topology.DiskID) bool {
 
 // planStep returns the next step for row. cost ranks the disks for a new copy.
 func (p *planner) planStep(row *extent.Row, writer writerStatus, cost topology.DiskCost) step {
+	if row.IsEncoded() {
+		return p.planEncodedStep(row)
+	}
 	if row.HasFinalLength() {
 		if row.State == extent.State_STATE_OPEN && writer == writerDead {
 			return step{kind: stepSeal}
@@ -258,6 +263,14 @@ func (p *planner) findMoveDestination(row *extent.Row, next step) topology.DiskI
 		return next.disk
 	}
 	return 0
+}
+
+// countPendingBytes returns the bytes that the steps for row will write.
+func (p *planner) countPendingBytes(row *extent.Row) uint64 {
+	if row.IsEncoded() {
+		return p.countPendingFragmentBytes(row)
+	}
+	return row.Length * uint64(p.countPendingCopies(row))
 }
 
 // countPendingCopies returns the number of copies that the steps for row will make.

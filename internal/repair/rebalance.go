@@ -90,8 +90,11 @@ func (b *balancer) addRow(row *extent.Row) {
 			settledCount++
 		}
 	}
-	if settledCount < layout.GetDiskCount() || len(row.Disks) > layout.GetDiskCount() || len(row.IncompleteDisks) > 0 ||
-		row.State == extent.State_STATE_OPEN || row.Length == 0 || row.ClosedTime > b.maxClosedTime {
+	isSettled := settledCount == layout.GetDiskCount() && len(row.Disks) == settledCount && len(row.IncompleteDisks) == 0
+	if row.IsEncoded() {
+		isSettled = b.addFragments(row)
+	}
+	if !isSettled || row.State == extent.State_STATE_OPEN || row.Length == 0 || row.ClosedTime > b.maxClosedTime {
 		return
 	}
 	if b.plan.snapshot.DeletionHold.Covers(extent.ID(row.Id).Epoch()) {
@@ -124,9 +127,9 @@ func (b *balancer) planMoves(shard topology.ShardID) (moves []move, byteCount ui
 	}
 	deficit := b.getDeficit()
 	for _, sampled := range b.sample {
-		if source, destination := b.chooseDisks(sampled.row); source != nil && b.plan.isFullyPlaced(sampled.row, sampled.row.Disks) {
+		if source, destination := b.chooseDisks(sampled.row); source != nil && b.plan.isFullyPlaced(sampled.row, sampled.row.ListDataDisks()) {
 			source.isSource, destination.isDestination = true, true
-			length := sampled.row.GetLayout().GetFileLength(source.disk.Id, sampled.row.Length)
+			length := sampled.row.GetDataFileLength()
 			b.addBytes(source, -float64(length))
 			b.addBytes(destination, float64(length))
 			moves = append(moves, move{sampled.row, shard, source.disk.Id, destination.disk.Id})
@@ -173,6 +176,9 @@ func (b *balancer) addBytes(load *diskLoad, byteCount float64) {
 
 // chooseDisks returns the move of row between the two disks whose utilization differs most, or two nils.
 func (b *balancer) chooseDisks(row *extent.Row) (source, destination *diskLoad) {
+	if row.IsEncoded() {
+		return b.chooseFragmentDisks(row)
+	}
 	replicas := make([]*diskLoad, len(row.Disks))
 	for index, disk := range row.Disks {
 		replicas[index] = b.loads[disk]
@@ -214,14 +220,18 @@ func (b *balancer) chooseDisksInZone(row *extent.Row, replicas []*diskLoad, zone
 		if index := slices.IndexFunc(replicas, func(replica *diskLoad) bool { return replica.node == destination.node }); index >= 0 {
 			source = replicas[index]
 		}
-		length := float64(row.GetLayout().GetFileLength(source.disk.Id, row.Length))
-		// The table does not show a disk's other files, so its real free space has a veto.
-		if isImbalanced(source, destination) && source.getUtilization(-length) >= destination.getUtilization(length) &&
-			!source.isDestination && !destination.isSource && 2*destination.getAvailableShare() >= source.getAvailableShare() {
+		if isImprovement(source, destination, float64(row.GetDataFileLength())) {
 			return source, destination
 		}
 	}
 	return nil, nil
+}
+
+// isImprovement reports whether the move of a file of length may be planned. The table does not show a disk's other
+// files, so its real free space has a veto.
+func isImprovement(source, destination *diskLoad, length float64) bool {
+	return isImbalanced(source, destination) && source.getUtilization(-length) >= destination.getUtilization(length) &&
+		!source.isDestination && !destination.isSource && 2*destination.getAvailableShare() >= source.getAvailableShare()
 }
 
 func isImbalanced(source, destination *diskLoad) bool {

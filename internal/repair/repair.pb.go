@@ -57,8 +57,14 @@ type Summary struct {
 	UnreadableCount uint64 `protobuf:"varint,15,opt,name=unreadable_count,json=unreadableCount,proto3" json:"unreadable_count,omitempty"`
 	// Rows that fail Row.CheckFormat. No other field counts them.
 	UnknownFormatCount uint64 `protobuf:"varint,16,opt,name=unknown_format_count,json=unknownFormatCount,proto3" json:"unknown_format_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The bytes of the extents, with framing and garbage, and those of all their listed replicas and fragments.
+	LogicalBytes uint64 `protobuf:"varint,56,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	RawBytes     uint64 `protobuf:"varint,57,opt,name=raw_bytes,json=rawBytes,proto3" json:"raw_bytes,omitempty"`
+	// The logical bytes that are erasure-coded, and those that are due for it and still have replicas.
+	EncodedBytes         uint64 `protobuf:"varint,58,opt,name=encoded_bytes,json=encodedBytes,proto3" json:"encoded_bytes,omitempty"`
+	EncodingBacklogBytes uint64 `protobuf:"varint,59,opt,name=encoding_backlog_bytes,json=encodingBacklogBytes,proto3" json:"encoding_backlog_bytes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -199,6 +205,34 @@ func (x *Summary) GetUnreadableCount() uint64 {
 func (x *Summary) GetUnknownFormatCount() uint64 {
 	if x != nil {
 		return x.UnknownFormatCount
+	}
+	return 0
+}
+
+func (x *Summary) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetRawBytes() uint64 {
+	if x != nil {
+		return x.RawBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetEncodedBytes() uint64 {
+	if x != nil {
+		return x.EncodedBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetEncodingBacklogBytes() uint64 {
+	if x != nil {
+		return x.EncodingBacklogBytes
 	}
 	return 0
 }
@@ -368,7 +402,7 @@ var File_internal_repair_repair_proto protoreflect.FileDescriptor
 
 const file_internal_repair_repair_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\xee\a\n" +
+	"\x1cinternal/repair/repair.proto\x12\vtyto.repair\"\x8b\t\n" +
 	"\aSummary\x12-\n" +
 	"\x13bytes_by_copy_count\x18\x01 \x03(\x04R\x10bytesByCopyCount\x124\n" +
 	"\x16under_replicated_bytes\x18\x02 \x01(\x04R\x14underReplicatedBytes\x12#\n" +
@@ -387,7 +421,11 @@ const file_internal_repair_repair_proto_rawDesc = "" +
 	"\x15has_unchecked_rebuild\x18\r \x01(\bR\x13hasUncheckedRebuild\x122\n" +
 	"\x15has_unchecked_restart\x18\x0e \x01(\bR\x13hasUncheckedRestart\x12)\n" +
 	"\x10unreadable_count\x18\x0f \x01(\x04R\x0funreadableCount\x120\n" +
-	"\x14unknown_format_count\x18\x10 \x01(\x04R\x12unknownFormatCount\x1aH\n" +
+	"\x14unknown_format_count\x18\x10 \x01(\x04R\x12unknownFormatCount\x12#\n" +
+	"\rlogical_bytes\x188 \x01(\x04R\flogicalBytes\x12\x1b\n" +
+	"\traw_bytes\x189 \x01(\x04R\brawBytes\x12#\n" +
+	"\rencoded_bytes\x18: \x01(\x04R\fencodedBytes\x124\n" +
+	"\x16encoding_backlog_bytes\x18; \x01(\x04R\x14encodingBacklogBytes\x1aH\n" +
 	"\x1aDrainingReplicaCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +

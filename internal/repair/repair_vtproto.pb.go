@@ -39,6 +39,10 @@ func (m *Summary) CloneVT() *Summary {
 	r.HasUncheckedRestart = m.HasUncheckedRestart
 	r.UnreadableCount = m.UnreadableCount
 	r.UnknownFormatCount = m.UnknownFormatCount
+	r.LogicalBytes = m.LogicalBytes
+	r.RawBytes = m.RawBytes
+	r.EncodedBytes = m.EncodedBytes
+	r.EncodingBacklogBytes = m.EncodingBacklogBytes
 	if rhs := m.BytesByCopyCount; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -207,6 +211,18 @@ func (this *Summary) EqualVT(that *Summary) bool {
 	if this.UnknownFormatCount != that.UnknownFormatCount {
 		return false
 	}
+	if this.LogicalBytes != that.LogicalBytes {
+		return false
+	}
+	if this.RawBytes != that.RawBytes {
+		return false
+	}
+	if this.EncodedBytes != that.EncodedBytes {
+		return false
+	}
+	if this.EncodingBacklogBytes != that.EncodingBacklogBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -329,6 +345,34 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EncodingBacklogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EncodingBacklogBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.EncodedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EncodedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RawBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RawBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.LogicalBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogicalBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.UnknownFormatCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnknownFormatCount))
@@ -688,6 +732,18 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.UnknownFormatCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnknownFormatCount))
+	}
+	if m.LogicalBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogicalBytes))
+	}
+	if m.RawBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RawBytes))
+	}
+	if m.EncodedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EncodedBytes))
+	}
+	if m.EncodingBacklogBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EncodingBacklogBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1291,6 +1347,82 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnknownFormatCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogicalBytes", wireType)
+			}
+			m.LogicalBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogicalBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RawBytes", wireType)
+			}
+			m.RawBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RawBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodedBytes", wireType)
+			}
+			m.EncodedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EncodedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodingBacklogBytes", wireType)
+			}
+			m.EncodingBacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EncodingBacklogBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2214,6 +2346,82 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnknownFormatCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogicalBytes", wireType)
+			}
+			m.LogicalBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogicalBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RawBytes", wireType)
+			}
+			m.RawBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RawBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 58:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodedBytes", wireType)
+			}
+			m.EncodedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EncodedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 59:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodingBacklogBytes", wireType)
+			}
+			m.EncodingBacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EncodingBacklogBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -25,7 +25,7 @@ func (p *planner) mayReturn(id topology.DiskID) bool {
 
 // hasLostAllReplicas reports whether row has bytes that may be referenced, and no disk that is expected to supply them.
 func (p *planner) hasLostAllReplicas(row *extent.Row) bool {
-	return row.HasFinalLength() && row.Length > 0 && !row.IsUnreferenced() &&
+	return row.HasFinalLength() && row.Length > 0 && !row.IsUnreferenced() && (!row.IsEncoded() || !p.mayDecode(row, p.mayReturn)) &&
 		!slices.ContainsFunc(row.Disks, p.mayReturn) && !slices.ContainsFunc(row.UnexaminedDisks, p.mayReturn)
 }
 
@@ -88,6 +88,9 @@ func (p *planner) needsReferenceScan(row *extent.Row, writer writerStatus) bool 
 // listNeededDisks returns the disks whose removal could lose bytes of row, or leave them with too few copies (I12).
 func (p *planner) listNeededDisks(row *extent.Row) []topology.DiskID {
 	needed := row.UnexaminedDisks
+	if row.IsEncoded() {
+		return topology.AppendMissingDisks(topology.AppendMissingDisks(row.ListDataDisks(), row.Disks), topology.FilterDisks(needed, p.isReachable))
+	}
 	if row.IsTailUnreferenced() && (row.Length == 0 || p.isFullyPlaced(row, p.listDurableDisks(row))) {
 		needed = slices.DeleteFunc(topology.FilterDisks(needed, p.isReachable), p.mayRefuseFence)
 	}

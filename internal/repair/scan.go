@@ -85,12 +85,14 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 	summary.HasUncheckedRebuild = references.IsFirstExtentShard(shard) && s.coordinator.records.HasUncheckedRebuild(s.plan.snapshot)
 	summary.HasUncheckedRestart = references.IsFirstExtentShard(shard) && s.coordinator.records.HasUncheckedRestart()
 	balance := newBalancer(s.plan, s.coordinator.config.Clock.Wall().Add(-s.coordinator.config.RebalanceMinAge))
+	coldTime := s.coordinator.getColdTime()
 	var page []*extent.Row
 	assessPage := func() {
 		watchdog.Stop()
 		checker.checkRows(ctx, page)
 		for _, row := range page {
 			s.assessRow(ctx, shard.Id, row, summary)
+			summary.addStoredBytes(row, coldTime)
 			balance.addRow(row)
 		}
 		page = page[:0]
@@ -148,6 +150,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	}
 	if row.LacksReferencedBytes() || copyCount == 0 && row.Length > 0 && !row.IsUnreferenced() || row.IsRestored() && row.ReferenceEnd == nil {
 		summary.UnreadableCount++
+		s.coordinator.search.enqueueExtent(row.Id)
 	}
 	writer := s.writers.getStatus(ctx, row)
 	needsReferenceScan := s.plan.needsReferenceScan(row, writer)
@@ -168,7 +171,7 @@ func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *exten
 	if next.kind == stepNone {
 		return
 	}
-	pendingBytes := row.Length * uint64(s.plan.countPendingCopies(row))
+	pendingBytes := s.plan.countPendingBytes(row)
 	s.coordinator.mutex.Lock()
 	pendingBytes -= min(pendingBytes, s.coordinator.running[id].restoredBytes)
 	lastFailure, hasFailed := s.coordinator.failures[id]

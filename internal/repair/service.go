@@ -74,8 +74,10 @@ type Config struct {
 	// RebalanceMinAge is the time from the close of an extent until it may move to an emptier disk.
 	// Younger extents get most of the reads, and are the most likely to be compacted.
 	RebalanceMinAge time.Duration
-	Logger          *slog.Logger
-	Registerer      prometheus.Registerer
+	// EncodeAfter is that of compaction, and only defines the backlog that is reported.
+	EncodeAfter time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Service is one node's part in repair and scrub. It is safe for concurrent use.
@@ -126,6 +128,10 @@ func NewService(config Config) *Service {
 	s.registerGauge("under_replicated_bytes", "Bytes with too few copies", (*Summary).GetUnderReplicatedBytes)
 	s.registerGauge("unrecoverable_extents", "Extents with a block that is missing or damaged in every copy", (*Summary).GetUnrecoverableCount)
 	s.registerGauge("rebalance_pending_bytes", "Bytes that are to move to emptier disks", (*Summary).GetRebalanceBytes)
+	s.registerGauge("logical_bytes", "Bytes of extents, each counted once", (*Summary).GetLogicalBytes)
+	s.registerGauge("raw_bytes", "Bytes of their replicas and fragments", (*Summary).GetRawBytes)
+	s.registerGauge("encoded_bytes", "Logical bytes that are erasure-coded", (*Summary).GetEncodedBytes)
+	s.registerGauge("encoding_backlog_bytes", "Logical bytes that are due for erasure coding and still have replicas", (*Summary).GetEncodingBacklogBytes)
 
 	summaryMethod.Handle(config.Transport, s.coordinator.serveSummary)
 	scrubMethod.Handle(config.Transport, func(ctx context.Context, _ rpc.Peer, _ *rpc.Empty) (*scrub.Report, error) {

@@ -54,6 +54,10 @@ func (c *coordinator) moveReplica(ctx context.Context, planned move) error {
 			return nil
 		}
 		err := c.editor.UpdateRow(ctx, planned.row, func(row *extent.Row) {
+			if row.IsEncoded() {
+				listFragmentMove(row.Encoding, planned.source, planned.destination)
+				return
+			}
 			row.Disks = append(topology.RemoveDisk(row.Disks, planned.source), planned.destination, planned.source)
 			row.IncompleteDisks = append(row.IncompleteDisks, planned.destination)
 		})
@@ -65,7 +69,7 @@ func (c *coordinator) moveReplica(ctx context.Context, planned move) error {
 	}
 	err := c.repairExtent(ctx, extent.ID(planned.row.Id))
 	if err == nil {
-		c.rebalancedBytes.Add(float64(planned.row.Length))
+		c.rebalancedBytes.Add(float64(planned.row.GetDataFileLength()))
 	}
 	return err
 }
@@ -109,6 +113,9 @@ func (c *coordinator) takeStep(ctx context.Context, row *extent.Row, failures *r
 		}
 		c.completedReplicas.Inc()
 		return false, c.editor.UpdateRow(ctx, row, func(row *extent.Row) { row.IncompleteDisks = topology.RemoveDisk(row.IncompleteDisks, next.disk) })
+	case stepFragments:
+		failures.err = c.repairFragments(ctx, extent.ID(row.Id))
+		return true, nil
 	case stepDrop:
 		return false, c.dropReplica(ctx, row, next.disk)
 	default:

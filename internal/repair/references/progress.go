@@ -14,6 +14,8 @@ const (
 	// FileScanProgressName and RowScanProgressName are the progress files of the scans for local files and for rows.
 	FileScanProgressName = "file-scan-progress"
 	RowScanProgressName  = "row-scan-progress"
+	// fragmentScanProgressName is that of the scan for local fragments.
+	fragmentScanProgressName = "fragment-scan-progress"
 	// scanSaveInterval bounds the rate of saves, and so the work that a restart repeats.
 	scanSaveInterval = 5 * time.Second
 )

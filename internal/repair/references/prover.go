@@ -29,13 +29,18 @@ var (
 type Prover struct {
 	// Scanner has the replicas of this node whose frames have unknown owners.
 	Scanner *Scanner
-	config  Config
-	guard   *DeletionGuard
+	// FragmentScanner has the extents without a row whose fragments cannot be decoded.
+	FragmentScanner *Scanner
+	config          Config
+	guard           *DeletionGuard
 }
 
-// NewProver returns a prover whose Scanner the caller must run.
+// NewProver returns a prover whose scanners the caller must run.
 func NewProver(config Config, getLossState func(context.Context) LossState) *Prover {
-	return &Prover{Scanner: NewScanner(config, FileScanProgressName), config: config, guard: &DeletionGuard{Table: config.Table, Client: config.Client, GetLossState: getLossState}}
+	return &Prover{
+		Scanner: NewScanner(config, FileScanProgressName), FragmentScanner: NewScanner(config, fragmentScanProgressName),
+		config: config, guard: &DeletionGuard{Table: config.Table, Client: config.Client, GetLossState: getLossState},
+	}
 }
 
 // CheckTailReferences returns ErrLiveFrame if a record references a frame from start to end on disks, and
@@ -45,7 +50,7 @@ func (p *Prover) CheckTailReferences(ctx context.Context, row *extent.Row, disks
 		return ErrLiveFrame
 	}
 	// A reference scan compares locations only, so it misses the source of a lost relocation.
-	damageEnd, err := p.checkOwners(ctx, extent.ID(row.Id), disks, start, end, func([]*extent.Frame) {})
+	damageEnd, err := p.checkOwners(ctx, &extent.Replicated, extent.ID(row.Id), disks, start, end, func([]*extent.Frame) {})
 	if err == nil && row.ReferenceEnd == nil && damageEnd > 0 && damageEnd <= end && !failpoint.IsEnabled("restore-row-without-damaged-frame") {
 		return ErrUnknownOwner
 	}
@@ -56,22 +61,12 @@ func (p *Prover) CheckTailReferences(ctx context.Context, row *extent.Row, disks
 // A frame without a verified owner passes if every copy ends before its header or key does. Otherwise the result is
 // ErrUnknownOwner until a scan of all records has finished.
 func (p *Prover) ProveUnreferenced(ctx context.Context, replica extent.Replica, start, end uint64) error {
-	switch referenceEnd, state := p.Scanner.TakeResult(replica); {
-	case state == ScanQueued:
-		return ErrUnknownOwner
-	case state == ScanFinished && referenceEnd > start:
-		return ErrLiveUnknownFrame
-	case state == ScanFinished:
-		return p.guard.CheckUnknownOwner(ctx)
+	if isRequested, err := p.checkScanResult(ctx, p.Scanner, replica, start); isRequested {
+		return err
 	}
-	// guardError comes last, because a live frame must be reported in any case.
 	var guardError error
-	checkDeletion := func(frames []*extent.Frame) {
-		if guardError == nil {
-			guardError = p.guard.CheckFrames(ctx, frames)
-		}
-	}
-	damageEnd, err := p.checkOwners(ctx, replica.Extent, []topology.DiskID{replica.Disk}, start, end, checkDeletion)
+	checkDeletion := p.newDeletionCheck(ctx, &guardError)
+	damageEnd, err := p.checkOwners(ctx, &extent.Replicated, replica.Extent, []topology.DiskID{replica.Disk}, start, end, checkDeletion)
 	if err != nil || damageEnd == 0 || failpoint.IsEnabled("delete-frame-with-unknown-owner") {
 		return cmp.Or(err, guardError)
 	}
@@ -80,7 +75,7 @@ func (p *Prover) ProveUnreferenced(ctx context.Context, replica extent.Replica, 
 	for _, length := range lengths {
 		end = max(end, length)
 	}
-	damageEnd, err = p.checkOwners(ctx, replica.Extent, p.config.Client.SortByDistance(p.config.View.SelfID(), rows.ListDisksReaching(lengths, 1)), start, end, checkDeletion)
+	damageEnd, err = p.checkOwners(ctx, &extent.Replicated, replica.Extent, p.config.Client.SortByDistance(p.config.View.SelfID(), rows.ListDisksReaching(lengths, 1)), start, end, checkDeletion)
 	switch {
 	case err != nil || damageEnd == 0:
 		return cmp.Or(err, guardError)
@@ -93,10 +88,52 @@ func (p *Prover) ProveUnreferenced(ctx context.Context, replica extent.Replica, 
 	}
 }
 
+// ProveFragmentsUnreferenced is ProveUnreferenced for a whole extent without a row. decodable has its fragments. If it is
+// nil, or a header or key is lost, only a scan of all records can decide.
+func (p *Prover) ProveFragmentsUnreferenced(ctx context.Context, id extent.ID, decodable *extent.Encoding) error {
+	if decodable != nil {
+		row := &extent.Row{LayoutKind: extent.LayoutKind_LAYOUT_KIND_ENCODED, Length: decodable.Set.Length, Encoding: decodable}
+		var guardError error
+		damageEnd, err := p.checkOwners(ctx, row.GetLayout(), id, row.ListDataDisks(), 0, row.Length, p.newDeletionCheck(ctx, &guardError))
+		if err != nil || damageEnd == 0 {
+			return cmp.Or(err, guardError)
+		}
+	}
+	if isRequested, err := p.checkScanResult(ctx, p.FragmentScanner, extent.Replica{Extent: id}, 0); isRequested {
+		return err
+	}
+	p.FragmentScanner.EnqueueReplica(extent.Replica{Extent: id})
+	return ErrUnknownOwner
+}
+
+// checkScanResult returns the result of a proof from start on, if scanner has a request for replica.
+func (p *Prover) checkScanResult(ctx context.Context, scanner *Scanner, replica extent.Replica, start uint64) (isRequested bool, err error) {
+	switch referenceEnd, state := scanner.TakeResult(replica); {
+	case state == ScanNotRequested:
+		return false, nil
+	case state == ScanQueued:
+		return true, ErrUnknownOwner
+	case referenceEnd > start:
+		return true, ErrLiveUnknownFrame
+	default:
+		return true, p.guard.CheckUnknownOwner(ctx)
+	}
+}
+
+// newDeletionCheck returns a visitor that stores the first refusal of p.guard in guardError. The scan continues, because
+// a live frame must be reported in any case.
+func (p *Prover) newDeletionCheck(ctx context.Context, guardError *error) func([]*extent.Frame) {
+	return func(frames []*extent.Frame) {
+		if *guardError == nil {
+			*guardError = p.guard.CheckFrames(ctx, frames)
+		}
+	}
+}
+
 // checkOwners fences the shards of the frames from start to end, and returns ErrLiveFrame if a record references
 // one, or a lost copy of one. It passes the batches without such a frame to visitUnreferenced.
 // damageEnd is that of extent.Client.ScanOwners.
-func (p *Prover) checkOwners(ctx context.Context, id extent.ID, disks []topology.DiskID, start, end uint64, visitUnreferenced func([]*extent.Frame)) (damageEnd uint64, err error) {
+func (p *Prover) checkOwners(ctx context.Context, layout extent.Layout, id extent.ID, disks []topology.DiskID, start, end uint64, visitUnreferenced func([]*extent.Frame)) (damageEnd uint64, err error) {
 	var frames []*extent.Frame
 	checkFrames := func() error {
 		fenceContext, cancel := context.WithTimeout(ctx, rows.TableTimeout)
@@ -114,7 +151,7 @@ func (p *Prover) checkOwners(ctx context.Context, id extent.ID, disks []topology
 		frames = nil
 		return err
 	}
-	damageEnd, err = p.config.Client.ScanOwners(ctx, &extent.Replicated, id, disks, start, end, func(frame *extent.Frame) error {
+	damageEnd, err = p.config.Client.ScanOwners(ctx, layout, id, disks, start, end, func(frame *extent.Frame) error {
 		if frames = append(frames, frame); len(frames) < maxCheckedFrames {
 			return nil
 		}

@@ -57,11 +57,14 @@ func (e *Editor) ListReplica(ctx context.Context, row *extent.Row, replica exten
 	return err
 }
 
-// HasConfirmedCopies reports whether a replica that row does not list is surplus up to row.Length. The disks are
+// HasConfirmedCopies reports whether a file that row does not list is surplus up to row.Length. The disks are
 // asked, because a row that has reverted lists copies that have since been dropped.
 func (e *Editor) HasConfirmedCopies(ctx context.Context, row *extent.Row) bool {
 	if !row.HasFinalLength() || row.Length == 0 {
 		return row.HasFinalLength()
+	}
+	if row.IsEncoded() {
+		return e.hasConfirmedFragments(ctx, row)
 	}
 	lengths, _ := e.FindCopies(ctx, extent.ID(row.Id), topology.SubtractDisks(row.Disks, row.IncompleteDisks))
 	layout := row.GetLayout()

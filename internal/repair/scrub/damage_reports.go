@@ -32,6 +32,11 @@ func (s *Scrubber) recordDamageReports(ctx context.Context) {
 				_, err := s.config.MarkIncomplete(ctx, replica)
 				recorded[replica] = err == nil
 			}
+		case local := <-s.config.Store.GetDamagedFragments():
+			if key := (extent.Replica{Extent: extent.ID(local.File.Set.ExtentId), Disk: local.Disk}); !recorded[key] {
+				_, err := s.config.MarkFragmentIncomplete(ctx, local.Disk, local.File)
+				recorded[key] = err == nil
+			}
 		case <-ticker.C:
 			clear(recorded)
 		case <-ctx.Done():

@@ -64,7 +64,7 @@ func (s *Scrubber) GetUnverifiedAge() (age time.Duration) {
 // runPass continues the stored pass, or makes a new one.
 func (d *diskScrubber) runPass(ctx context.Context) {
 	pass, now := &d.progress.Pass, d.config.Clock.Wall()
-	ids, err := d.config.Store.ListExtents(ctx, d.disk)
+	ids, err := d.listExtents(ctx, d.disk)
 	switch {
 	case err != nil:
 		return
@@ -117,8 +117,9 @@ func (d *diskScrubber) verifyReplica(ctx context.Context, id extent.ID) (intactB
 		return 0, !errors.Is(err, extent.ErrNotFound)
 	}
 	report := &Report{}
+	intactBytes = d.scrubFragments(ctx, row, d.disk, report)
 	if slices.Contains(row.Disks, d.disk) && d.ScrubReplica(ctx, row, extent.Replica{Extent: id, Disk: d.disk}, report) {
-		return row.Length, false
+		intactBytes += row.Length
 	}
-	return 0, report.FailedCount > 0
+	return intactBytes, report.FailedCount > 0
 }

@@ -44,6 +44,7 @@ func (s *Scrubber) checkOrphansContinuously(ctx context.Context) {
 	checker, limiter := s.NewOrphanChecker(), rate.NewLimiter(orphanLookupRate, orphanLookupBurst)
 	for clock.Sleep(ctx, references.PassInterval) {
 		checker.CheckReplicas(ctx, limiter, &Report{}, func(*extent.Row, extent.Replica) {})
+		s.CheckFragments(ctx, limiter, &Report{}, func(*extent.Row, topology.DiskID) {})
 	}
 }
 
@@ -86,15 +87,20 @@ func (o *OrphanChecker) lookUpAndCheckReplica(ctx context.Context, replica exten
 	if err == nil {
 		err = o.CheckReplica(ctx, row, replica, report)
 	}
+	return row, countCheckError(err, report)
+}
+
+// countCheckError adds the result of the check of one file to report, unless the file awaits a reference scan.
+func countCheckError(err error, report *Report) (isUnresolved bool) {
 	if errors.Is(err, references.ErrUnknownOwner) {
-		return row, true
+		return true
 	}
 	if errors.Is(err, references.ErrRetained) {
 		report.SkippedCount++
 	} else if err != nil && !errors.Is(err, rows.ErrStale) && !errors.Is(err, extent.ErrNotFound) && !errors.Is(err, extent.ErrExists) {
 		report.FailedCount++
 	}
-	return row, false
+	return false
 }
 
 // resolveUnknownOwners completes the reference scan of replicas now, and counts those without a result as failed.

@@ -69,6 +69,10 @@ func (s *Scrubber) ScrubNode(ctx context.Context) (*Report, error) {
 		s.ScrubReplica(context.WithoutCancel(ctx), row, replica, report)
 	})
 	checker.resolveUnknownOwners(ctx, unresolved, report)
+	s.resolveFragments(ctx, s.CheckFragments(ctx, rate.NewLimiter(rate.Inf, 0), report, func(row *extent.Row, disk topology.DiskID) {
+		isVisited[disk] = true
+		s.scrubFragments(context.WithoutCancel(ctx), row, disk, report)
+	}), report)
 	for id := range isVisited {
 		if progress, found := s.scrubProgress.Load(id); found && report.FailedCount == 0 && ctx.Err() == nil {
 			progress.(*disk.ScrubProgress).MarkVerified(startTime)

@@ -1,0 +1,177 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+type fragmentStepKind int
+
+const (
+	fragmentStepNone fragmentStepKind = iota
+	// fragmentStepAdd lists a new fragment as incomplete, and fragmentStepRestore verifies or rebuilds it.
+	fragmentStepAdd
+	fragmentStepRestore
+	// fragmentStepDrop removes every replica, and the fragments that are surplus.
+	fragmentStepDrop
+	// fragmentStepUnlist removes entries of lost disks from the row, and deletes no file.
+	fragmentStepUnlist
+	// fragmentStepRevert returns to the replicas, because the fragments cannot be decoded.
+	fragmentStepRevert
+)
+
+type fragmentStep struct {
+	kind fragmentStepKind
+	// fragments has the one to add or restore, or else those that stay.
+	fragments []*extent.Fragment
+}
+
+func getZeroCost(*topology.Node, *topology.Disk) int { return 0 }
+
+// planEncodedStep is planStep for a row that IsEncoded.
+func (p *planner) planEncodedStep(row *extent.Row) step {
+	if p.planFragmentStep(row, getZeroCost, nil).kind != fragmentStepNone {
+		return step{kind: stepFragments}
+	}
+	return p.planExamine(row)
+}
+
+// listKeptFragments is listKeptDisks for fragments.
+func (p *planner) listKeptFragments(encoding *extent.Encoding) []*extent.Fragment {
+	return slices.DeleteFunc(slices.Clone(encoding.Fragments), func(fragment *extent.Fragment) bool {
+		status := p.disks[fragment.Disk]
+		return status != diskActive && status != diskAway && (status != diskFull || fragment.IsIncomplete)
+	})
+}
+
+// mayDecode reports whether the fragments of row on the disks that pass keep suffice, if all of them are intact.
+func (p *planner) mayDecode(row *extent.Row, keep func(topology.DiskID) bool) bool {
+	return row.Encoding.Set.CountCopies(p.snapshot, extent.FilterFragments(row.Encoding.Fragments, keep)) > 0
+}
+
+// planFragmentStep returns the next step for a row that IsEncoded. It does not restore the fragments in failed again.
+func (p *planner) planFragmentStep(row *extent.Row, cost topology.DiskCost, failed []*extent.Fragment) fragmentStep {
+	encoding, set := row.Encoding, row.Encoding.Set
+	if !p.mayDecode(row, p.isReachable) {
+		if !p.mayDecode(row, p.mayReturn) && slices.ContainsFunc(row.Disks, p.isReachable) {
+			return fragmentStep{kind: fragmentStepRevert}
+		}
+		return fragmentStep{}
+	}
+	planRestore := func(status diskStatus) fragmentStep {
+		for _, fragment := range encoding.Fragments {
+			if fragment.IsIncomplete && p.disks[fragment.Disk] == status && !slices.ContainsFunc(failed, fragment.IsSameFile) {
+				return fragmentStep{fragmentStepRestore, []*extent.Fragment{fragment}}
+			}
+		}
+		return fragmentStep{}
+	}
+	if next := planRestore(diskActive); next.kind != fragmentStepNone {
+		return next
+	}
+	kept := p.listKeptFragments(encoding)
+	if added := p.chooseAddedFragments(encoding, kept, cost); len(added) > 0 {
+		return fragmentStep{fragmentStepAdd, added[:1]}
+	}
+	durable := slices.DeleteFunc(kept, (*extent.Fragment).GetIsIncomplete)
+	placed := set.SelectPlaced(p.snapshot, extent.FilterFragments(durable, p.isReachable))
+	if len(placed) == set.GetFragmentCount() {
+		if len(encoding.Fragments) > len(placed) || len(row.Disks) > 0 {
+			return fragmentStep{fragmentStepDrop, placed}
+		}
+		return fragmentStep{}
+	}
+	if remaining := extent.FilterFragments(encoding.Fragments, func(disk topology.DiskID) bool { return p.disks[disk] != diskLost }); len(remaining) < len(encoding.Fragments) && set.IsFullyPlaced(p.snapshot, durable) {
+		return fragmentStep{fragmentStepUnlist, remaining}
+	}
+	// On a full disk this can only confirm a file that is intact.
+	return planRestore(diskFull)
+}
+
+// chooseAddedFragments returns the fragments that kept lacks and that have a disk. While few are reachable, it does
+// not wait for the others, and accepts any zone.
+func (p *planner) chooseAddedFragments(encoding *extent.Encoding, kept []*extent.Fragment, cost topology.DiskCost) []*extent.Fragment {
+	set := encoding.Set
+	if len(encoding.Fragments) >= 2*set.GetFragmentCount() {
+		return nil // The destinations keep failing.
+	}
+	activeCost := func(node *topology.Node, disk *topology.Disk) int {
+		if p.disks[disk.Id] != diskActive {
+			return -1
+		}
+		return cost(node, disk)
+	}
+	reachable := extent.FilterFragments(kept, p.isReachable)
+	draining := extent.FilterFragments(encoding.ListCompleteFragments(), func(disk topology.DiskID) bool { return p.disks[disk] == diskDraining })
+	if len(reachable) == len(encoding.Fragments) || set.CountCopies(p.snapshot, slices.Concat(reachable, draining)) >= minReachableCopies {
+		return set.ChooseFragments(p.snapshot, kept, encoding.Fragments, activeCost)
+	}
+	if added := set.ChooseFragments(p.snapshot, reachable, encoding.Fragments, activeCost); len(added) > 0 {
+		return added
+	}
+	if added := set.ChooseExtraFragment(p.snapshot, reachable, encoding.Fragments, activeCost); added != nil {
+		return []*extent.Fragment{added}
+	}
+	return nil
+}
+
+// countPendingFragmentBytes returns the bytes that the steps for row will write.
+func (p *planner) countPendingFragmentBytes(row *extent.Row) uint64 {
+	kept := p.listKeptFragments(row.Encoding)
+	count := len(p.chooseAddedFragments(row.Encoding, kept, getZeroCost))
+	for _, fragment := range kept {
+		if fragment.IsIncomplete && p.isReachable(fragment.Disk) {
+			count++
+		}
+	}
+	return uint64(count) * row.Encoding.Set.GetFileLength()
+}
+
+// chooseFragmentDisks is chooseDisks for a row that IsEncoded. A fragment stays in its zone, and joins another on
+// one node only if it leaves such a pair.
+func (b *balancer) chooseFragmentDisks(row *extent.Row) (source, destination *diskLoad) {
+	fragments := slices.Clone(row.Encoding.Fragments)
+	slices.SortFunc(fragments, func(first, second *extent.Fragment) int {
+		return compareUtilization(b.loads[second.Disk], b.loads[first.Disk])
+	})
+	countOnNode := func(node *topology.Node) int {
+		return len(extent.FilterFragments(fragments, func(disk topology.DiskID) bool { return b.loads[disk].node == node }))
+	}
+	for index, fragment := range fragments {
+		source = b.loads[fragment.Disk]
+		candidates := b.destinations[source.node.Zone]
+		for _, destination := range candidates[:min(len(candidates), maxExaminedDisks)] {
+			if !isImbalanced(source, destination) {
+				break
+			}
+			if isImprovement(source, destination, float64(row.Encoding.Set.GetFileLength())) &&
+				(destination.node == source.node || countOnNode(destination.node) < countOnNode(source.node)) &&
+				row.Encoding.Set.IsFullyPlaced(b.plan.snapshot, slices.Replace(slices.Clone(fragments), index, index+1, &extent.Fragment{Index: fragment.Index, Disk: destination.disk.Id})) {
+				return source, destination
+			}
+		}
+	}
+	return nil, nil
+}
+
+// addFragments is the part of addRow for a row that IsEncoded. It reports whether a fragment of row may move.
+func (b *balancer) addFragments(row *extent.Row) bool {
+	set, fragments, settledCount := row.Encoding.Set, row.Encoding.Fragments, 0
+	for _, fragment := range fragments[:min(len(fragments), set.GetFragmentCount())] {
+		if load := b.loads[fragment.Disk]; load != nil {
+			if load.storedBytes += float64(set.GetFileLength()); !fragment.IsIncomplete {
+				settledCount++
+			}
+		}
+	}
+	return settledCount == set.GetFragmentCount() && len(fragments) == settledCount && len(row.Disks) == 0
+}
+
+// listFragmentMove lists the destination, and the source last, which makes that the surplus one.
+func listFragmentMove(encoding *extent.Encoding, source, destination topology.DiskID) {
+	index := slices.IndexFunc(encoding.Fragments, func(fragment *extent.Fragment) bool { return fragment.Disk == source })
+	moved := encoding.Fragments[index]
+	encoding.Fragments = append(slices.Delete(encoding.Fragments, index, index+1), &extent.Fragment{Index: moved.Index, Disk: destination, IsIncomplete: true}, moved)
+}

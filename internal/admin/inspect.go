@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +42,27 @@ type InspectedExtent struct {
 	State    string             `json:"state"`
 	Bytes    uint64             `json:"bytes"`
 	Replicas []InspectedReplica `json:"replicas"`
+	// DataFragmentCount is 0 unless the extent is erasure-coded. Then any so many of its Fragments supply the bytes.
+	DataFragmentCount int                 `json:"data_fragment_count,omitempty"`
+	Fragments         []InspectedFragment `json:"fragments,omitempty"`
+}
+
+// InspectedFragment is the range of one fragment that has the object's bytes, or that a decode of them needs.
+type InspectedFragment struct {
+	Index uint32 `json:"index"`
+	InspectedReplica
+}
+
+// IsReadable reports whether the intact replicas or fragments supply the object's bytes.
+func (e *InspectedExtent) IsReadable() bool {
+	intactIndexes := make(map[uint32]bool)
+	for _, fragment := range e.Fragments {
+		if fragment.Checksums == "ok" {
+			intactIndexes[fragment.Index] = true
+		}
+	}
+	return e.DataFragmentCount > 0 && len(intactIndexes) >= e.DataFragmentCount ||
+		slices.ContainsFunc(e.Replicas, func(replica InspectedReplica) bool { return replica.Checksums == "ok" })
 }
 
 // InspectedReplica is one copy of those bytes. Checksums is ok, corrupt, missing or unreachable.
@@ -139,23 +161,38 @@ func (i Inspector) inspect(ctx context.Context, bucket, key string) (*Inspection
 		}
 		for index, diskID := range row.Disks {
 			checks.Go(func() error {
-				disk, node := i.View.Snapshot().FindDisk(diskID)
-				inspected.Replicas[index] = InspectedReplica{
-					Node: node.GetName(), Zone: node.GetZone(), Disk: disk.GetPath(), Checksums: i.checkReplica(ctx, diskID, segments[id]),
-				}
+				inspected.Replicas[index] = i.checkFile(diskID, segments[id], func(owned ownedSegment) error {
+					return i.Extents.VerifySegment(ctx, diskID, owned.writeID, owned.segment)
+				})
 				return nil
 			})
+		}
+		if row.IsEncoded() {
+			inspected.DataFragmentCount, inspected.Fragments = int(row.Encoding.Set.DataCount), make([]InspectedFragment, len(row.Encoding.Fragments))
+			for index, fragment := range row.Encoding.Fragments {
+				checks.Go(func() error {
+					inspected.Fragments[index] = InspectedFragment{fragment.Index, i.checkFile(fragment.Disk, segments[id], func(owned ownedSegment) error {
+						return i.Extents.VerifyFragmentRange(ctx, row.Encoding.Set, fragment, owned.segment)
+					})}
+					return nil
+				})
+			}
 		}
 		inspection.Extents = append(inspection.Extents, inspected)
 	}
 	return inspection, nil
 }
 
-func (i Inspector) checkReplica(ctx context.Context, disk topology.DiskID, segments []ownedSegment) string {
+func (i Inspector) checkFile(diskID topology.DiskID, segments []ownedSegment, verify func(ownedSegment) error) InspectedReplica {
+	disk, node := i.View.Snapshot().FindDisk(diskID)
+	return InspectedReplica{Node: node.GetName(), Zone: node.GetZone(), Disk: disk.GetPath(), Checksums: checkSegments(segments, verify)}
+}
+
+func checkSegments(segments []ownedSegment, verify func(ownedSegment) error) string {
 	for _, owned := range segments {
-		switch err := i.Extents.VerifySegment(ctx, disk, owned.writeID, owned.segment); {
+		switch err := verify(owned); {
 		case err == nil:
-		case errors.Is(err, extent.ErrCorrupt):
+		case errors.Is(err, extent.ErrCorrupt), extent.HasStatus(err, extent.Status_STATUS_CORRUPT):
 			return "corrupt"
 		case extent.HasStatus(err, extent.Status_STATUS_MISSING):
 			return "missing"

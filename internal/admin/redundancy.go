@@ -29,6 +29,12 @@ type Redundancy struct {
 	RebalancePendingBytes uint64 `json:"rebalance_pending_bytes"`
 	// RebalanceBytesPerSecond is 0 while a repair is pending, since that goes first.
 	RebalanceBytesPerSecond float64 `json:"rebalance_bytes_per_second"`
+	// LogicalBytes includes framing, and garbage that compaction has not freed yet. RawBytes counts every replica and fragment.
+	LogicalBytes uint64 `json:"logical_bytes"`
+	RawBytes     uint64 `json:"raw_bytes"`
+	// EncodedBytes and EncodingBacklogBytes are the logical bytes that are erasure-coded, and that are due for it.
+	EncodedBytes         uint64 `json:"encoded_bytes"`
+	EncodingBacklogBytes uint64 `json:"encoding_backlog_bytes"`
 }
 
 // GetStatus returns the status of the cluster that backend belongs to.
@@ -54,6 +60,9 @@ func GetStatus(ctx context.Context, backend Backend) (*Status, error) {
 		status.addProblem("the extents have not been compared with the latest map yet")
 	}
 	status.addRedundancy(summary)
+	if summary.EncodingBacklogBytes > 0 && extent.GetFragmentsPerZone(topology.NewSnapshot(reports.Map)) == 0 {
+		status.Warnings = append(status.Warnings, "data keeps five copies, because erasure coding needs three separate disks on two or more nodes in each zone")
+	}
 	status.checkSpace(topology.NewSnapshot(reports.Map))
 	status.Healthy = len(status.Problems) == 0
 	return status, nil
@@ -74,6 +83,7 @@ func (s *Status) addRedundancy(summary *repair.Summary) {
 	s.Redundancy = Redundancy{
 		BytesByCopyCount: summary.BytesByCopyCount, UnrecoverableExtents: summary.UnrecoverableCount, RepairPendingBytes: summary.PendingBytes,
 		RebalancePendingBytes: summary.RebalanceBytes,
+		LogicalBytes:          summary.LogicalBytes, RawBytes: summary.RawBytes, EncodedBytes: summary.EncodedBytes, EncodingBacklogBytes: summary.EncodingBacklogBytes,
 	}
 	if summary.PendingBytes > 0 && summary.BytesPerSecond >= 1 {
 		s.Redundancy.RepairBytesPerSecond = summary.BytesPerSecond

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +19,7 @@ func newInspectCommand() *cobra.Command {
 		Use:   "inspect BUCKET/KEY",
 		Short: "Show an object's shard and replicas, and verify each replica's checksums",
 		Long: "Show an object's shard and replicas, and verify each replica's checksums. The exit code is 1 if one of\n" +
-			"its extents has no replica that is reachable and intact.",
+			"its extents has no replica that is reachable and intact, and too few such fragments.",
 		Args: cobra.ExactArgs(1),
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
 			bucket, key, _ := strings.Cut(strings.TrimPrefix(arguments[0], "s3://"), "/")
@@ -43,6 +42,10 @@ func newInspectCommand() *cobra.Command {
 					fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n",
 						extent.ID, extent.State, extent.Bytes, replica.Zone, replica.Node, replica.Disk, replica.Checksums)
 				}
+				for _, fragment := range extent.Fragments {
+					fmt.Fprintf(table, "%s\tfragment %d, any %d suffice\t%d\t%s\t%s\t%s\t%s\n",
+						extent.ID, fragment.Index, extent.DataFragmentCount, extent.Bytes, fragment.Zone, fragment.Node, fragment.Disk, fragment.Checksums)
+				}
 			}
 			return cmp.Or(table.Flush(), checkInspection(inspection))
 		}),
@@ -54,7 +57,7 @@ func newInspectCommand() *cobra.Command {
 
 func checkInspection(inspection *admin.Inspection) error {
 	for _, extent := range inspection.Extents {
-		if !slices.ContainsFunc(extent.Replicas, func(replica admin.InspectedReplica) bool { return replica.Checksums == "ok" }) {
+		if !extent.IsReadable() {
 			return fmt.Errorf("no reachable replica of extent %s has the object's bytes intact", extent.ID)
 		}
 	}

@@ -78,6 +78,11 @@ func printRedundancy(table io.Writer, redundancy admin.Redundancy) {
 			fmt.Fprintf(table, "%d\t%s\n", count, humanize.IBytes(byteCount))
 		}
 	}
+	if redundancy.LogicalBytes > 0 {
+		fmt.Fprintf(table, "\n%s of data takes %s on the disks (%.2f times); %s is erasure-coded.\n", humanize.IBytes(redundancy.LogicalBytes),
+			humanize.IBytes(redundancy.RawBytes), float64(redundancy.RawBytes)/float64(redundancy.LogicalBytes), humanize.IBytes(redundancy.EncodedBytes))
+	}
+	printProgress(table, "Erasure coding has %s to encode", redundancy.EncodingBacklogBytes, 0)
 	printProgress(table, "Repair has %s to copy", redundancy.RepairPendingBytes, redundancy.RepairBytesPerSecond)
 	printProgress(table, "Rebalancing has %s to move", redundancy.RebalancePendingBytes, redundancy.RebalanceBytesPerSecond)
 }

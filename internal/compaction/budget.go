@@ -27,6 +27,8 @@ type candidate struct {
 	isExclusive bool
 	// skipsDeletion means that the extent may grow, and is evacuated only because it has the source of a lost move.
 	skipsDeletion bool
+	// isMerge means that the extent is rewritten for its encoding. With isLocal the leader does that, so that several go into one.
+	isMerge, isLocal bool
 }
 
 // getCapacity returns how many bytes the disks can take by the map, if each keeps getReserve(its size) free.

@@ -27,7 +27,9 @@ type EvacuateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Row   *extent.Row            `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
 	// The copies may need all of the disks' reserves, so the worker runs one such request at a time.
-	IsExclusive   bool `protobuf:"varint,2,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	IsExclusive bool `protobuf:"varint,2,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
+	// The extent is mostly live, and is rewritten for its encoding. That does not take precedence over clients.
+	IsMerge       bool `protobuf:"varint,56,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,14 +78,69 @@ func (x *EvacuateRequest) GetIsExclusive() bool {
 	return false
 }
 
+func (x *EvacuateRequest) GetIsMerge() bool {
+	if x != nil {
+		return x.IsMerge
+	}
+	return false
+}
+
+// EncodeRequest makes one attempt to erasure-code an extent, if its row and the disks allow that.
+type EncodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExtentId      uint64                 `protobuf:"fixed64,1,opt,name=extent_id,json=extentId,proto3" json:"extent_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodeRequest) Reset() {
+	*x = EncodeRequest{}
+	mi := &file_internal_compaction_compaction_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodeRequest) ProtoMessage() {}
+
+func (x *EncodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_compaction_compaction_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodeRequest.ProtoReflect.Descriptor instead.
+func (*EncodeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_compaction_compaction_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EncodeRequest) GetExtentId() uint64 {
+	if x != nil {
+		return x.ExtentId
+	}
+	return 0
+}
+
 var File_internal_compaction_compaction_proto protoreflect.FileDescriptor
 
 const file_internal_compaction_compaction_proto_rawDesc = "" +
 	"\n" +
-	"$internal/compaction/compaction.proto\x12\x0ftyto.compaction\x1a\x1cinternal/extent/extent.proto\"X\n" +
+	"$internal/compaction/compaction.proto\x12\x0ftyto.compaction\x1a\x1cinternal/extent/extent.proto\"s\n" +
 	"\x0fEvacuateRequest\x12\"\n" +
 	"\x03row\x18\x01 \x01(\v2\x10.tyto.extent.RowR\x03row\x12!\n" +
-	"\fis_exclusive\x18\x02 \x01(\bR\visExclusiveB0Z.github.com/tyto-store/tyto/internal/compactionb\x06proto3"
+	"\fis_exclusive\x18\x02 \x01(\bR\visExclusive\x12\x19\n" +
+	"\bis_merge\x188 \x01(\bR\aisMerge\",\n" +
+	"\rEncodeRequest\x12\x1b\n" +
+	"\textent_id\x18\x01 \x01(\x06R\bextentIdB0Z.github.com/tyto-store/tyto/internal/compactionb\x06proto3"
 
 var (
 	file_internal_compaction_compaction_proto_rawDescOnce sync.Once
@@ -97,13 +154,14 @@ func file_internal_compaction_compaction_proto_rawDescGZIP() []byte {
 	return file_internal_compaction_compaction_proto_rawDescData
 }
 
-var file_internal_compaction_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_compaction_compaction_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_compaction_compaction_proto_goTypes = []any{
 	(*EvacuateRequest)(nil), // 0: tyto.compaction.EvacuateRequest
-	(*extent.Row)(nil),      // 1: tyto.extent.Row
+	(*EncodeRequest)(nil),   // 1: tyto.compaction.EncodeRequest
+	(*extent.Row)(nil),      // 2: tyto.extent.Row
 }
 var file_internal_compaction_compaction_proto_depIdxs = []int32{
-	1, // 0: tyto.compaction.EvacuateRequest.row:type_name -> tyto.extent.Row
+	2, // 0: tyto.compaction.EvacuateRequest.row:type_name -> tyto.extent.Row
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -122,7 +180,7 @@ func file_internal_compaction_compaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_compaction_compaction_proto_rawDesc), len(file_internal_compaction_compaction_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,11 +11,11 @@ import (
 )
 
 func (s *Service) listReachableDisks(row *extent.Row) []topology.DiskID {
-	return slices.DeleteFunc(slices.Clone(row.Disks), func(disk topology.DiskID) bool { return !s.extents.IsReachable(disk) })
+	return topology.FilterDisks(row.ListDataDisks(), s.extents.IsReachable)
 }
 
 func (s *Service) listIntactDisks(row *extent.Row) []topology.DiskID {
-	return slices.DeleteFunc(s.listReachableDisks(row), func(disk topology.DiskID) bool { return slices.Contains(row.IncompleteDisks, disk) })
+	return topology.FilterDisks(row.ListCompleteDisks(), s.extents.IsReachable)
 }
 
 // hasIntactCopy reports whether the complete, reachable disks of row supply every byte.
@@ -25,7 +25,7 @@ func (s *Service) hasIntactCopy(row *extent.Row) bool {
 
 // lacksIntactReplica reports whether row has reachable replicas and all are incomplete, as when a unit is lost everywhere.
 func (s *Service) lacksIntactReplica(row *extent.Row) bool {
-	return len(row.IncompleteDisks) > 0 && len(s.listReachableDisks(row)) > 0 && !s.hasIntactCopy(row)
+	return (len(row.IncompleteDisks) > 0 || len(row.ListCompleteDisks()) < len(row.ListDataDisks())) && len(s.listReachableDisks(row)) > 0 && !s.hasIntactCopy(row)
 }
 
 // evacuateDamagedExtent is evacuateExtent for an extent with a unit that no replica verifies. It reads only the live

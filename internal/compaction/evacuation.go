@@ -28,33 +28,40 @@ func (s *Service) serveEvacuate(ctx context.Context, _ rpc.Peer, request *Evacua
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()
 	if request.IsExclusive {
-		return &rpc.Empty{}, s.runExclusive(ctx, func() error { return s.runEvacuation(ctx, request.Row) })
+		return &rpc.Empty{}, s.runExclusive(ctx, func() error { return s.runEvacuation(ctx, request) })
 	}
-	return &rpc.Empty{}, s.runEvacuation(ctx, request.Row)
+	return &rpc.Empty{}, s.runEvacuation(ctx, request)
 }
 
-func (s *Service) runEvacuation(ctx context.Context, row *extent.Row) error {
+func (s *Service) runEvacuation(ctx context.Context, request *EvacuateRequest) error {
 	if err := s.workerSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.workerSlots.Release(1)
 	// A sealed extent is evacuated without an estimate of its garbage, and usually during a repair.
-	if row.GetState() == extent.State_STATE_CLOSED {
+	if request.Row.GetState() == extent.State_STATE_CLOSED && !request.IsMerge {
 		s.config.Throttle.BeginReclamation()
 		defer s.config.Throttle.EndReclamation()
 	}
-	return s.evacuateExtent(ctx, row)
+	if request.IsMerge && request.Row != nil {
+		request.Row.IsMerged = true
+	}
+	return s.evacuateExtent(ctx, request.Row)
 }
 
 // evacuateExtent returns nil once no record references the extent, none can come to, and s.guard allows its deletion.
-// It moves the live frames in any case.
+// It moves the live frames in any case. Those of a merged or encoded extent are cold, and so due for encoding at once.
 func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
 	var guardError error
+	isMarked := make(map[uint64]bool)
 	err := batchFrames(
 		func(visit func(*extent.Frame) error) error { return s.extents.ScanFrames(ctx, row, visit) },
 		func(frames []*extent.Frame) error {
 			s.metrics.scannedBytes.Add(float64(countPayloadBytes(frames)))
 			err := s.evacuateFrames(ctx, extent.ID(row.Id), frames)
+			if err == nil && (row.IsMerged || row.IsEncoded()) {
+				s.markMerged(ctx, frames, isMarked)
+			}
 			if err == nil && guardError == nil {
 				guardError = s.guard.CheckFrames(ctx, frames)
 			}

@@ -38,6 +38,8 @@ type fixture struct {
 	// stopCompaction is idempotent.
 	stopCompaction func()
 	lossState      atomic.Value
+	// tuneConfig, if not nil, changes the configuration of each service.
+	tuneConfig func(*Config)
 	// expected holds the content of each live key.
 	expected map[string][]byte
 }
@@ -135,7 +137,11 @@ func (f *fixture) getConfig(index int) Config {
 // newServices makes every node a worker, and starts no pass.
 func (f *fixture) newServices() (services []*Service) {
 	for index := range f.extents.Nodes {
-		services = append(services, NewService(f.getConfig(index)))
+		config := f.getConfig(index)
+		if f.tuneConfig != nil {
+			f.tuneConfig(&config)
+		}
+		services = append(services, NewService(config))
 	}
 	return services
 }

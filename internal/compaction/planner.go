@@ -45,6 +45,8 @@ func (s *Service) runPass() {
 	startTime, isComplete, hasUnreadableExtent := time.Now(), true, false
 	var deferred []candidate
 	isUnchecked := s.config.GetLossState(s.ctx) == references.LossUnchecked
+	s.beginColdPass(isUnchecked)
+	defer s.finishColdPass()
 	for _, shard := range metadata.GetLedExtentShards(s.config.GetStore()) {
 		err := s.config.Metadata.ScanExtents(s.ctx, shard, func(row *extent.Row) error {
 			if row.CheckFormat() != nil {
@@ -90,20 +92,23 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 		return nil, err
 	}
 	deadShare, err := s.estimateDeadShare(row)
-	if err == nil {
-		deadShare = s.garbage.recordEstimate(extent.ID(row.Id), deadShare)
-	} else {
+	if err != nil {
 		s.garbage.keepEntry(extent.ID(row.Id))
-	}
-	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
-	if err != nil || deadShare < s.getThreshold() && !s.lacksIntactReplica(row) && !s.garbage.hasLostMove(extent.ID(row.Id)) {
 		s.logFailure("cannot estimate the garbage of an extent", err, "extent", extent.ID(row.Id))
 		return nil, nil
 	}
+	deadShare = s.garbage.recordEstimate(extent.ID(row.Id), deadShare)
+	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
+	qualifies := deadShare >= s.getExtentThreshold(row) || s.lacksIntactReplica(row) || s.garbage.hasLostMove(extent.ID(row.Id)) || s.blocksDecommission(row)
 	if row.State == extent.State_STATE_SEALED {
 		deadShare = 0 // It has no sample, and may be wholly live.
 	}
-	return &candidate{shard: shard, row: row, liveBytes: int64((1 - deadShare) * float64(row.Length))}, nil
+	next := &candidate{shard: shard, row: row, liveBytes: int64((1 - deadShare) * float64(row.Length))}
+	if !qualifies {
+		s.examineColdExtent(*next)
+		return nil, nil
+	}
+	return next, nil
 }
 
 // startReclamation waits for a request slot, and returns an error only to end the pass.
@@ -204,8 +209,8 @@ func (s *Service) reclaimExtent(next candidate, onEvacuationEnd func()) error {
 		onEvacuationEnd()
 		return errOutdatedScan
 	}
-	mayMissFrames := row.Length > 0 && !s.hasIntactCopy(row) && len(s.listReachableDisks(row)) < len(row.Disks)
-	err := s.requestEvacuation(row, next.isExclusive)
+	mayMissFrames := row.Length > 0 && !s.hasIntactCopy(row) && len(s.listReachableDisks(row)) < len(row.ListDataDisks())
+	err := s.requestEvacuation(next)
 	onEvacuationEnd()
 	if err != nil {
 		return s.checkFailedEvacuation(row, err)
@@ -244,30 +249,38 @@ func (s *Service) checkFailedEvacuation(evacuated *extent.Row, cause error) erro
 		return nil
 	case err != nil:
 		return fmt.Errorf("read the row after a failed evacuation: %w", err)
-	case !slices.Equal(row.Disks, evacuated.Disks):
+	case !slices.Equal(row.ListDataDisks(), evacuated.ListDataDisks()):
 		return errRowChanged
 	default:
 		return cause
 	}
 }
 
-// requestEvacuation prefers a node with a replica, which then reads the extent without the network.
-func (s *Service) requestEvacuation(row *extent.Row, isExclusive bool) error {
+// chooseWorker prefers the address of a node with a replica, which then reads the extent without the network.
+func (s *Service) chooseWorker(row *extent.Row) string {
+	if disks := s.listIntactDisks(row); len(disks) > 0 {
+		_, node := s.config.View.Snapshot().FindDisk(disks[rand.IntN(len(disks))])
+		return node.GetAddress()
+	}
+	return s.config.Transport.Address()
+}
+
+func (s *Service) requestEvacuation(next candidate) error {
+	row := next.row
 	// A reference scan has fenced every shard and found nothing to move (I12). A rebuild from a diverged replica
 	// can restore a reference, and the scan misses the source of a lost move, so readable frames are checked again.
 	if row.IsUnreferenced() && (row.Length == 0 || len(s.listReachableDisks(row)) == 0) {
 		return nil
 	}
 	address := s.config.Transport.Address()
-	if isExclusive {
+	if next.isExclusive {
 		address = s.findExclusiveWorker()
-	} else if disks := s.listIntactDisks(row); len(disks) > 0 {
-		_, node := s.config.View.Snapshot().FindDisk(disks[rand.IntN(len(disks))])
-		address = node.GetAddress()
+	} else if !next.isLocal {
+		address = s.chooseWorker(row)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, evacuationTimeout)
 	defer cancel()
-	if _, err := evacuateMethod.Call(ctx, s.config.Transport, address, &EvacuateRequest{Row: row, IsExclusive: isExclusive}); err != nil {
+	if _, err := evacuateMethod.Call(ctx, s.config.Transport, address, &EvacuateRequest{Row: row, IsExclusive: next.isExclusive, IsMerge: next.isMerge}); err != nil {
 		return fmt.Errorf("evacuation on %s: %w", address, err)
 	}
 	return nil

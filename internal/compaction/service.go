@@ -3,6 +3,7 @@
 // The leader of each extent-table shard estimates the garbage of its extents from their samples. For
 // an extent that is mostly dead, a node that holds a replica fences the shards of the frames' owners,
 // copies the live frames and moves their records. Then the leader deletes the row and the replicas.
+// The same pass finds the extents that are due for erasure coding, and merges the small and the padded ones first.
 //
 // No step keeps state of its own, and each is safe to repeat, to abandon, and to run on two nodes at
 // once. I12 rests on the shards alone: see metadataclient.Client.FenceAndFindLiveFrames and MoveFrames.
@@ -24,6 +25,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/encoder"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -92,6 +94,12 @@ type Config struct {
 	// Interval is the pause between two passes over the extents of the shards that the node leads.
 	// It is also the time that a GET has to pin an extent between its evacuation and the poll for pins.
 	Interval time.Duration
+	// EncodeAfter is the time from the close of an extent until it is erasure-coded, which takes its space from five times
+	// its length to under two. 0, the default, encodes nothing, because the code has had no independent test yet. Set it
+	// where space matters more than that risk; see journal/decisions/erasure-coding.md.
+	EncodeAfter time.Duration
+	// MinEncodedLength is the length below which extents are merged first.
+	MinEncodedLength int64
 }
 
 // Service is one node's share of compaction.
@@ -101,6 +109,8 @@ type Service struct {
 	pins    *pinPoller
 	guard   *references.DeletionGuard
 	garbage garbageTable
+	cold    coldExtents
+	encoder *encoder.Encoder
 	metrics metrics
 	// hasUnreadableExtent means that the current or the last complete pass has found a row that hasUnreadableBytes.
 	hasUnreadableExtent atomic.Bool
@@ -108,6 +118,8 @@ type Service struct {
 	estimateLimiter *rate.Limiter
 	// requestSlots bounds the evacuations that this node requests, and workerSlots those that it runs.
 	requestSlots, workerSlots *semaphore.Weighted
+	// encoderSlots bounds the encodings that it runs.
+	encoderSlots *semaphore.Weighted
 	// exclusiveSlot admits one call of runExclusive.
 	exclusiveSlot *semaphore.Weighted
 	// reclaiming maps the ID of each extent that a goroutine of this node is reclaiming to the ID of its row's shard.
@@ -125,12 +137,15 @@ type Service struct {
 
 type metrics struct {
 	estimates, deletedExtents, deletedBytes, scannedBytes, movedBytes, failures, expiredUploads prometheus.Counter
+
+	encodedExtents, failedEncodings prometheus.Counter
 }
 
 // NewService registers the node as a worker. Run must follow.
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	config.Interval = cmp.Or(config.Interval, defaultInterval)
+	config.MinEncodedLength = cmp.Or(config.MinEncodedLength, defaultMinEncodedLength)
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Name: "tyto_compaction_" + name + "_total", Help: help})
 	}
@@ -141,6 +156,7 @@ func NewService(config Config) *Service {
 		estimateLimiter: rate.NewLimiter(maxEstimatesPerSecond, maxEstimatesPerSecond),
 		requestSlots:    semaphore.NewWeighted(maxRequestedEvacuations),
 		workerSlots:     semaphore.NewWeighted(maxRunningEvacuations),
+		encoderSlots:    semaphore.NewWeighted(maxRunningEncodings),
 		exclusiveSlot:   semaphore.NewWeighted(1),
 		fenceSlot:       semaphore.NewWeighted(1),
 		metrics: metrics{
@@ -151,15 +167,20 @@ func NewService(config Config) *Service {
 			movedBytes:     newCounter("moved_bytes", "Live payload bytes that evacuations wrote again."),
 			failures:       newCounter("failures", "Attempts to reclaim an extent that failed and will be repeated."),
 			expiredUploads: newCounter("expired_uploads", "Multipart uploads aborted for inactivity or a deleted bucket."),
+
+			encodedExtents:  newCounter("encoded_extents", "Extents that this node has erasure-coded."),
+			failedEncodings: newCounter("failed_encodings", "Attempts to erasure-code an extent that failed and will be repeated."),
 		},
 	}
 	service.guard = &references.DeletionGuard{Table: config.Metadata, Client: service.extents, GetLossState: config.GetLossState}
+	service.encoder = &encoder.Encoder{Client: service.extents, View: config.View, Table: config.Metadata, Clock: config.Clock}
 	service.pins = newPinPoller(config.View, service.extents)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tyto_compaction_pinned_extents", Help: "Evacuated extents whose deletion waits for a download or for a node's answer.",
 	}, service.pins.countWaits)
 	service.ctx, service.cancel = context.WithCancel(context.Background())
 	evacuateMethod.Handle(config.Transport, service.serveEvacuate)
+	encodeMethod.Handle(config.Transport, service.serveEncode)
 	searchMethod.HandleInline(config.Transport, service.serveSearch)
 	return service
 }
@@ -167,6 +188,12 @@ func NewService(config Config) *Service {
 // Run makes the periodic passes until ctx ends, and then abandons the work in progress.
 func (s *Service) Run(ctx context.Context) {
 	interval := s.config.Interval
+	if s.config.EncodeAfter != 0 {
+		s.cold.queue = make(chan candidate, maxQueuedColdExtents)
+		for range maxRequestedEncodings {
+			s.workers.Go(s.processColdExtents)
+		}
+	}
 	s.workers.Go(func() { s.repeat(interval, s.runPass) })
 	s.workers.Go(func() { s.repeat(uploadSweepIntervals*interval, s.expireUploads) })
 	s.workers.Go(func() { s.repeat(layoutSweepIntervals*interval, s.dropUnusedLayouts) })
@@ -176,6 +203,7 @@ func (s *Service) Run(ctx context.Context) {
 	s.workers.Go(s.pollPins)
 	<-ctx.Done()
 	evacuateMethod.RemoveHandler(s.config.Transport)
+	encodeMethod.RemoveHandler(s.config.Transport)
 	searchMethod.RemoveHandler(s.config.Transport)
 	s.cancel()
 	s.workers.Wait()

@@ -79,6 +79,8 @@ type Config struct {
 	RepairGracePeriod time.Duration
 	ScrubPeriod       time.Duration
 	RebalanceMinAge   time.Duration
+	// EncodeAfter is compaction.Config.EncodeAfter.
+	EncodeAfter time.Duration
 	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
 	// links and disks. Turn it on when redundancy matters more than latency; see journal/decisions/repair-rate.md.
 	UnthrottledRepair bool
@@ -100,6 +102,8 @@ func (c *Config) applyDefaults() (err error) {
 		return fmt.Errorf("--zone=%q: %s", c.Zone, expectedName)
 	case c.Name != "" && !namePattern.MatchString(c.Name):
 		return fmt.Errorf("--name=%q: %s", c.Name, expectedName)
+	case c.EncodeAfter < 0:
+		return fmt.Errorf("--encode-after=%v: expected a positive duration, or 0 for never", c.EncodeAfter)
 	case len(c.Join) == 0:
 		return errors.New("--join is missing: expected the RPC addresses of the seed nodes")
 	case c.JournalDisk != nil && len(c.Disks) == 0:

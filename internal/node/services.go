@@ -92,7 +92,7 @@ func (s *services) startStorage() {
 		GetAcknowledgedLengths: s.extentWriter.GetAcknowledgedLengths,
 		GetLedShards:           func() []*topology.Shard { return metadata.GetLedExtentShards(n.GetStore()) },
 		GracePeriod:            config.RepairGracePeriod, ScrubPeriod: config.ScrubPeriod, RebalanceMinAge: config.RebalanceMinAge,
-		Logger: logger, Registerer: registerer,
+		EncodeAfter: config.EncodeAfter, Logger: logger, Registerer: registerer,
 	}))
 	n.startLoop(s.repair.Run)
 	s.extentReader = reader.New(reader.Config{
@@ -105,6 +105,7 @@ func (s *services) startStorage() {
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
 			Throttle: throttle, GetLossState: s.repair.GetLossState, GetStore: n.GetStore, Logger: logger, Registerer: registerer,
+			EncodeAfter: config.EncodeAfter,
 			ReadCommittedMap: func(ctx context.Context) (*topology.Map, error) {
 				return control.ReadCommittedMap(ctx, s.metadataClient, view)
 			},

@@ -122,6 +122,12 @@ function describeRebalancing({ rebalance_pending_bytes: pending, rebalance_bytes
   return ` Moving ${formatBytes(pending)} to emptier disks${rate > 0 ? ` at ${formatByteRate(rate)}` : ""}.`;
 }
 
+function describeSpace({ logical_bytes: logical, raw_bytes: raw, encoded_bytes: encoded, encoding_backlog_bytes: backlog }) {
+  if (!logical) return "";
+  const due = backlog > 0 ? `, and ${formatBytes(backlog)} is due` : "";
+  return ` The data takes ${formatBytes(raw)} on the disks; ${formatBytes(encoded)} is erasure-coded${due}.`;
+}
+
 function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated, shards }) {
   if (shards.some((shard) => !shard.leader)) {
     fillElement("redundancy", [createText("muted", "Unknown while a shard has no leader.")]);
@@ -136,7 +142,7 @@ function renderRedundancy({ redundancy, under_replicated_bytes: underReplicated,
   )));
   fillElement("redundancy", [
     createElement("table", {}, ...rows.reverse()),
-    createElement("p", { className: "muted" }, `${formatBytes(underReplicated)} of ${formatBytes(total)} in closed extents under-replicated. ${describeRepair(redundancy)}${describeRebalancing(redundancy)}`),
+    createElement("p", { className: "muted" }, `${formatBytes(underReplicated)} of ${formatBytes(total)} in closed extents under-replicated. ${describeRepair(redundancy)}${describeRebalancing(redundancy)}${describeSpace(redundancy)}`),
   ]);
 }
 

@@ -1,0 +1,253 @@
+package compaction
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/encoder"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/repair/rows"
+	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// journal/decisions/erasure-coding.md has the reasons for these values.
+const (
+	defaultMinEncodedLength = 16 << 20
+	// maxMergedCount is the number of small extents that are merged even if they stay below Config.MinEncodedLength.
+	maxMergedCount = 64
+	// An extent with more padding is rewritten before it is encoded. A merge of tiny extents pads each, so its result can need one more.
+	maxPaddingShare       = 0.03
+	maxMergedPaddingShare = 0.25
+	// minDeadShareWhenCold replaces minDeadShare for an extent that is encoded, or is due for that.
+	minDeadShareWhenCold = 0.2
+	// While the disks have less than lowSpaceShare free, extents are encoded after at most lowSpaceEncodeAfter.
+	lowSpaceShare       = 0.2
+	lowSpaceEncodeAfter = 5 * time.Minute
+
+	maxQueuedColdExtents  = 16 << 10
+	maxRequestedEncodings = 6
+	maxRunningEncodings   = 2
+	encodingTimeout       = time.Hour
+)
+
+var encodeMethod = rpc.NewMethod[EncodeRequest, rpc.Empty](0x0603, rpc.ClassBackground)
+
+// coldExtents has the extents that are due for encoding. They do not hold up the pass, because after an upgrade all are due.
+type coldExtents struct {
+	// limits is nil while no extent can be encoded.
+	limits atomic.Pointer[coldLimits]
+	// slotCount is extent.CountFragmentSlots at the start of the pass.
+	slotCount atomic.Int64
+	queue     chan candidate
+	// isQueued has the IDs in queue.
+	isQueued sync.Map
+	// small belongs to the pass. It has the extents that wait to be merged.
+	small []candidate
+}
+
+// coldLimits are the latest values of Row.ClosedTime for an extent to be encoded, and to be merged with however few others.
+type coldLimits struct{ coldTime, overdueTime int64 }
+
+// beginColdPass decides whether this pass encodes. A merge would lower the redundancy if no encoding could follow it.
+func (s *Service) beginColdPass(isUnchecked bool) {
+	snapshot, age := s.config.View.Snapshot(), s.config.EncodeAfter
+	s.cold.slotCount.Store(int64(extent.CountFragmentSlots(snapshot)))
+	if s.cold.small = nil; age == 0 || isUnchecked || !s.encoder.HasPlacement() {
+		s.cold.limits.Store(nil)
+		return
+	}
+	var availableBytes, totalBytes uint64
+	for _, node := range snapshot.Nodes {
+		for _, entry := range node.Disks {
+			availableBytes, totalBytes = availableBytes+entry.AvailableBytes, totalBytes+entry.TotalBytes
+		}
+	}
+	if float64(availableBytes) < lowSpaceShare*float64(totalBytes) {
+		age = min(age, lowSpaceEncodeAfter)
+	}
+	coldTime := s.config.Clock.Wall().Add(-age)
+	s.cold.limits.Store(&coldLimits{coldTime.Unix(), coldTime.Add(-age).Unix()})
+}
+
+// isCold reports whether row is due for encoding.
+func (s *Service) isCold(row *extent.Row) bool {
+	limits := s.cold.limits.Load()
+	return limits != nil && (row.ClosedTime <= limits.coldTime || row.IsMerged) && encoder.IsEncodable(s.config.View.Snapshot(), row)
+}
+
+func (s *Service) getExtentThreshold(row *extent.Row) float64 {
+	if row.IsEncoded() || s.isCold(row) {
+		return min(s.getThreshold(), minDeadShareWhenCold)
+	}
+	return s.getThreshold()
+}
+
+// blocksDecommission reports whether row has a file on a draining node, and too few disks remain for its fragments.
+// An evacuation then returns its bytes to replicas, or to a narrower code.
+func (s *Service) blocksDecommission(row *extent.Row) bool {
+	return row.IsEncoded() && int(s.cold.slotCount.Load())*topology.ZoneCount < row.Encoding.Set.GetFragmentCount() &&
+		slices.ContainsFunc(slices.Concat(row.ListDataDisks(), row.Disks), func(id topology.DiskID) bool {
+			_, node := s.config.View.Snapshot().FindDisk(id)
+			return node.GetDraining()
+		})
+}
+
+// examineColdExtent queues an extent that does not qualify for compaction, if it isCold. The result of a merge is
+// encoded whatever its length, so that the merges end.
+func (s *Service) examineColdExtent(next candidate) {
+	if !s.isCold(next.row) {
+		return
+	}
+	if next.row.IsMerged || next.liveBytes >= s.config.MinEncodedLength {
+		s.enqueueColdExtent(next)
+		return
+	}
+	next.isMerge, next.isLocal = true, true
+	s.cold.small = append(s.cold.small, next)
+	var liveBytes int64
+	for _, small := range s.cold.small {
+		liveBytes += small.liveBytes
+	}
+	if liveBytes >= s.config.MinEncodedLength || len(s.cold.small) >= maxMergedCount {
+		s.enqueueSmallExtents()
+	}
+}
+
+// finishColdPass merges the remaining small extents once one of them has waited for as long again.
+func (s *Service) finishColdPass() {
+	if limits := s.cold.limits.Load(); slices.ContainsFunc(s.cold.small, func(small candidate) bool { return small.row.ClosedTime <= limits.overdueTime }) {
+		s.enqueueSmallExtents()
+	}
+}
+
+func (s *Service) enqueueSmallExtents() {
+	for _, small := range s.cold.small {
+		s.enqueueColdExtent(small)
+	}
+	s.cold.small = nil
+}
+
+// enqueueColdExtent leaves to a later pass what does not fit.
+func (s *Service) enqueueColdExtent(next candidate) {
+	if _, isQueued := s.cold.isQueued.LoadOrStore(next.row.Id, nil); isQueued {
+		return
+	}
+	select {
+	case s.cold.queue <- next:
+	default:
+		s.cold.isQueued.Delete(next.row.Id)
+	}
+}
+
+func (s *Service) processColdExtents() {
+	for {
+		select {
+		case next := <-s.cold.queue:
+			s.logFailure("cannot encode an extent", s.processColdExtent(next), "extent", extent.ID(next.row.Id))
+			s.cold.isQueued.Delete(next.row.Id)
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// processColdExtent encodes next, or starts its merge.
+func (s *Service) processColdExtent(next candidate) error {
+	id := extent.ID(next.row.Id)
+	if _, isReclaiming := s.reclaiming.Load(next.row.Id); isReclaiming ||
+		!slices.ContainsFunc(metadata.GetLedExtentShards(s.config.GetStore()), func(shard *topology.Shard) bool { return shard.Id == next.shard }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, stepTimeout)
+	defer cancel()
+	row, err := s.config.Metadata.GetExtent(ctx, id)
+	if errors.Is(err, extent.ErrNotFound) || err == nil && (!s.isCold(row) || s.mayGrow(row)) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	sample, err := s.config.Metadata.GetExtentSample(ctx, id)
+	if err != nil {
+		return err
+	}
+	if next.row = row; next.isMerge || hasExcessPadding(row, sample) {
+		if next.isMerge = true; s.fitsShare(next, s.getCapacity(disk.GetReserve)) {
+			return s.startReclamation(next)
+		}
+	}
+	s.reclaiming.Store(row.Id, next.shard)
+	if err = s.requestEncoding(row); err == nil {
+		s.reclaiming.Delete(row.Id)
+		return nil
+	}
+	s.metrics.failedEncodings.Inc()
+	time.AfterFunc(retryIntervals*s.config.Interval, func() { s.reclaiming.Delete(row.Id) })
+	return err
+}
+
+// hasExcessPadding uses that the weights of a sample add up to the sizes of all data frames.
+func hasExcessPadding(row *extent.Row, sample *extent.Sample) bool {
+	frameBytes := uint64(0)
+	for _, frame := range sample.Frames {
+		frameBytes += frame.Weight
+	}
+	paddingShare := 1 - float64(frameBytes)/float64(row.Length)
+	if row.IsMerged {
+		return paddingShare > maxMergedPaddingShare && frameBytes >= maxMergedCount*extent.Alignment
+	}
+	return paddingShare > maxPaddingShare
+}
+
+func (s *Service) requestEncoding(row *extent.Row) error {
+	ctx, cancel := context.WithTimeout(s.ctx, encodingTimeout)
+	defer cancel()
+	address := s.chooseWorker(row)
+	if _, err := encodeMethod.Call(ctx, s.config.Transport, address, &EncodeRequest{ExtentId: row.Id}); err != nil {
+		return fmt.Errorf("encoding on %s: %w", address, err)
+	}
+	return nil
+}
+
+func (s *Service) serveEncode(ctx context.Context, _ rpc.Peer, request *EncodeRequest) (*rpc.Empty, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, cancel)()
+	if err := s.encoderSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.encoderSlots.Release(1)
+	switch err := s.encoder.Encode(ctx, extent.ID(request.ExtentId)); {
+	case err == nil:
+		s.metrics.encodedExtents.Inc()
+	case !errors.Is(err, encoder.ErrNotEncodable) && !errors.Is(err, extent.ErrNotFound):
+		return nil, err
+	}
+	return &rpc.Empty{}, nil
+}
+
+// markMerged sets Row.IsMerged in the extents to which frames have moved, unless isMarked has them.
+// An extent that it misses is at worst merged again.
+func (s *Service) markMerged(ctx context.Context, frames []*extent.Frame, isMarked map[uint64]bool) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	for _, frame := range frames {
+		if id := frame.Relocation.GetExtentId(); id != 0 && !isMarked[id] {
+			isMarked[id] = true
+			_ = s.config.Metadata.UpdateExtent(ctx, extent.ID(id), func(row *extent.Row) (*extent.Row, error) {
+				if row.IsMerged {
+					return nil, rows.ErrUnchanged
+				}
+				row.IsMerged = true
+				return row, nil
+			})
+		}
+	}
+}

@@ -24,6 +24,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Keeping and reporting a diverged history](decisions/divergence.md)
 - [Refusing a downgrade](decisions/downgrade-refusal.md)
 - [Downloads that outlast their version](decisions/download-pins.md)
+- [Erasure coding of cold extents](decisions/erasure-coding.md)
 - [Exactly-once commits without a row per write](decisions/exactly-once-sessions.md)
 - [Which zones take the four synchronous copies](decisions/extent-placement.md)
 - [Two wrong answers that need a fact from outside the cluster](decisions/facts-from-outside.md)

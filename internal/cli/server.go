@@ -45,8 +45,8 @@ type serverOptions struct {
 	s3Address       string
 	adminAddress    string
 	probeAddress    string
-	certificateFile string
-	privateKeyFile  string
+	certificate     certificateFiles
+	drainDelay      time.Duration
 	cacheSize       string
 	coherence       string
 	logLevel        slog.Level
@@ -83,8 +83,9 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.s3Address, "s3-listen", ":9000", "address of the S3 API")
 	flags.StringVar(&options.adminAddress, "admin-listen", defaultAdminAddress, "address of the admin API, the metrics and the health probes")
 	flags.StringVar(&options.probeAddress, "probe-listen", "", "further address that serves only the metrics and the health probes (default: none)")
-	flags.StringVar(&options.certificateFile, "tls-cert", "", "PEM certificate chain; with --tls-key, S3 is served over HTTPS")
-	flags.StringVar(&options.privateKeyFile, "tls-key", "", "PEM private key of --tls-cert")
+	flags.StringVar(&options.certificate.certificatePath, "tls-cert", "", "PEM certificate chain; with --tls-key, S3 is served over HTTPS. Both files are reloaded when they change")
+	flags.StringVar(&options.certificate.keyPath, "tls-key", "", "PEM private key of --tls-cert")
+	flags.DurationVar(&options.drainDelay, "drain-delay", node.DefaultDrainDelay, "time after SIGTERM for which the health checks fail while S3 is still served, so that load balancers notice")
 	flags.StringVar(&config.Region, "region", node.DefaultRegion, "region that the S3 API reports")
 	flags.StringSliceVar(&config.Domains, "domain", nil, "domain under which BUCKET.DOMAIN names a bucket")
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
@@ -159,12 +160,14 @@ func (o *serverOptions) completeConfig() (err error) {
 	if config.Descriptors, err = descriptors.NewBudget(openFiles.Cur, len(o.diskPaths)); err != nil {
 		return err
 	}
-	if o.certificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(o.certificateFile, o.privateKeyFile)
-		if err != nil {
+	if o.drainDelay < 0 {
+		return fmt.Errorf("--drain-delay=%v: expected at least 0s", o.drainDelay)
+	}
+	if o.certificate.certificatePath != "" {
+		if _, err := o.certificate.load(); err != nil {
 			return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 		}
-		config.S3TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+		config.S3TLS = &tls.Config{GetCertificate: o.certificate.getCertificate}
 	}
 	return nil
 }
@@ -211,6 +214,9 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 		o.config.Logger = slog.New(slog.NewJSONHandler(log, logOptions))
 	}
 	slog.SetDefault(o.config.Logger) // Libraries log through package log.
+	if o.config.S3TLS != nil {
+		go o.certificate.reloadPeriodically(ctx, o.config.Logger)
+	}
 	setTimerSlack(serverTimerSlack)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 
@@ -281,6 +287,7 @@ func (o *serverOptions) runNode(ctx context.Context, log *logQueue, startNode fu
 		}
 	case <-ctx.Done():
 		o.config.Logger.Info("stopping")
+		server.Drain(o.drainDelay)
 	}
 	go func() {
 		stopContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)

@@ -95,7 +95,8 @@ func (c *Cluster) startProcess(ctx context.Context, description *Description, no
 	// The nodes share the machine. With one scheduler thread per core each, idle threads spin.
 	// With only an equal share, the busiest shard leader cannot use the idle cores (journal/measurements/read-path-speed.md).
 	threadCount := max(2, (runtime.GOMAXPROCS(0)*5/2+len(description.Nodes)-1)/len(description.Nodes))
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}, os.Environ()...)
+	// No load balancer needs the drain delay. An older release ignores the variable, but would refuse the flag.
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "TYTO_DRAIN_DELAY=0s"}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.isOwner() {
 		killWithParent(command.SysProcAttr)

@@ -47,7 +47,7 @@ func appendHeader[Name, Value string | []byte](head []byte, name Name, value Val
 func (e *Exchange) finishHead(status int, length int64) []byte {
 	c := e.connection
 	e.hasResponded, c.socket.recentTime = true, time.Now()
-	c.isFinished = !e.isKeepAlive || !e.canSkipBody() || c.server.isStopping.Load()
+	c.isFinished = !e.isKeepAlive || !e.canSkipBody() || c.server.isKeepAliveDisabled.Load()
 
 	head := AppendDate(append(e.head, "Date: "...), c.socket.recentTime)
 	if length == LengthChunked {

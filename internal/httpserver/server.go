@@ -49,6 +49,8 @@ type Server struct {
 	config     Config
 	pool       *descriptors.Pool
 	isStopping atomic.Bool
+	// isKeepAliveDisabled is set no later than isStopping.
+	isKeepAliveDisabled atomic.Bool
 	// running counts the goroutines of connections.
 	running sync.WaitGroup
 
@@ -119,10 +121,14 @@ func (s *Server) CountConnections() int {
 	return len(s.connections)
 }
 
+// DisableKeepAlive makes each later response the last of its connection. New connections are still accepted.
+func (s *Server) DisableKeepAlive() { s.isKeepAliveDisabled.Store(true) }
+
 // Shutdown closes the listeners and the idle connections, and lets the requests in progress finish.
 // When ctx ends it closes their connections too, and returns the error of ctx. In both cases it waits
 // for every handler to return.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.DisableKeepAlive()
 	s.mutex.Lock()
 	s.isStopping.Store(true)
 	listeners, connections := slices.Clone(s.listeners), slices.Collect(maps.Keys(s.connections))

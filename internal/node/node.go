@@ -141,10 +141,10 @@ func (n *Node) startS3Server() {
 	config := n.config
 	n.s3Server = s3.NewServer(s3.Config{
 		Objects: &n.s3Objects, Access: s3Access{n}, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
-		GetMaxConnections: n.getMaxS3Connections, Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
+		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
 	})
 	if config.S3Listener != nil {
-		n.startTask(func(context.Context) error { return n.s3Server.Serve(config.S3Listener) })
+		n.startTask(n.serveS3)
 	}
 }
 

@@ -46,6 +46,8 @@ type Config struct {
 	TLS *tls.Config
 	// ProgressTimeout is how long a client may stall within a request. The default is 30 seconds.
 	ProgressTimeout time.Duration
+	// CheckReady decides the answer of the health check. If it is nil, the server is always ready.
+	CheckReady func() error
 	// GetMaxConnections is that of httpserver.Config.
 	GetMaxConnections func() int
 	Clock             clock.Clock
@@ -99,6 +101,9 @@ func NewServer(config Config) *Server {
 // Serve accepts connections until Shutdown, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error { return s.http.Serve(listener) }
 
+// DisableKeepAlive is that of httpserver.Server.
+func (s *Server) DisableKeepAlive() { s.http.DisableKeepAlive() }
+
 // Shutdown closes the listeners and lets the requests in progress finish. When ctx ends it aborts
 // them. No request uses Config.Objects after it returns.
 func (s *Server) Shutdown(ctx context.Context) error {
@@ -111,6 +116,11 @@ func (s *Server) handleExchange(exchange *httpserver.Exchange) {
 	defer trace.StartRegion(context.Background(), "request").End()
 	c := s.calls.Get().(*call)
 	c.start(s, exchange)
+	if c.isHealthCheck() {
+		c.serveHealthCheck()
+		s.calls.Put(c)
+		return
+	}
 	if err := c.dispatch(); err != nil {
 		c.respondError(err)
 	}

@@ -89,7 +89,7 @@ func (n *node) startProcess() {
 	defer log.Close()
 	started := &process{command: exec.Command(*binaryPath, append(arguments, strings.Fields(*serverFlags)...)...), exited: make(chan struct{})}
 	started.command.Stdout, started.command.Stderr = log, log
-	started.command.Env = append(os.Environ(), "GOMAXPROCS=3", "TYTO_TOKEN="+token, "AWS_EC2_METADATA_DISABLED=true")
+	started.command.Env = append(os.Environ(), "GOMAXPROCS=3", "TYTO_DRAIN_DELAY=0s", "TYTO_TOKEN="+token, "AWS_EC2_METADATA_DISABLED=true")
 	started.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	requireSuccess(started.command.Start())
 	n.process.Store(started)

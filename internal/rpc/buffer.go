@@ -15,7 +15,15 @@ const pageBytes = 4 << 10
 type buffer struct {
 	data      []byte
 	sizeClass int
+
+	// sealed has the ciphertext in which the data of a received request arrived, if its handler needs that.
+	sealed SealedData
+	// In a channel's queue, a buffer that is notPooled stands for one of these.
+	ciphertext *ciphertext
+	local      *localFrame
 }
+
+const notPooled = -1
 
 var bufferPools [13]sync.Pool
 
@@ -28,8 +36,14 @@ func acquireBuffer(size int) *buffer {
 }
 
 func (b *buffer) release() {
-	b.data = b.data[:0]
-	bufferPools[b.sizeClass].Put(b)
+	if b.ciphertext != nil {
+		b.ciphertext.release()
+	}
+	if b.sizeClass != notPooled {
+		b.sealed.Release()
+		b.data = b.data[:0]
+		bufferPools[b.sizeClass].Put(b)
+	}
 }
 
 func (b *buffer) hasCapacity(size int) bool { return cap(b.data)-len(b.data) >= size }

@@ -45,6 +45,10 @@ func (c *channel) initialize(transport *Transport, role endpoint, class Class) {
 	_, c.isServer = role.(*server)
 	// A response of ClassData is usually cached, and would keep a pooled buffer of up to twice its size.
 	c.reader.isPooling = class == ClassBulk || class == ClassData && c.isServer
+	c.reader.needsCiphertext = func(id MethodID) bool {
+		method := (*transport.handlers.Load())[id]
+		return c.isServer && method != nil && method.needsCiphertext
+	}
 }
 
 // outgoingFrame is a frame on its way into the queue.
@@ -54,9 +58,11 @@ type outgoingFrame struct {
 	size    int
 	// encoded holds a large frame, which is serialized before the mutex is taken.
 	encoded *buffer
+	// sealed, if not nil, follows encoded outside TLS.
+	sealed *buffer
 }
 
-func prepareFrame(header frameHeader, payload encodable) (outgoingFrame, error) {
+func (c *channel) prepareFrame(header frameHeader, payload encodable) (outgoingFrame, error) {
 	frame := outgoingFrame{header: header, payload: payload, size: payload.SizeVT()}
 	if frame.size > MaxMessageBytes {
 		return frame, fmt.Errorf("message of %d bytes exceeds the limit of %d", frame.size, MaxMessageBytes)
@@ -65,6 +71,16 @@ func prepareFrame(header frameHeader, payload encodable) (outgoingFrame, error) 
 		return frame, nil
 	}
 	var err error
+	switch established := c.connection.Load(); {
+	case established == nil:
+	case established.loopback != nil && established.loopback.channels[0].reader.isPooling:
+		err = frame.encodeLocally()
+	case established.sendsSealedData:
+		err = frame.seal()
+	}
+	if err != nil || frame.encoded != nil {
+		return frame, err
+	}
 	frame.encoded = acquireBuffer(headerBytes + frame.size)
 	frame.encoded.data, err = appendFrame(frame.encoded.data, header, payload, frame.size)
 	return frame, err
@@ -75,13 +91,19 @@ func (f *outgoingFrame) discard() {
 	if f.encoded != nil {
 		f.encoded.release()
 	}
+	if f.sealed != nil {
+		f.sealed.release()
+	}
 }
 
 // enqueueLocked appends frame to the queue. The caller then unlocks and calls startWrite.
 func (c *channel) enqueueLocked(frame *outgoingFrame) error {
 	frameBytes := headerBytes + frame.size
 	if frame.encoded != nil {
-		c.queue = append(c.queue, frame.encoded)
+		c.queue, frameBytes = append(c.queue, frame.encoded), len(frame.encoded.data)
+		if frame.sealed != nil {
+			c.queue, frameBytes = append(c.queue, frame.sealed), frameBytes+len(frame.sealed.data)
+		}
 	} else {
 		if len(c.queue) == 0 || !c.queue[len(c.queue)-1].hasCapacity(frameBytes) {
 			c.queue = append(c.queue, acquireBuffer(chunkBytes))
@@ -135,6 +157,9 @@ func (c *channel) takeBytes(limit int) []byte {
 	}
 	return nil
 }
+
+// getTakenChunk returns the chunk of the bytes that takeBytes has just returned.
+func (c *channel) getTakenChunk() *buffer { return c.batch[c.batchIndex] }
 
 // takeBatch replaces the exhausted batch with the queue, and reports whether that has any chunk.
 func (c *channel) takeBatch() bool {

@@ -49,7 +49,7 @@ func (c *client) send(method MethodID, request encodable, call pendingCall, mode
 	if call.completion != nil {
 		header.kind, header.callID = kindRequest, c.lastCallID.Add(1)
 	}
-	frame, err := prepareFrame(header, request)
+	frame, err := c.prepareFrame(header, request)
 	if err != nil {
 		return 0, wrapNotSent(err)
 	}

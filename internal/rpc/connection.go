@@ -38,6 +38,8 @@ type connection struct {
 	isUnsupported bool
 	// remoteAddress is the address that the other end advertises.
 	remoteAddress string
+	// sendsSealedData is set if both ends have sent helloSealed.
+	sendsSealedData bool
 	// isJoinOnly restricts the connection to the methods of ClassJoin.
 	isJoinOnly bool
 	// channels is in order of priority. In a shared connection, getChannelIndex gives the index.
@@ -188,6 +190,11 @@ func (c *connection) establish() bool {
 	default:
 		c.servers = []*server{newServer(c.transport, caller, c.class)}
 		c.channels = []*channel{&c.servers[0].channel}
+	}
+	if c.sendsSealedData {
+		c.channels[0].reader.socket = c.socket
+	} else if c.socket != nil {
+		c.socket.boundary = nil
 	}
 	for _, attached := range c.channels {
 		attached.connection.Store(c)

@@ -29,15 +29,14 @@ func (s *socket) getDelay() time.Duration {
 }
 
 // writeLater takes ownership of output. Once it has been called, every write must use it to keep the order.
-func (s *socket) writeLater(output *buffer, delay time.Duration) error {
+func (s *socket) writeLater(data []byte, delay time.Duration) error {
 	if s.delayLine == nil {
 		s.delayLine = make(chan delayedWrite, delayLineLength)
 		s.owner.transport.goroutines.Go(s.runDelayLine)
 	}
 	// A pooled buffer is far larger than most writes, and each peer would hold hundreds of them.
-	defer output.release()
 	select {
-	case s.delayLine <- delayedWrite{bytes.Clone(output.data), time.Now().Add(delay)}:
+	case s.delayLine <- delayedWrite{bytes.Clone(data), time.Now().Add(delay)}:
 		return nil
 	case <-s.owner.ctx.Done():
 		return net.ErrClosed

@@ -45,6 +45,13 @@ type frameHeader struct {
 	buffer *buffer
 }
 
+func (h *frameHeader) encode(frame []byte, payloadSize int) {
+	binary.LittleEndian.PutUint32(frame, uint32(payloadSize))
+	frame[4], frame[5] = byte(h.kind), h.status
+	binary.LittleEndian.PutUint16(frame[6:], uint16(h.method))
+	binary.LittleEndian.PutUint64(frame[8:], h.callID)
+}
+
 // Message is the part of a vtprotobuf message that the transport uses.
 type Message interface {
 	SizeVT() int
@@ -84,10 +91,7 @@ func appendFrame(buffer []byte, header frameHeader, payload encodable, size int)
 	start := len(buffer)
 	extended := slices.Grow(buffer, headerBytes+size)[:start+headerBytes+size]
 	frame := extended[start:]
-	binary.LittleEndian.PutUint32(frame, uint32(size))
-	frame[4], frame[5] = byte(header.kind), header.status
-	binary.LittleEndian.PutUint16(frame[6:], uint16(header.method))
-	binary.LittleEndian.PutUint64(frame[8:], header.callID)
+	header.encode(frame, size)
 	if _, err := payload.MarshalToSizedBufferVT(frame[headerBytes:]); err != nil {
 		return buffer, fmt.Errorf("encode a message of method %#04x: %w", header.method, err)
 	}
@@ -99,6 +103,9 @@ type frameReader struct {
 	source io.Reader
 	// isPooling makes large payloads use pooled buffers. A buffer that nobody releases is garbage.
 	isPooling bool
+	// socket is nil unless the connection accepts flagSealed.
+	socket          *socket
+	needsCiphertext func(MethodID) bool
 
 	// These fields hold the incomplete frame. payload is nil until encodedHeader is complete.
 	encodedHeader [headerBytes]byte
@@ -127,10 +134,17 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 		}
 		r.payload = r.allocatePayload(&r.header, int(size))
 	}
-	if err := r.fillBuffer(r.payload); err != nil {
+	var err error
+	if r.header.kind&flagSealed != 0 && r.socket != nil {
+		r.header.kind &^= flagSealed
+		err = r.readSealedPayload()
+	} else {
+		err = r.fillBuffer(r.payload)
+	}
+	if err != nil {
 		return frameHeader{}, nil, err
 	}
-	header, payload := r.header, r.payload
+	header, payload := r.header, slices.Clip(r.payload)
 	r.header, r.payload = frameHeader{}, nil
 	return header, payload, nil
 }
@@ -145,14 +159,15 @@ func (r *frameReader) fillBuffer(destination []byte) error {
 
 // allocatePayload ends a large payload at a page boundary. So if its last field is a whole number of
 // pages, that field suits direct I/O without a copy. The allocator aligns large objects to pages.
+// The capacity has room for the last tag of sealed data.
 func (r *frameReader) allocatePayload(header *frameHeader, size int) []byte {
 	if size <= chunkBytes {
 		return make([]byte, size)
 	}
 	end := (size + pageBytes - 1) / pageBytes * pageBytes
 	if !r.isPooling {
-		return make([]byte, end)[end-size:]
+		return make([]byte, end+tagBytes)[end-size : end]
 	}
-	header.buffer = acquireBuffer(end)
-	return header.buffer.data[end-size : end : end]
+	header.buffer = acquireBuffer(end + tagBytes)
+	return header.buffer.data[end-size : end]
 }

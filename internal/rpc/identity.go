@@ -138,12 +138,19 @@ func (c *connection) writeHello(local Identity) error {
 	header := frameHeader{kind: kindHello, status: uint8(c.class), callID: uint64(c.transport.helloVersion)<<32 | uint64(local.NodeID)}
 	if c.isShared {
 		header.method = helloShared
+	} else if c.acceptsSealedData() {
+		header.method = helloSealed
 	}
 	payload := c.transport.address + helloSeparator + local.ClusterID
 	if local.Incarnation != "" {
 		payload += incarnationSeparator + local.Incarnation
 	}
 	return c.writeFrame(header, payload)
+}
+
+// acceptsSealedData expects c.class to be set.
+func (c *connection) acceptsSealedData() bool {
+	return (c.class == ClassBulk || c.class == ClassBackground) && c.transport.helloVersion == ProtocolVersion
 }
 
 // readHello sets c.remote and c.remoteAddress.
@@ -174,9 +181,11 @@ func (c *connection) exchangeHellosAsDialer() error {
 	if err := c.writeHello(local); err != nil {
 		return err
 	}
-	if _, err := c.readHello(); err != nil {
+	hello, err := c.readHello()
+	if err != nil {
 		return err
 	}
+	c.sendsSealedData = hello.method == helloSealed && c.acceptsSealedData()
 	return cmp.Or(local.checkPeer(c.remote, c.class), c.checkCalleeVersion())
 }
 
@@ -188,6 +197,7 @@ func (c *connection) exchangeHellosAsListener() error {
 	c.socket.peerAddress.Store(&c.remoteAddress)
 	class := Class(hello.status)
 	c.class, c.isShared = class, hello.method == helloShared && class < sharedClassCount
+	c.sendsSealedData = hello.method == helloSealed && c.acceptsSealedData()
 	if c.isVersion1() && !c.isShared {
 		return nil // Such a peer expects no hello, and no request of it reaches a handler.
 	}

@@ -132,22 +132,29 @@ func (t *Transport) call(ctx context.Context, node uint32, address string, class
 // Go sends request, in the order of the calls, and returns at once. done runs exactly once, never
 // on the calling goroutine, and must not block. A timeout of zero means none.
 func (m Method[Request, Response]) Go(t *Transport, address string, request *Request, timeout time.Duration, done func(*Response, error)) {
-	m.startCall(t, address, request, timeout, callback[Response](done))
+	m.startCall(t, address, any(request).(encodable), timeout, callback[Response](done))
 }
 
 // GoWithBuffer is Go for a caller that releases large responses, which saves allocating them.
 func (m Method[Request, Response]) GoWithBuffer(
 	t *Transport, address string, request *Request, timeout time.Duration, done func(*Response, ResponseBuffer, error),
 ) {
-	m.startCall(t, address, request, timeout, releasingCallback[Response](done))
+	m.startCall(t, address, any(request).(encodable), timeout, releasingCallback[Response](done))
 }
 
-func (m Method[Request, Response]) startCall(t *Transport, address string, request *Request, timeout time.Duration, done completion) {
+// GoSealed is Go for a DataMessage whose data goes to several peers, or has come from one. It is encrypted only once.
+func (m Method[Request, Response]) GoSealed(
+	t *Transport, address string, request *Request, sealed *SealedData, timeout time.Duration, done func(*Response, error),
+) {
+	m.startCall(t, address, resealable{any(request).(encodable), sealed}, timeout, callback[Response](done))
+}
+
+func (m Method[Request, Response]) startCall(t *Transport, address string, request encodable, timeout time.Duration, done completion) {
 	call := pendingCall{completion: done}
 	if timeout != 0 {
 		call.deadline = time.Since(t.startTime) + max(timeout, 1)
 	}
-	if err := t.send(address, m.class, m.id, any(request).(encodable), call); err != nil {
+	if err := t.send(address, m.class, m.id, request, call); err != nil {
 		go done.complete(nil, nil, err)
 	}
 }
@@ -169,17 +176,36 @@ func (t *Transport) send(address string, class Class, id MethodID, request encod
 // Handle serves the method with a function that may block, replacing any earlier handler. Requests
 // run concurrently, in no order. ctx ends when the caller gives up or the connection closes.
 func (m Method[Request, Response]) Handle(t *Transport, serve func(ctx context.Context, peer Peer, request *Request) (*Response, error)) {
-	t.setHandler(m.id, &handler{class: m.class, calls: m.getCallCounters(t), serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
+	t.setHandler(m.id, m.newBlockingHandler(t, func(ctx context.Context, peer Peer, request *Request, _ *buffer) (*Response, error) {
+		return serve(ctx, peer, request)
+	}))
+}
+
+// HandleSealed is Handle for a handler that passes the request's data on with GoSealed. sealed is valid until it returns.
+func (m Method[Request, Response]) HandleSealed(t *Transport, serve func(ctx context.Context, peer Peer, request *Request, sealed *SealedData) (*Response, error)) {
+	method := m.newBlockingHandler(t, func(ctx context.Context, peer Peer, request *Request, pooled *buffer) (*Response, error) {
+		if pooled == nil {
+			pooled = &buffer{}
+		}
+		defer pooled.sealed.Release()
+		return serve(ctx, peer, request, &pooled.sealed)
+	})
+	method.needsCiphertext = true
+	t.setHandler(m.id, method)
+}
+
+func (m Method[Request, Response]) newBlockingHandler(t *Transport, serve func(context.Context, Peer, *Request, *buffer) (*Response, error)) *handler {
+	return &handler{class: m.class, calls: m.getCallCounters(t), serveBlocking: func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error) {
 		request, err := decode[Request](payload, nil)
 		if err != nil {
 			return nil, err
 		}
-		response, err := serve(ctx, peer, request)
+		response, err := serve(ctx, peer, request, pooled)
 		if transient, ok := any(request).(TransientRequest); ok && pooled != nil && transient.IsTransient() {
 			pooled.release()
 		}
 		return any(response).(encodable), err
-	}})
+	}}
 }
 
 // HandleInline serves the method on the connection's reader, in arrival order, replacing any earlier

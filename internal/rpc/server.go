@@ -17,6 +17,8 @@ type handler struct {
 	serveBlocking func(ctx context.Context, peer Peer, payload []byte, pooled *buffer) (encodable, error)
 	serveInline   func(s *server, header frameHeader, payload []byte)
 	calls         callCounters
+	// needsCiphertext makes the reader keep the sealed form of a request's data.
+	needsCiphertext bool
 }
 
 // server is the serving end of a channel.
@@ -163,7 +165,7 @@ func (s *server) respond(request frameHeader, status uint8, payload encodable, m
 var errResponseQueueFull = errors.New("the response was dropped because the caller reads too slowly")
 
 func (s *server) sendResponse(header frameHeader, payload encodable, mode writeMode) error {
-	frame, err := prepareFrame(header, payload)
+	frame, err := s.prepareFrame(header, payload)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/tyto-store/tyto/internal/socketio"
 )
+
+const initialInputBytes = 8 << 10
 
 // socket sits between TLS and the network. It buffers both directions, because crypto/tls makes
 // one system call for each record of 16 KiB.
@@ -23,6 +26,11 @@ type socket struct {
 	polled polledInput
 	input  []byte
 	unread []byte
+	// boundary is nil once it is known that the connection carries only TLS records.
+	boundary *recordBoundary
+
+	// ciphertext is sealed data that follows output. Only the holder of the right to write uses it.
+	ciphertext []byte
 
 	// writeThrough is set during the handshake, which has no point at which to flush.
 	writeThrough bool
@@ -45,7 +53,7 @@ type socket struct {
 }
 
 func newSocket(raw net.Conn, owner *connection) *socket {
-	s := &socket{Conn: raw, owner: owner, input: make([]byte, 8<<10), writeThrough: true}
+	s := &socket{Conn: raw, owner: owner, input: make([]byte, initialInputBytes), boundary: &recordBoundary{}, writeThrough: true}
 	if system, ok := raw.(syscall.Conn); ok {
 		s.descriptor, _ = system.SyscallConn() // It fails only for an invalid connection, and so does the handshake.
 		s.attempt.run = func(descriptor uintptr) { s.attempt.count = socketio.Write(descriptor, s.attempt.data, nil) }
@@ -69,28 +77,37 @@ func (s *socket) Read(destination []byte) (int, error) {
 			return 0, err
 		}
 	}
+	if s.boundary != nil {
+		destination = destination[:len(s.boundary.takeRecordBytes(s.unread[:min(len(destination), len(s.unread))]))]
+	}
 	count := copy(destination, s.unread)
 	s.unread = s.unread[count:]
 	return count, nil
 }
 
 func (s *socket) fillInput() error {
-	s.owner.uncork()
-	count, err := s.readNetwork(s.input)
-	if count == 0 {
-		return err
-	}
-	if err := s.owner.waitWhileIsolated(); err != nil {
-		return err
-	}
+	count, err := s.receiveBytes(s.input)
 	s.unread = s.input[:count]
 	// The buffer grows only on connections that fill it.
 	if count == len(s.input) && count < s.owner.getSocketBytes() {
-		s.input = make([]byte, 2*count)
+		s.input = slices.Grow(s.input[:0], 2*count)[:2*count]
+	}
+	return err
+}
+
+// receiveBytes reads from the network once. It returns an error only with a count of 0.
+func (s *socket) receiveBytes(destination []byte) (int, error) {
+	s.owner.uncork()
+	count, err := s.readNetwork(destination)
+	if count == 0 {
+		return 0, err
+	}
+	if err := s.owner.waitWhileIsolated(); err != nil {
+		return 0, err
 	}
 	s.owner.noteReceived()
 	s.owner.countSocketBytes(&s.owner.transport.metrics.receivedBytes, count)
-	return nil
+	return count, nil
 }
 
 func (s *socket) Write(data []byte) (int, error) {
@@ -111,14 +128,20 @@ func (s *socket) flush() error {
 	output := s.output
 	s.output = nil
 	s.mutex.Unlock()
-	if output == nil {
-		return nil
+	if output != nil {
+		err := s.writeOrDelay(output.data)
+		if output.release(); err != nil {
+			return err
+		}
 	}
+	return s.flushCiphertext()
+}
+
+func (s *socket) writeOrDelay(data []byte) error {
 	if delay := s.getDelay(); delay > 0 || s.delayLine != nil {
-		return s.writeLater(output, delay)
+		return s.writeLater(data, delay)
 	}
-	defer output.release()
-	return s.write(output.data)
+	return s.write(data)
 }
 
 func (s *socket) write(data []byte) error {
@@ -142,7 +165,7 @@ func (s *socket) noteWrite(byteCount int) {
 
 // flushWithoutBlocking returns false if it leaves bytes for flush.
 func (s *socket) flushWithoutBlocking() bool {
-	if s.getDelay() > 0 || s.delayLine != nil || s.owner.transport.healed.Load() != nil {
+	if s.ciphertext != nil || s.getDelay() > 0 || s.delayLine != nil || s.owner.transport.healed.Load() != nil {
 		return false
 	}
 	s.mutex.Lock()

@@ -1,9 +1,6 @@
 package rpc
 
 import (
-	"bytes"
-	"io"
-	"math"
 	"slices"
 )
 
@@ -102,6 +99,10 @@ func (c *connection) encryptBatch() (isDrained bool, err error) {
 			data = c.appendPieces(pieces.data)
 		} else if data = c.channels[0].takeBytes(remaining); data != nil {
 			c.liveness.noteSending(c.channels[0])
+			if c.channels[0].getTakenChunk().ciphertext != nil {
+				c.socket.ciphertext = data
+				return false, nil
+			}
 		}
 		if len(data) == 0 {
 			return true, nil
@@ -127,21 +128,4 @@ func (c *connection) appendPieces(pieces []byte) []byte {
 		}
 	}
 	return pieces
-}
-
-// deliverLocally makes the writer act as the reader of the other end.
-func (c *connection) deliverLocally() error {
-	var chunk bytes.Reader
-	source := io.LimitedReader{R: &chunk}
-	for {
-		data := c.channels[0].takeBytes(math.MaxInt)
-		if data == nil {
-			return nil
-		}
-		chunk.Reset(data)
-		source.N = int64(len(data))
-		if err := c.loopback.channels[0].receiveBytes(&source, nil); err != nil {
-			return err
-		}
-	}
 }

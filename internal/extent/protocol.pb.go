@@ -106,6 +106,9 @@ type AppendRequest struct {
 	KeepInMemory bool `protobuf:"varint,6,opt,name=keep_in_memory,json=keepInMemory,proto3" json:"keep_in_memory,omitempty"`
 	// These background bytes must keep pace with client writes, so only the sender's throttle delays them.
 	SkipThrottle bool `protobuf:"varint,7,opt,name=skip_throttle,json=skipThrottle,proto3" json:"skip_throttle,omitempty"`
+	// For RelayMethod: a disk in the same zone that gets the append too, and the token of the RelayResultRequest for it.
+	RelayDisk  uint32 `protobuf:"varint,8,opt,name=relay_disk,json=relayDisk,proto3" json:"relay_disk,omitempty"`
+	RelayToken uint64 `protobuf:"fixed64,9,opt,name=relay_token,json=relayToken,proto3" json:"relay_token,omitempty"`
 	// The last field on the wire, which the transport receives at an address that suits direct I/O.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -184,11 +187,70 @@ func (x *AppendRequest) GetSkipThrottle() bool {
 	return false
 }
 
+func (x *AppendRequest) GetRelayDisk() uint32 {
+	if x != nil {
+		return x.RelayDisk
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetRelayToken() uint64 {
+	if x != nil {
+		return x.RelayToken
+	}
+	return 0
+}
+
 func (x *AppendRequest) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
 	return nil
+}
+
+// RelayResultRequest asks for the response of relay_disk to the append with relay_token, which follows on the same connection.
+type RelayResultRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayResultRequest) Reset() {
+	*x = RelayResultRequest{}
+	mi := &file_internal_extent_protocol_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayResultRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayResultRequest) ProtoMessage() {}
+
+func (x *RelayResultRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_protocol_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayResultRequest.ProtoReflect.Descriptor instead.
+func (*RelayResultRequest) Descriptor() ([]byte, []int) {
+	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RelayResultRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -200,15 +262,19 @@ type ReadRequest struct {
 	// Use the background queue, bypass every cache, and return a short result at the end of the file.
 	Background bool `protobuf:"varint,5,opt,name=background,proto3" json:"background,omitempty"`
 	// Set if the range is exactly one block, so that the node can answer from its block cache.
-	WriteId       []byte `protobuf:"bytes,6,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	BlockIndex    uint64 `protobuf:"varint,7,opt,name=block_index,json=blockIndex,proto3" json:"block_index,omitempty"`
+	WriteId    []byte `protobuf:"bytes,6,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	BlockIndex uint64 `protobuf:"varint,7,opt,name=block_index,json=blockIndex,proto3" json:"block_index,omitempty"`
+	// If slice_length is not 0, the node verifies the block and returns only this part of it; see AppendSlice. A node
+	// of protocol version 3 returns the whole block.
+	SliceStart    uint32 `protobuf:"varint,8,opt,name=slice_start,json=sliceStart,proto3" json:"slice_start,omitempty"`
+	SliceLength   uint32 `protobuf:"varint,9,opt,name=slice_length,json=sliceLength,proto3" json:"slice_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_extent_protocol_proto_msgTypes[1]
+	mi := &file_internal_extent_protocol_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +286,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_protocol_proto_msgTypes[1]
+	mi := &file_internal_extent_protocol_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +299,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{1}
+	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadRequest) GetDisk() uint32 {
@@ -285,6 +351,20 @@ func (x *ReadRequest) GetBlockIndex() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetSliceStart() uint32 {
+	if x != nil {
+		return x.SliceStart
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetSliceLength() uint32 {
+	if x != nil {
+		return x.SliceLength
+	}
+	return 0
+}
+
 type ReplicaRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Disk     uint32                 `protobuf:"varint,1,opt,name=disk,proto3" json:"disk,omitempty"`
@@ -297,7 +377,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_internal_extent_protocol_proto_msgTypes[2]
+	mi := &file_internal_extent_protocol_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +389,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_protocol_proto_msgTypes[2]
+	mi := &file_internal_extent_protocol_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +402,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{2}
+	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaRequest) GetDisk() uint32 {
@@ -367,7 +447,7 @@ type RestoreRequest struct {
 
 func (x *RestoreRequest) Reset() {
 	*x = RestoreRequest{}
-	mi := &file_internal_extent_protocol_proto_msgTypes[3]
+	mi := &file_internal_extent_protocol_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +459,7 @@ func (x *RestoreRequest) String() string {
 func (*RestoreRequest) ProtoMessage() {}
 
 func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_protocol_proto_msgTypes[3]
+	mi := &file_internal_extent_protocol_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +472,7 @@ func (x *RestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreRequest.ProtoReflect.Descriptor instead.
 func (*RestoreRequest) Descriptor() ([]byte, []int) {
-	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{3}
+	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoreRequest) GetDisk() uint32 {
@@ -469,7 +549,7 @@ type ReplicaResponse struct {
 
 func (x *ReplicaResponse) Reset() {
 	*x = ReplicaResponse{}
-	mi := &file_internal_extent_protocol_proto_msgTypes[4]
+	mi := &file_internal_extent_protocol_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +561,7 @@ func (x *ReplicaResponse) String() string {
 func (*ReplicaResponse) ProtoMessage() {}
 
 func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_protocol_proto_msgTypes[4]
+	mi := &file_internal_extent_protocol_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +574,7 @@ func (x *ReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaResponse.ProtoReflect.Descriptor instead.
 func (*ReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{4}
+	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaResponse) GetStatus() Status {
@@ -570,7 +650,7 @@ type LengthsRequest struct {
 
 func (x *LengthsRequest) Reset() {
 	*x = LengthsRequest{}
-	mi := &file_internal_extent_protocol_proto_msgTypes[5]
+	mi := &file_internal_extent_protocol_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +662,7 @@ func (x *LengthsRequest) String() string {
 func (*LengthsRequest) ProtoMessage() {}
 
 func (x *LengthsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_protocol_proto_msgTypes[5]
+	mi := &file_internal_extent_protocol_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +675,7 @@ func (x *LengthsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LengthsRequest.ProtoReflect.Descriptor instead.
 func (*LengthsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{5}
+	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LengthsRequest) GetDisk() uint32 {
@@ -623,7 +703,7 @@ type LengthsResponse struct {
 
 func (x *LengthsResponse) Reset() {
 	*x = LengthsResponse{}
-	mi := &file_internal_extent_protocol_proto_msgTypes[6]
+	mi := &file_internal_extent_protocol_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +715,7 @@ func (x *LengthsResponse) String() string {
 func (*LengthsResponse) ProtoMessage() {}
 
 func (x *LengthsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_protocol_proto_msgTypes[6]
+	mi := &file_internal_extent_protocol_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +728,7 @@ func (x *LengthsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LengthsResponse.ProtoReflect.Descriptor instead.
 func (*LengthsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{6}
+	return file_internal_extent_protocol_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LengthsResponse) GetStatus() Status {
@@ -669,7 +749,7 @@ var File_internal_extent_protocol_proto protoreflect.FileDescriptor
 
 const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\x1a\x1cinternal/extent/extent.proto\"\xd7\x01\n" +
+	"\x1einternal/extent/protocol.proto\x12\vtyto.extent\x1a\x1cinternal/extent/extent.proto\"\x97\x02\n" +
 	"\rAppendRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -678,8 +758,14 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"background\x18\x05 \x01(\bR\n" +
 	"background\x12$\n" +
 	"\x0ekeep_in_memory\x18\x06 \x01(\bR\fkeepInMemory\x12#\n" +
-	"\rskip_throttle\x18\a \x01(\bR\fskipThrottle\x12\x12\n" +
-	"\x04data\x18\x0f \x01(\fR\x04data\"\xca\x01\n" +
+	"\rskip_throttle\x18\a \x01(\bR\fskipThrottle\x12\x1d\n" +
+	"\n" +
+	"relay_disk\x18\b \x01(\rR\trelayDisk\x12\x1f\n" +
+	"\vrelay_token\x18\t \x01(\x06R\n" +
+	"relayToken\x12\x12\n" +
+	"\x04data\x18\x0f \x01(\fR\x04data\"*\n" +
+	"\x12RelayResultRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"\x8e\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -690,7 +776,10 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"background\x12\x19\n" +
 	"\bwrite_id\x18\x06 \x01(\fR\awriteId\x12\x1f\n" +
 	"\vblock_index\x18\a \x01(\x04R\n" +
-	"blockIndex\"l\n" +
+	"blockIndex\x12\x1f\n" +
+	"\vslice_start\x18\b \x01(\rR\n" +
+	"sliceStart\x12!\n" +
+	"\fslice_length\x18\t \x01(\rR\vsliceLength\"l\n" +
 	"\x0eReplicaRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12)\n" +
@@ -749,22 +838,23 @@ func file_internal_extent_protocol_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_extent_protocol_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_extent_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_extent_protocol_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_extent_protocol_proto_goTypes = []any{
-	(Status)(0),             // 0: tyto.extent.Status
-	(*AppendRequest)(nil),   // 1: tyto.extent.AppendRequest
-	(*ReadRequest)(nil),     // 2: tyto.extent.ReadRequest
-	(*ReplicaRequest)(nil),  // 3: tyto.extent.ReplicaRequest
-	(*RestoreRequest)(nil),  // 4: tyto.extent.RestoreRequest
-	(*ReplicaResponse)(nil), // 5: tyto.extent.ReplicaResponse
-	(*LengthsRequest)(nil),  // 6: tyto.extent.LengthsRequest
-	(*LengthsResponse)(nil), // 7: tyto.extent.LengthsResponse
-	(*Batch)(nil),           // 8: tyto.extent.Batch
+	(Status)(0),                // 0: tyto.extent.Status
+	(*AppendRequest)(nil),      // 1: tyto.extent.AppendRequest
+	(*RelayResultRequest)(nil), // 2: tyto.extent.RelayResultRequest
+	(*ReadRequest)(nil),        // 3: tyto.extent.ReadRequest
+	(*ReplicaRequest)(nil),     // 4: tyto.extent.ReplicaRequest
+	(*RestoreRequest)(nil),     // 5: tyto.extent.RestoreRequest
+	(*ReplicaResponse)(nil),    // 6: tyto.extent.ReplicaResponse
+	(*LengthsRequest)(nil),     // 7: tyto.extent.LengthsRequest
+	(*LengthsResponse)(nil),    // 8: tyto.extent.LengthsResponse
+	(*Batch)(nil),              // 9: tyto.extent.Batch
 }
 var file_internal_extent_protocol_proto_depIdxs = []int32{
 	0, // 0: tyto.extent.ReplicaResponse.status:type_name -> tyto.extent.Status
 	0, // 1: tyto.extent.ReplicaResponse.skip_status:type_name -> tyto.extent.Status
-	8, // 2: tyto.extent.ReplicaResponse.last_batch:type_name -> tyto.extent.Batch
+	9, // 2: tyto.extent.ReplicaResponse.last_batch:type_name -> tyto.extent.Batch
 	0, // 3: tyto.extent.LengthsResponse.status:type_name -> tyto.extent.Status
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
@@ -785,7 +875,7 @@ func file_internal_extent_protocol_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_protocol_proto_rawDesc), len(file_internal_extent_protocol_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,8 @@ const (
 	FeatureReadRounds
 	// FeatureErasureCoding is Row.encoding, the files of fragments and their requests.
 	FeatureErasureCoding
+	// FeatureAppendRelay is the passing on of a large append within a zone.
+	FeatureAppendRelay
 	featureCount
 )
 
@@ -37,6 +39,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureBucketConfiguration: 4,
 	FeatureRevocationFloor:     4,
 	FeatureViews:               4,
+	FeatureAppendRelay:         4,
 	FeatureRequestIDs:          4,
 	FeatureReadRounds:          4,
 	FeatureErasureCoding:       4,

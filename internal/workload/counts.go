@@ -29,7 +29,7 @@ var (
 // Counts.CallsPerGet, so that a new one can make that figure too high but never too low.
 var nonReadMethodIDs = []string{
 	"0x0101", "0x0102", "0x0103", "0x0104", "0x0105", // Raft
-	"0x0201", "0x0203", "0x0204", "0x0205", "0x0206", // Appends and the maintenance of replicas
+	"0x0201", "0x0203", "0x0204", "0x0205", "0x0206", "0x0210", "0x0211", // Appends and the maintenance of replicas
 	"0x0300", "0x0301", "0x0302", "0x0381", "0x0382", // Leader discovery, commits, listings, invalidations and body offers
 	"0x0401", "0x0402", "0x0403", "0x0404", "0x0410", "0x0420", // The controller
 	"0x0501", "0x0502", "0x0503", "0x0504", "0x0601", "0x0602", // Repair and compaction

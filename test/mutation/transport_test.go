@@ -7,6 +7,8 @@ import "testing"
 func TestTransportRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "request-proves-liveness", directory: "internal/rpc", run: "TestOneWayPartitionIsDetected"},
+		{failpoint: "accept-forged-sealed-data", directory: "internal/rpc", run: "TestChangedSealedDataClosesTheConnection"},
+		{failpoint: "count-relay-twice", directory: "internal/extent/writer", run: "TestI9RelayedAppendWaitsForTheSecondDisk"},
 		{failpoint: "trust-half-close", directory: "internal/httpserver", run: "TestProbeDistinguishesACloseFromAHalfClose"},
 	})
 }

@@ -97,7 +97,7 @@ func Start(t testing.TB) *Cluster {
 	for index := range topology.ZoneCount * nodesPerZone {
 		zone := string(rune('a' + index/nodesPerZone))
 		node := &Node{Name: fmt.Sprint(zone, 1+index%nodesPerZone), Disks: make(map[topology.DiskID]*disk.Disk), cluster: c, id: topology.NodeID(index + 1)}
-		entry := &topology.Node{Id: node.id, Name: node.Name, Zone: zone, Address: node.Name}
+		entry := &topology.Node{Id: node.id, Name: node.Name, Zone: zone, Address: node.Name, ProtocolVersion: topology.ProtocolVersion}
 		for range disksPerNode {
 			c.clusterMap.LastDiskId++
 			entry.Disks = append(entry.Disks, &topology.Disk{Id: c.clusterMap.LastDiskId})

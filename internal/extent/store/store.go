@@ -55,6 +55,8 @@ type Store struct {
 	config Config
 	client *extent.Client
 	recent *blockcache.RecentAppends
+	// relayWaiters maps a relayKey to its *relayWaiter, for at most relayTimeout.
+	relayWaiters sync.Map
 
 	fragments *fragmentServer
 
@@ -84,6 +86,8 @@ func New(config Config) *Store {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	extent.AppendMethod.Handle(config.Transport, serveReplica(s, s.serveAppend))
+	extent.RelayMethod.HandleSealed(config.Transport, s.serveRelay)
+	extent.RelayResultMethod.HandleInline(config.Transport, s.serveRelayResult)
 	extent.FenceMethod.Handle(config.Transport, serveReplica(s, s.serveFence))
 	extent.DeleteMethod.Handle(config.Transport, serveReplica(s, s.serveDelete))
 	extent.RestoreMethod.Handle(config.Transport, serveReplica(s, s.serveRestore))

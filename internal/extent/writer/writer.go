@@ -90,6 +90,7 @@ type Writer struct {
 
 type writerMetrics struct {
 	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
+	relayedBytes, bypassedRelays                              prometheus.Counter
 }
 
 // New starts a writer, which allocates its standby extents in the background.
@@ -112,6 +113,8 @@ func New(config Config) *Writer {
 			frames:                 extent.NewCounter(config.Registerer, "written_frames", "Frames in those appends."),
 			bytes:                  extent.NewCounter(config.Registerer, "written_bytes", "Bytes in those appends, with framing and padding."),
 			failovers:              extent.NewCounter(config.Registerer, "write_failovers", "Appends that were repeated on a standby extent."),
+			relayedBytes:           extent.NewCounter(config.Registerer, "relayed_bytes", "Bytes of appends that a node of another zone was asked to pass on."),
+			bypassedRelays:         extent.NewCounter(config.Registerer, "bypassed_relays", "Appends that were sent directly after their relay had failed or was late."),
 			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
 		},
 	}

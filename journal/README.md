@@ -8,11 +8,13 @@ Each entry records what was known when it was written: the problem, the options 
 
 - [Abandoned writes: probe the connection instead of judging its age](decisions/abandoned-writes.md)
 - [Batching and syncing small appends](decisions/append-batching.md)
+- [Sending a written byte to each other zone once](decisions/append-relay.md)
 - [Several appends in flight on one extent](decisions/append-window.md) **(not in the product)**
 - [Eviction in the block cache](decisions/block-cache.md)
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
 - [A bucket's configuration changes only while the bucket is closed](decisions/bucket-configuration.md)
 - [Deleting a bucket: closed markers instead of open markers](decisions/bucket-deletion.md)
+- [The cost of a large byte](decisions/bytes-per-byte.md)
 - [Checking every answer at full speed](decisions/checking-answers.md)
 - [Running CI side by side](decisions/ci-runner.md)
 - [Defects of clients: which a server can prevent](decisions/client-defects.md)

@@ -62,6 +62,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The rate of repair](decisions/repair-rate.md)
 - [Deadlines without a timer per request](decisions/request-deadlines.md)
 - [Tables and field numbers for versioning, lifecycle, encryption and erasure coding](decisions/reserved-tables-and-fields.md)
+- [Restarts behind a load balancer](decisions/restarts-behind-a-load-balancer.md)
 - [Unreferenced bytes stay while they may be all that is left of an object](decisions/retention-after-a-loss.md)
 - [A retried conditional write gets the result of its first attempt](decisions/retried-conditional-writes.md)
 - [A revocation floor in every shard](decisions/revocation-floor.md)

@@ -26,5 +26,6 @@ func TestDiskRules(t *testing.T) {
 func TestAppendRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "append-to-open-file-after-fence", directory: "internal/extent/store", run: "TestAppendNoticesAChangeOfItsOpenFile"},
+		{failpoint: "reuse-offset-of-lost-hedge", directory: "internal/extent/writer", run: "TestEarlyHedgeAvoidsAStall"},
 	})
 }

@@ -170,7 +170,7 @@ func (a *allocator) exchange(current *openExtent, excluded []topology.DiskID, ma
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index, standby := range a.standbys {
-		if slices.ContainsFunc(standby.row.WriteDisks, func(disk topology.DiskID) bool { return slices.Contains(excluded, disk) }) {
+		if standby.hasWriteDisk(excluded) {
 			continue
 		}
 		if penalty := a.getPenalty(standby.row, mayUseReserve); penalty < bestPenalty && !standby.hasOutlivedLease() {

@@ -1,7 +1,6 @@
 package writer
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,106 +18,95 @@ import (
 type streamProfile struct {
 	class         rpc.Class
 	maxBatchBytes int
-	// minHedgeDelay is the least time for which an append waits for a lagging replica.
-	minHedgeDelay time.Duration
-	// earlyHedgeDelay, if not 0, shortens that time to this plus earlyHedgeFactor times the append stream's mean latency.
-	earlyHedgeDelay time.Duration
-	// After a batch of n frames, the next starts no earlier than (n-1) * lingerPerFrame after it did.
-	// A lone writer never waits, and a busy append stream amortizes its fsyncs; see journal/decisions/append-batching.md.
-	lingerPerFrame time.Duration
+	// An attempt is not late before maxLateDelay. If lateMargin is not 0, that time is shortened to lateMargin plus
+	// lateMeanFactor times the append stream's mean latency.
+	maxLateDelay, lateMargin time.Duration
+	// hedgesEarly enables the early hedges of hedgePolicy.
+	hedgesEarly bool
 	// asyncReplicaTimeout is how long the append stream waits for a fifth copy that has fallen far behind.
 	asyncReplicaTimeout time.Duration
 }
 
 var (
 	smallProfile = streamProfile{
-		class: rpc.ClassData, maxBatchBytes: 2 << 20, minHedgeDelay: 150 * time.Millisecond,
-		earlyHedgeDelay: 20 * time.Millisecond, lingerPerFrame: time.Millisecond,
+		class: rpc.ClassData, maxBatchBytes: 2 << 20, maxLateDelay: 150 * time.Millisecond, lateMargin: 20 * time.Millisecond, hedgesEarly: true,
 	}
 	bulkProfile = streamProfile{
-		class: rpc.ClassBulk, maxBatchBytes: extent.MaxSegmentSize + extent.BlockSize, minHedgeDelay: 400 * time.Millisecond, asyncReplicaTimeout: 500 * time.Millisecond,
+		class: rpc.ClassBulk, maxBatchBytes: extent.MaxSegmentSize + extent.BlockSize, maxLateDelay: 400 * time.Millisecond, asyncReplicaTimeout: 500 * time.Millisecond,
 	}
 	// Compaction does not hedge: its delays come from the throttle, and each piece has a timeout.
-	backgroundProfile = streamProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, minHedgeDelay: extentLease, asyncReplicaTimeout: 2 * time.Second}
+	backgroundProfile = streamProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, maxLateDelay: extentLease, asyncReplicaTimeout: 2 * time.Second}
 )
 
 const (
 	idleCheckInterval = 500 * time.Millisecond
-	maxLinger         = 6 * time.Millisecond
 	appendTimeout     = 15 * time.Second
 	// allocationTimeout bounds the wait for a usable extent. It outlasts a leader failover.
 	allocationTimeout = 3500 * time.Millisecond
-	// silentHedgeDelay applies while no replica has answered, when overload is as likely as a failure.
-	silentHedgeDelay = time.Second
-	earlyHedgeFactor = 3
 	// maxAttempts bounds the extents that one batch is sent to.
 	maxAttempts   = 12
 	retryInterval = 10 * time.Millisecond
-
-	timeoutPenalty = 5 * time.Second
-	lagPenalty     = 20 * time.Second
-	// A response lags if it takes lagFactor times as long as the one before it, plus a margin.
-	lagFactor       = 2
-	mildLagMargin   = 2 * time.Millisecond
-	severeLagMargin = 5 * time.Millisecond
-	// A disk may delay an append stream by 1/toleratedWaitDivisor of the appends' time without becoming slow.
-	toleratedWaitDivisor = 32
+	// maxStreamExtents bounds the idle extents of an append stream, and the attempts beside which a new batch starts.
+	// An early hedge adds no extent beyond it.
+	maxStreamExtents = 4
 )
 
-// appendStream sends the requests of a queue in batches to one extent at a time, with one batch in flight.
-// All its fields belong to its goroutine.
+// appendStream sends the requests of a queue in batches. A batch goes to one extent, and after an error or a delay to
+// another too. Each request completes with the first attempt that becomes durable (I9). An extent takes a further
+// batch only after all its write replicas have synced the previous one, so no offset is reused (I10).
+//
+// All fields belong to the append stream's goroutine.
 type appendStream struct {
 	writer  *Writer
 	queue   *appendQueue
 	profile *streamProfile
+	policy  hedgePolicy
+	// signal gets a token when an attempt must be examined.
+	signal chan struct{}
 
-	extent   *openExtent // May be nil.
-	requests []*appendRequest
-	batch    []byte
-	timer    *time.Timer
-	// meanLatency is a moving average over the durable attempts.
-	meanLatency time.Duration
-	// results has room for every response of one batch. It is replaced if any may still arrive.
-	results chan appendResult
-}
+	// idleExtents have no attempt. They are in the order of their first appends.
+	idleExtents []*openExtent
+	// attempts are in flight, oldest first.
+	attempts []*attempt
+	// spareBuffer is the data of a finished attempt, or nil.
+	spareBuffer []byte
 
-// attempt is one batch sent to the write replicas of one extent.
-type attempt struct {
-	extent    *openExtent
-	startedAt time.Time
-	hedgeAt   time.Time
-	// acknowledged lists disks in the order of their responses, and latencies their response times.
-	acknowledged []topology.DiskID
-	latencies    []time.Duration
-	isLate       bool
-}
-
-type appendResult struct {
-	attempt *attempt
-	disk    topology.DiskID
-	err     error
+	// batch has the requests that have left the queue. The fields below concern them, since the last durable attempt.
+	batch        []*appendRequest
+	attemptCount int
+	lastError    error
+	// deadline is when the batch fails if it has no attempt.
+	deadline time.Time
 }
 
 func newAppendStream(writer *Writer, queue *appendQueue, profile *streamProfile) *appendStream {
-	return &appendStream{writer: writer, queue: queue, profile: profile, timer: time.NewTimer(0), meanLatency: profile.minHedgeDelay / earlyHedgeFactor}
+	return &appendStream{writer: writer, queue: queue, profile: profile, policy: newHedgePolicy(profile), signal: make(chan struct{}, 1)}
 }
 
 func (s *appendStream) isBackground() bool { return s.profile.class == rpc.ClassBackground }
 
 func (s *appendStream) run() {
-	defer s.timer.Stop()
-	defer s.queue.close()
-	defer s.retireExtent()
-	idleTicker := time.NewTicker(idleCheckInterval)
+	defer s.close()
+	timer, idleTicker := time.NewTimer(0), time.NewTicker(idleCheckInterval)
+	defer timer.Stop()
 	defer idleTicker.Stop()
 	for {
+		if wakeAt := s.advance(); wakeAt.IsZero() {
+			timer.Stop()
+		} else {
+			timer.Reset(time.Until(wakeAt))
+		}
+		queueSignal := s.queue.signal
+		if len(s.batch) > 0 || len(s.attempts) >= maxStreamExtents {
+			queueSignal = nil // Another append stream may be free.
+		}
 		select {
-		case <-s.queue.signal:
-			s.sendBatch()
+		case <-queueSignal:
+		case <-s.signal:
+		case <-timer.C:
 		case <-idleTicker.C:
-			if s.extent != nil && (s.extent.isExhausted() || s.extent.needsRepair()) {
-				s.retireExtent()
-				s.batch = nil
+			if s.retireIdleExtents(func(idle *openExtent) bool { return idle.isExhausted() || idle.needsRepair() }); len(s.idleExtents) == 0 {
+				s.spareBuffer = nil
 			}
 		case <-s.writer.ctx.Done():
 			return
@@ -126,291 +114,355 @@ func (s *appendStream) run() {
 	}
 }
 
-func (s *appendStream) retireExtent() {
-	if s.extent != nil {
-		s.extent.retire()
-		s.extent = nil
-	}
+func (s *appendStream) close() {
+	s.failBatch(errWriterClosed)
+	s.queue.close()
+	s.abandonAttempts(func(*attempt) bool { return true })
+	s.retireIdleExtents(func(*openExtent) bool { return true })
 }
 
-func (s *appendStream) sendBatch() {
-	s.requests = s.queue.take(s.requests[:0], s.getMaxBatchBytes())
-	if len(s.requests) == 0 {
-		return
-	}
-	defer clear(s.requests)
-	startedAt := time.Now()
-	s.batch = s.batch[:0]
-	for _, request := range s.requests {
-		s.batch = extent.AppendFrame(s.batch, &request.owner, request.start, request.blocks)
-	}
-	s.batch = extent.PadBatch(s.batch)
-	if err := s.replicateBatch(); err != nil {
-		for _, request := range s.requests {
-			request.completeRequest(nil, nil, err)
+// advance does all that is due, and returns the next time at which something can be, or the zero time.
+func (s *appendStream) advance() (wakeAt time.Time) {
+	for {
+		s.finishAttempts()
+		now := time.Now()
+		wakeAt = s.markLateAttempts(now)
+		if s.batch = slices.DeleteFunc(s.batch, func(request *appendRequest) bool { return !request.isPending() }); len(s.batch) == 0 {
+			dueAt, isWaiting := s.queue.getDueTime()
+			if !isWaiting || len(s.attempts) >= maxStreamExtents {
+				return wakeAt
+			} else if now.Before(dueAt) {
+				return getEarlierTime(wakeAt, dueAt)
+			}
+			s.batch = s.queue.take(s.batch, s.getMaxBatchBytes())
+			s.resetAttemptCount()
 		}
-		return
-	}
-	s.acknowledgeBatch()
-	if len(s.batch) < s.profile.maxBatchBytes/4 {
-		linger := min(time.Duration(len(s.requests)-1)*s.profile.lingerPerFrame, maxLinger)
-		time.Sleep(time.Until(startedAt.Add(linger)))
+		if nextAt := s.advanceBatch(now); nextAt.IsZero() || nextAt.After(now) {
+			return getEarlierTime(wakeAt, nextAt)
+		}
 	}
 }
 
-// acknowledgeBatch completes the requests of a batch that is durable at the end of s.extent.
-func (s *appendStream) acknowledgeBatch() {
-	target := s.extent
-	offset := target.length
-	target.length += uint64(len(s.batch))
+// getEarlierTime treats the zero time as never.
+func getEarlierTime(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}
+
+func (s *appendStream) resetAttemptCount() {
+	s.attemptCount, s.lastError, s.deadline = 0, nil, time.Now().Add(allocationTimeout)
+}
+
+// advanceBatch starts an attempt if the batch needs one, or fails the batch. It returns now after a change, and
+// otherwise the time for another call, or the zero time.
+func (s *appendStream) advanceBatch(now time.Time) time.Time {
+	if len(s.batch) == 0 {
+		return now
+	}
+	var newest *attempt
+	for _, candidate := range s.attempts {
+		if candidate.isAwaited() {
+			newest = candidate
+		}
+	}
+	if newest != nil && !newest.isLate {
+		return s.hedgeEarly(newest, now)
+	}
+	err := extent.ErrUnavailable
+	if s.attemptCount < maxAttempts {
+		var target *openExtent
+		excluded := s.listMissingDisks()
+		if target, err = s.writer.allocator.exchange(s.takeIdleExtent(excluded), excluded, s.isBackground()); err == nil {
+			if s.attemptCount > 0 {
+				s.writer.metrics.failovers.Inc()
+			}
+			s.startAttempt(target)
+			return now
+		}
+	}
+	switch {
+	case newest != nil:
+	case errors.Is(err, extent.ErrClusterFull):
+		s.failBatch(err)
+		return now
+	case now.After(s.deadline) || s.attemptCount >= maxAttempts:
+		s.failBatch(s.getFailure())
+		return now
+	}
+	return now.Add(retryInterval)
+}
+
+// hedgeEarly is advanceBatch while slow is not late. The queued requests join a hedge, so that they do not wait for it.
+func (s *appendStream) hedgeEarly(slow *attempt, now time.Time) time.Time {
+	if slow.isHedged || now.Before(slow.checkAt) {
+		return time.Time{}
+	}
+	responses := slow.getResponses()
+	delay, isAllowed := s.policy.getHedgeDelay(&responses, len(slow.data))
+	if !isAllowed || s.attemptCount >= maxAttempts {
+		return time.Time{}
+	} else if hedgeAt := slow.startedAt.Add(delay); now.Before(hedgeAt) {
+		return hedgeAt
+	}
+	slow.isHedged = true
+	if target := s.chooseHedgeExtent(); target != nil {
+		s.policy.spendCredit(len(slow.data))
+		s.writer.metrics.hedges.Inc()
+		s.batch = s.queue.take(s.batch, s.getMaxBatchBytes()-sumFrameSizes(s.batch))
+		s.startAttempt(target)
+	}
+	return now
+}
+
+func sumFrameSizes(requests []*appendRequest) (byteCount int) {
+	for _, request := range requests {
+		byteCount += request.getFrameSize()
+	}
+	return byteCount
+}
+
+func (s *appendStream) getFailure() error {
+	if extent.HasStatus(s.lastError, extent.Status_STATUS_DISK_FULL) {
+		return extent.ErrClusterFull
+	}
+	failure := extent.ErrUnavailable
+	if extent.IsQueueFull(s.lastError) {
+		failure = extent.ErrOverloaded
+	}
+	return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", sumFrameSizes(s.batch), s.attemptCount, failure), s.lastError)
+}
+
+func (s *appendStream) failBatch(err error) {
+	for _, request := range s.batch {
+		request.completeRequest(nil, nil, err)
+	}
+}
+
+// listMissingDisks returns the disks that the attempts of the batch still wait for.
+func (s *appendStream) listMissingDisks() (disks []topology.DiskID) {
+	for _, pending := range s.attempts {
+		if pending.isAwaited() {
+			disks = append(disks, pending.listMissingDisks()...)
+		}
+	}
+	return disks
+}
+
+// takeIdleExtent removes and returns the oldest of the healthiest idle extents that have no excluded write disk, or nil.
+func (s *appendStream) takeIdleExtent(excluded []topology.DiskID) *openExtent {
+	bestPenalty, bestIndex := penaltyUnusable+1, -1
+	s.retireIdleExtents(func(idle *openExtent) bool {
+		return idle.isExhausted() || s.isBackground() && idle.hasUsedReserveShare()
+	})
+	for index, idle := range s.idleExtents {
+		if bestPenalty == 0 || idle.hasWriteDisk(excluded) {
+			continue
+		}
+		if penalty := s.writer.allocator.getPenalty(idle.row, s.isBackground()); penalty < bestPenalty {
+			bestPenalty, bestIndex = penalty, index
+		}
+	}
+	if bestIndex < 0 {
+		return nil
+	}
+	best := s.idleExtents[bestIndex]
+	s.idleExtents = slices.Delete(s.idleExtents, bestIndex, bestIndex+1)
+	return best
+}
+
+// chooseHedgeExtent returns an extent without the nodes that the batch waits for, or nil. An idle one is better than
+// a standby on healthier disks, which would cost two more changes of the extent table.
+func (s *appendStream) chooseHedgeExtent() *openExtent {
+	var excluded []topology.DiskID
+	snapshot := s.writer.config.View.Snapshot()
+	for _, id := range s.listMissingDisks() {
+		_, node := snapshot.FindDisk(id)
+		for _, disk := range node.GetDisks() {
+			excluded = append(excluded, disk.Id)
+		}
+	}
+	target := s.takeIdleExtent(excluded)
+	if target != nil && s.writer.allocator.getPenalty(target.row, false) == penaltyUnusable || target == nil && len(s.idleExtents)+len(s.attempts) < maxStreamExtents {
+		target, _ = s.writer.allocator.exchange(target, excluded, false) // The attempt continues without a hedge.
+	}
+	return target
+}
+
+func (s *appendStream) retireIdleExtents(isRetired func(*openExtent) bool) {
+	s.idleExtents = slices.DeleteFunc(s.idleExtents, func(idle *openExtent) bool {
+		if !isRetired(idle) {
+			return false
+		}
+		idle.retire()
+		return true
+	})
+}
+
+// abandonAttempts retires the extents of some attempts, whose lengths then exclude those batches.
+func (s *appendStream) abandonAttempts(isAbandoned func(*attempt) bool) {
+	s.attempts = slices.DeleteFunc(s.attempts, func(pending *attempt) bool {
+		if !isAbandoned(pending) {
+			return false
+		}
+		pending.extent.retire()
+		return true
+	})
+}
+
+// startAttempt sends the batch to target.
+func (s *appendStream) startAttempt(target *openExtent) {
+	data := s.spareBuffer[:0]
+	for _, request := range s.batch {
+		data = extent.AppendFrame(data, &request.owner, request.start, request.blocks)
+	}
+	data, s.spareBuffer = extent.PadBatch(data), nil
+	extent.StampBatch(data, extent.ID(target.row.Id), target.length)
+	now := time.Now()
+	if target.firstAppendAt.IsZero() {
+		target.firstAppendAt, target.rotationCount = now, s.writer.rotationCount.Load()
+	}
+	started := &attempt{extent: target, requests: slices.Clone(s.batch), data: data, startedAt: now, checkAt: now.Add(s.policy.getCheckDelay(len(data)))}
+	s.attempts, s.attemptCount = append(s.attempts, started), s.attemptCount+1
+	onResult := func(disk topology.DiskID, err error) {
+		if err != nil {
+			s.recordError(disk, err)
+		}
+		if started.addResponse(disk, err, time.Now()) {
+			flow.Notify(s.signal)
+		}
+	}
+	request := &extent.AppendRequest{ExtentId: target.row.Id, Offset: target.length, Data: data, KeepInMemory: s.profile.class == rpc.ClassData}
+	if !s.isBackground() {
+		s.writer.sendAppend(target.row.WriteDisks, request, s.profile.class, onResult)
+		return
+	}
+	for _, disk := range target.row.WriteDisks {
+		s.writer.workers.Go(func() { onResult(disk, s.writer.appendPaced(s.writer.ctx, disk, request)) })
+	}
+}
+
+// recordError runs on the goroutine of a response.
+func (s *appendStream) recordError(disk topology.DiskID, err error) {
+	s.writer.health.RecordError(disk, err)
+	if s.isBackground() && extent.HasStatus(err, extent.Status_STATUS_DISK_FULL) {
+		s.writer.health.MarkDisk(disk, health.Exhausted, timeoutPenalty)
+	}
+}
+
+// markLateAttempts abandons the late attempts that no request waits for. It returns when another one can become late or slow.
+func (s *appendStream) markLateAttempts(now time.Time) (wakeAt time.Time) {
+	for _, pending := range s.attempts {
+		if pending.isLate {
+			continue
+		}
+		lateAt := pending.checkAt
+		if !now.Before(lateAt) {
+			responses := pending.getResponses()
+			lateAt = pending.startedAt.Add(s.policy.getLateDelay(&responses, pending.isAwaited()))
+		}
+		if pending.isLate = !now.Before(lateAt); pending.isLate {
+			pending.markMissingNodes(s.writer.health, s.writer.config.View.Snapshot())
+		} else {
+			wakeAt = getEarlierTime(wakeAt, lateAt)
+		}
+	}
+	s.abandonAttempts(func(pending *attempt) bool { return pending.isLate && !pending.isAwaited() })
+	return wakeAt
+}
+
+// finishAttempts removes the attempts that are durable or have failed.
+func (s *appendStream) finishAttempts() {
+	for index := 0; index < len(s.attempts); index++ {
+		finished := s.attempts[index]
+		responses := finished.getResponses()
+		if responses.err == nil && !responses.isDurable() {
+			continue
+		}
+		s.attempts, index = slices.Delete(s.attempts, index, index+1), -1
+		if responses.err == nil && finished.extent.hasOutlivedLease() {
+			responses.err = fmt.Errorf("extent %v is older than %v", extent.ID(finished.extent.row.Id), extentLease)
+		}
+		if responses.err != nil {
+			s.failAttempt(finished, responses.err)
+			continue
+		}
+		s.rateDisks(&responses)
+		s.policy.addSample(responses.getLastLatency(), len(finished.data))
+		s.acknowledgeAttempt(finished)
+		s.addIdleExtent(finished.extent)
+		if !s.profile.hedgesEarly {
+			s.abandonAttempts(func(pending *attempt) bool { return !pending.isAwaited() })
+		}
+	}
+}
+
+func (s *appendStream) failAttempt(failed *attempt, err error) {
+	failed.extent.retire()
+	if extent.HasStatus(err, extent.Status_STATUS_FENCED) {
+		s.retireIdleExtents(func(*openExtent) bool { return true })
+		s.writer.allocator.dropStandbys()
+	}
+	if failed.isAwaited() {
+		s.lastError, s.deadline = err, time.Now().Add(allocationTimeout)
+	}
+}
+
+func (s *appendStream) rateDisks(durable *responses) {
+	if s.profile.class == rpc.ClassData {
+		s.writer.config.Throttle.Observe(flow.SignalAppend, durable.getLastLatency())
+		for index, disk := range durable.acknowledged {
+			s.writer.health.AddWaitTime(disk, durable.getWaitTimeChange(index), lagPenalty)
+		}
+	}
+	if !s.isBackground() {
+		for index, disk := range durable.acknowledged {
+			s.writer.health.RecordLag(disk, durable.getLag(index), lagPenalty)
+		}
+	}
+}
+
+// acknowledgeAttempt adds a durable batch to the length of its extent, and completes the requests that still wait. The
+// other frames are garbage from the start.
+func (s *appendStream) acknowledgeAttempt(durable *attempt) {
+	target, metrics := durable.extent, &s.writer.metrics
+	offset, isAwaited := target.length, durable.isAwaited()
+	if isAwaited || !failpoint.IsEnabled("reuse-offset-of-lost-hedge") {
+		target.length += uint64(len(durable.data))
+	}
 	if target.acknowledgedLength.Store(target.length); offset == 0 {
 		s.writer.currentExtents.Store(target, nil)
 	}
-	target.references.Add(int64(len(s.requests)))
-	for _, request := range s.requests {
+	target.references.Add(int64(len(durable.requests)))
+	for _, request := range durable.requests {
 		segment := &extent.Segment{ExtentId: target.row.Id, Offset: offset, Length: uint32(request.length), Disks: target.row.Disks, Start: request.start}
 		target.sampler.add(&request.owner, offset, uint64(request.getFrameSize()))
 		offset += uint64(request.getFrameSize())
 		target.heldBytes.Add(int64(request.getFrameSize()))
 		if !request.completeRequest(segment, target, nil) {
 			target.releaseFrame(request.getFrameSize())
+			metrics.duplicateFrames.Inc()
 		}
 	}
 	if s.profile.class == rpc.ClassBulk {
 		s.writer.lastBulkAppend.Store(new(time.Now()))
 	}
-	metrics := &s.writer.metrics
 	metrics.batches.Inc()
-	metrics.frames.Add(float64(len(s.requests)))
-	metrics.bytes.Add(float64(len(s.batch)))
-	target.asyncReplica.add(s.batch, s.profile)
-}
-
-// replicateBatch returns when the four write replicas of one extent have synced s.batch (I9), and
-// leaves that extent in s.extent. After an error or a delay it sends the batch to a standby too, and
-// the first extent to complete wins. Every other extent is retired, so no offset is reused (I10).
-func (s *appendStream) replicateBatch() error {
-	var pending []*attempt
-	attemptCount := 0
-	defer func() {
-		for _, loser := range pending {
-			loser.extent.retire()
-		}
-		if attemptCount > 1 || s.extent == nil {
-			s.results = nil
-		}
-	}()
-	var lastError error
-	deadline := time.Now().Add(allocationTimeout)
-	for {
-		delay := retryInterval
-		if len(pending) > 0 && !pending[len(pending)-1].isLate {
-			delay = time.Until(pending[len(pending)-1].hedgeAt)
-		} else if attemptCount == maxAttempts {
-			deadline = time.Time{}
-		} else if target, err := s.chooseExtent(pending); err == nil {
-			if attemptCount++; attemptCount > 1 {
-				s.writer.metrics.failovers.Inc()
-			}
-			pending = append(pending, s.startAttempt(target))
-			continue
-		} else if len(pending) == 0 && errors.Is(err, extent.ErrClusterFull) {
-			return err
-		}
-		if len(pending) == 0 && time.Now().After(deadline) {
-			if extent.HasStatus(lastError, extent.Status_STATUS_DISK_FULL) {
-				return extent.ErrClusterFull
-			}
-			failure := extent.ErrUnavailable
-			if extent.IsQueueFull(lastError) {
-				failure = extent.ErrOverloaded
-			}
-			return errors.Join(fmt.Errorf("append of %d bytes, %d attempts: %w", len(s.batch), attemptCount, failure), lastError)
-		}
-		s.timer.Reset(delay)
-		select {
-		case result := <-s.results:
-			if result.err != nil {
-				s.recordError(result)
-			}
-			index := slices.Index(pending, result.attempt)
-			if index < 0 {
-				continue
-			}
-			isDurable, err := s.recordResult(result)
-			if isDurable || err != nil {
-				pending = slices.Delete(pending, index, index+1)
-			}
-			if isDurable {
-				if s.extent = result.attempt.extent; attemptCount > 1 {
-					// The fifth copy is made from the batch, which a later attempt may have stamped.
-					extent.StampBatch(s.batch, extent.ID(s.extent.row.Id), s.extent.length)
-				}
-				return nil
-			}
-			if err != nil {
-				result.attempt.extent.retire()
-				lastError, deadline = err, time.Now().Add(allocationTimeout)
-			}
-		case <-s.timer.C:
-			if !slices.ContainsFunc(s.requests, func(request *appendRequest) bool { return !request.isComplete.Load() }) {
-				return extent.ErrUnavailable // Every caller has given up.
-			}
-			if len(pending) > 0 {
-				s.markLate(pending[len(pending)-1])
-			}
-		case <-s.writer.ctx.Done():
-			return errWriterClosed
-		}
+	metrics.frames.Add(float64(len(durable.requests)))
+	metrics.bytes.Add(float64(len(durable.data)))
+	target.asyncReplica.add(durable.data, s.profile)
+	s.spareBuffer = durable.data
+	if isAwaited {
+		s.resetAttemptCount()
 	}
 }
 
-// chooseExtent returns the append stream's extent unless a standby is on healthier disks. It avoids the disks
-// that pending attempts still wait for.
-func (s *appendStream) chooseExtent(pending []*attempt) (*openExtent, error) {
-	if s.extent != nil && (s.extent.isExhausted() || s.isBackground() && s.hasUsedReserveShare()) {
-		s.retireExtent()
-	}
-	current := s.extent
-	s.extent = nil
-	var excluded []topology.DiskID
-	for _, attempt := range pending {
-		excluded = append(excluded, attempt.getMissingDisks()...)
-	}
-	return s.writer.allocator.exchange(current, excluded, s.isBackground())
-}
-
-func (s *appendStream) startAttempt(target *openExtent) *attempt {
-	if s.results == nil {
-		s.results = make(chan appendResult, maxAttempts*extent.Replicated.WriteCopyCount)
-	}
-	results, now := s.results, time.Now()
-	started := &attempt{extent: target, startedAt: now, hedgeAt: now.Add(max(silentHedgeDelay, s.profile.minHedgeDelay))}
-	if target.firstAppendAt.IsZero() {
-		target.firstAppendAt, target.rotationCount = now, s.writer.rotationCount.Load()
-	}
-	extent.StampBatch(s.batch, extent.ID(target.row.Id), target.length)
-	if s.isBackground() {
-		request := &extent.AppendRequest{ExtentId: target.row.Id, Offset: target.length, Data: bytes.Clone(s.batch)}
-		for _, disk := range target.row.WriteDisks {
-			s.writer.workers.Go(func() { results <- appendResult{started, disk, s.writer.appendPaced(s.writer.ctx, disk, request)} })
-		}
-		return started
-	}
-	request := &extent.AppendRequest{
-		ExtentId: target.row.Id, Offset: target.length, Data: s.batch,
-		KeepInMemory: s.profile.class == rpc.ClassData,
-	}
-	s.writer.sendAppend(target.row.WriteDisks, request, s.profile.class, func(disk topology.DiskID, err error) {
-		results <- appendResult{started, disk, err}
-	})
-	return started
-}
-
-func (s *appendStream) recordError(result appendResult) {
-	s.writer.health.RecordError(result.disk, result.err)
-	if s.isBackground() && extent.HasStatus(result.err, extent.Status_STATUS_DISK_FULL) {
-		s.writer.health.MarkDisk(result.disk, health.Exhausted, timeoutPenalty)
-	}
-	if extent.HasStatus(result.err, extent.Status_STATUS_FENCED) {
-		s.writer.allocator.dropStandbys()
-	}
-}
-
-func (s *appendStream) recordResult(result appendResult) (isDurable bool, err error) {
-	attempt, health := result.attempt, s.writer.health
-	if result.err != nil {
-		return false, result.err
-	}
-	latency := time.Since(attempt.startedAt)
-	attempt.acknowledged = append(attempt.acknowledged, result.disk)
-	attempt.latencies = append(attempt.latencies, latency)
-	if failpoint.IsEnabled("acknowledge-three-copies") && len(attempt.acknowledged) == extent.Replicated.WriteCopyCount-1 && !attempt.extent.hasOutlivedLease() {
-		return true, nil
-	}
-	if len(attempt.acknowledged) < extent.Replicated.WriteCopyCount {
-		// The replicas that have answered show what the current load allows.
-		attempt.hedgeAt = attempt.startedAt.Add(max(s.getMinHedgeDelay(), 4*latency))
-		return false, nil
-	}
-	if attempt.extent.hasOutlivedLease() {
-		return false, fmt.Errorf("extent %v is older than %v", extent.ID(attempt.extent.row.Id), extentLease)
-	}
-	flow.UpdateMean(&s.meanLatency, latency, 32)
-	if s.profile.class == rpc.ClassData {
-		s.writer.config.Throttle.Observe(flow.SignalAppend, latency)
-		for index, disk := range attempt.acknowledged {
-			health.AddWaitTime(disk, attempt.getWaitTimeChange(index), lagPenalty)
-		}
-	}
-	if !s.isBackground() {
-		for index, disk := range attempt.acknowledged {
-			health.RecordLag(disk, attempt.getLag(index), lagPenalty)
-		}
-	}
-	return true, nil
-}
-
-func (s *appendStream) getMinHedgeDelay() time.Duration {
-	if s.profile.earlyHedgeDelay == 0 {
-		return s.profile.minHedgeDelay
-	}
-	return min(s.profile.earlyHedgeDelay+earlyHedgeFactor*s.meanLatency, s.profile.minHedgeDelay)
-}
-
-// getExcessLatency returns the latency of the last response, less lagFactor times that of the one before.
-func (a *attempt) getExcessLatency() time.Duration {
-	return a.latencies[extent.Replicated.WriteCopyCount-1] - lagFactor*a.latencies[extent.Replicated.WriteCopyCount-2]
-}
-
-// getWaitTimeChange charges the wait for the last response to its disk and credits it to the others, so
-// that stalls which affect all disks equally mark none.
-func (a *attempt) getWaitTimeChange(index int) time.Duration {
-	change := min(max(a.getExcessLatency()-mildLagMargin, 0), health.MaxWaitSample)
-	if index < extent.Replicated.WriteCopyCount-1 {
-		change = -change
-	}
-	return change - a.latencies[extent.Replicated.WriteCopyCount-2]/toleratedWaitDivisor
-}
-
-// getLag rates the response at index. Only the last one delays the batch.
-func (a *attempt) getLag(index int) health.Lag {
-	if index < extent.Replicated.WriteCopyCount-1 {
-		return health.LagNone
-	}
-	switch excess := a.getExcessLatency(); {
-	case excess > severeLagMargin:
-		return health.LagSevere
-	case excess > mildLagMargin:
-		return health.LagMild
-	default:
-		return health.LagNone
-	}
-}
-
-func (a *attempt) getMissingDisks() []topology.DiskID {
-	return slices.DeleteFunc(slices.Clone(a.extent.row.WriteDisks), func(disk topology.DiskID) bool {
-		return slices.Contains(a.acknowledged, disk)
-	})
-}
-
-// markLate marks the nodes that an attempt still waits for as slow, and their whole zone if both
-// of its replicas are silent while the other zone has answered.
-func (s *appendStream) markLate(late *attempt) {
-	if late.isLate || time.Now().Before(late.hedgeAt) {
-		return
-	}
-	late.isLate = true
-	snapshot := s.writer.config.View.Snapshot()
-	missingByZone := make(map[string]int)
-	for _, disk := range late.getMissingDisks() {
-		_, node := snapshot.FindDisk(disk)
-		s.writer.health.RecordTimeout(node, timeoutPenalty)
-		missingByZone[node.GetZone()]++
-	}
-	for _, node := range snapshot.Nodes {
-		if len(missingByZone) == 1 && missingByZone[node.Zone] == extent.Replicated.CopiesPerZone {
-			s.writer.health.RecordTimeout(node, timeoutPenalty)
-		}
+func (s *appendStream) addIdleExtent(added *openExtent) {
+	s.idleExtents = append(s.idleExtents, added)
+	slices.SortStableFunc(s.idleExtents, func(first, second *openExtent) int { return first.firstAppendAt.Compare(second.firstAppendAt) })
+	if len(s.idleExtents) > maxStreamExtents {
+		oldest := s.idleExtents[0]
+		s.retireIdleExtents(func(idle *openExtent) bool { return idle == oldest })
 	}
 }

@@ -95,6 +95,11 @@ func (e *openExtent) needsRepair() bool {
 		e.asyncReplica.hasFailed() && e.writer.health.GetCondition(e.asyncReplica.disk, time.Now()) == health.Healthy
 }
 
+// hasWriteDisk reports whether any of disks acknowledges the extent's appends.
+func (e *openExtent) hasWriteDisk(disks []topology.DiskID) bool {
+	return slices.ContainsFunc(e.row.WriteDisks, func(disk topology.DiskID) bool { return slices.Contains(disks, disk) })
+}
+
 func (e *openExtent) release() {
 	if e.references.Add(-1) == 0 {
 		close(e.released)

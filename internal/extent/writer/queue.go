@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/flow"
@@ -29,6 +30,8 @@ type appendRequest struct {
 }
 
 func (r *appendRequest) getFrameSize() int { return extent.GetFrameSize(r.length, len(r.owner.Key)) }
+
+func (r *appendRequest) isPending() bool { return !r.isComplete.Load() }
 
 // completeRequest delivers a result, and reports whether the caller is still waiting for it.
 func (r *appendRequest) completeRequest(segment *extent.Segment, target *openExtent, err error) bool {
@@ -65,11 +68,15 @@ func (r *appendRequest) wait(ctx context.Context) error {
 // appendQueue feeds one or more append streams. The callers' memory budgets bound the requests that are not
 // complete, and take drops the others.
 type appendQueue struct {
-	signal chan struct{} // Holds a token whenever requests may be nonempty.
+	signal chan struct{} // Gets a token whenever the result of getDueTime may have become earlier.
 
-	mutex    sync.Mutex
+	mutex    sync.Mutex // Guards the fields below.
 	requests []*appendRequest
-	isClosed bool
+	// queuedBytes is the size of the frames of requests, and dueAt the time at which they stop waiting for others.
+	queuedBytes int
+	dueAt       time.Time
+	concurrency concurrencyMeter
+	isClosed    bool
 }
 
 func newAppendQueue() *appendQueue { return &appendQueue{signal: make(chan struct{}, 1)} }
@@ -82,26 +89,53 @@ func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) 
 		request.completeRequest(nil, nil, errWriterClosed)
 		return request
 	}
-	q.requests = append(q.requests, request)
-	flow.Notify(q.signal)
+	q.requests, q.queuedBytes = append(q.requests, request), q.queuedBytes+request.getFrameSize()
+	now, linger := time.Now(), maxLinger
+	if q.queuedBytes >= lingerBytes || len(q.requests) >= q.concurrency.getBatchTarget() {
+		linger = 0
+	}
+	if len(q.requests) == 1 || linger == 0 && now.Before(q.dueAt) {
+		q.dueAt = now.Add(linger)
+		flow.Notify(q.signal)
+	}
 	return request
 }
 
-// take appends to batch the oldest requests that fit in maxBytes, and at least one if there is any.
+// beginWrite and endWrite enclose a write and its commit. The requests of a queue without such writes never wait for others.
+func (q *appendQueue) beginWrite() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.concurrency.beginWrite()
+}
+
+func (q *appendQueue) endWrite() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.concurrency.endWrite()
+}
+
+// getDueTime returns when the next batch is to start, or false if no request waits.
+func (q *appendQueue) getDueTime() (time.Time, bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.dueAt, len(q.requests) > 0
+}
+
+// take appends to batch the oldest requests that fit in maxBytes. An empty batch gets at least one, if there is any.
 func (q *appendQueue) take(batch []*appendRequest, maxBytes int) []*appendRequest {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	count := 0
 	for ; count < len(q.requests); count++ {
 		request := q.requests[count]
-		if request.isComplete.Load() {
-			continue
+		if request.isPending() {
+			if maxBytes -= request.getFrameSize(); maxBytes < 0 && len(batch) > 0 {
+				flow.Notify(q.signal)
+				break
+			}
+			batch = append(batch, request)
 		}
-		if maxBytes -= request.getFrameSize(); maxBytes < 0 && len(batch) > 0 {
-			flow.Notify(q.signal)
-			break
-		}
-		batch = append(batch, request)
+		q.queuedBytes -= request.getFrameSize()
 	}
 	remainingCount := copy(q.requests, q.requests[count:])
 	clear(q.requests[remainingCount:])
@@ -115,5 +149,5 @@ func (q *appendQueue) close() {
 	for _, request := range q.requests {
 		request.completeRequest(nil, nil, errWriterClosed)
 	}
-	q.requests, q.isClosed = nil, true
+	q.requests, q.queuedBytes, q.isClosed = nil, 0, true
 }

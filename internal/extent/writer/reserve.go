@@ -23,12 +23,12 @@ func getNeededReserve(entry *topology.Disk) uint64 {
 }
 
 // hasUsedReserveShare spreads compaction over the disks. Two exhausted disks of three would leave their zone without a placement.
-func (s *appendStream) hasUsedReserveShare() bool {
-	snapshot := s.writer.config.View.Snapshot()
-	return slices.ContainsFunc(s.extent.row.WriteDisks, func(id topology.DiskID) bool {
+func (e *openExtent) hasUsedReserveShare() bool {
+	snapshot := e.writer.config.View.Snapshot()
+	return slices.ContainsFunc(e.row.WriteDisks, func(id topology.DiskID) bool {
 		entry, _ := snapshot.FindDisk(id)
 		reserve := getNeededReserve(entry)
-		return reserve > 0 && s.extent.length >= reserve/extentsPerReserve
+		return reserve > 0 && e.length >= reserve/extentsPerReserve
 	})
 }
 

@@ -91,6 +91,7 @@ type Writer struct {
 type writerMetrics struct {
 	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
 	relayedBytes, bypassedRelays                              prometheus.Counter
+	hedges, duplicateFrames                                   prometheus.Counter
 }
 
 // New starts a writer, which allocates its standby extents in the background.
@@ -115,6 +116,8 @@ func New(config Config) *Writer {
 			failovers:              extent.NewCounter(config.Registerer, "write_failovers", "Appends that were repeated on a standby extent."),
 			relayedBytes:           extent.NewCounter(config.Registerer, "relayed_bytes", "Bytes of appends that a node of another zone was asked to pass on."),
 			bypassedRelays:         extent.NewCounter(config.Registerer, "bypassed_relays", "Appends that were sent directly after their relay had failed or was late."),
+			hedges:                 extent.NewCounter(config.Registerer, "hedged_appends", "Appends that were among the slowest, and went to a second extent too."),
+			duplicateFrames:        extent.NewCounter(config.Registerer, "duplicate_frames", "Written frames that no write needed any more."),
 			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
 		},
 	}
@@ -177,6 +180,8 @@ func (w *Writer) GetLastBulkAppendTime() time.Time {
 type Written struct {
 	Segments []*extent.Segment
 	frames   []heldFrame
+	// queue is not nil if it counts the write as in progress.
+	queue *appendQueue
 }
 
 type heldFrame struct {
@@ -190,7 +195,10 @@ func (w *Written) Release() {
 	for _, frame := range w.frames {
 		frame.extent.releaseFrame(frame.size)
 	}
-	w.frames = nil
+	if w.queue != nil {
+		w.queue.endWrite()
+	}
+	w.frames, w.queue = nil, nil
 }
 
 // collect waits for requests. After an error it releases what they wrote.
@@ -241,10 +249,13 @@ func (w *Writer) WriteBytes(ctx context.Context, owner extent.Owner, data []byte
 	for block := range slices.Chunk(data, extent.BlockSize) {
 		blocks = append(blocks, bytes.Clone(block))
 	}
+	w.smallQueue.beginWrite()
 	written, err := collect(ctx, []*appendRequest{w.smallQueue.submit(owner, 0, blocks)})
 	if err != nil {
+		w.smallQueue.endWrite()
 		return nil, err
 	}
+	written.queue = w.smallQueue
 	for index, block := range blocks {
 		w.config.Cache.Put(owner.WriteID, int64(index), block)
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -14,7 +15,7 @@ import (
 )
 
 // releaseHoldOfLostStores runs `tyto release-hold` if every node of the deletion hold has lost its journal disk.
-// Such a hold does not end unattended, and excludes its extents from rebalancing. Any other hold is not released.
+// Such a hold does not end unattended, and excludes its extents from rebalancing. Any other node must leave the hold by itself.
 func (s *simulation) releaseHoldOfLostStores() {
 	gateway := s.listGateways()[0]
 	s.waitUntil("the deletion hold of lost journal stores is released", progressTimeout, func() error {
@@ -26,8 +27,7 @@ func (s *simulation) releaseHoldOfLostStores() {
 		if slices.ContainsFunc(s.cluster.machines, func(candidate *machine) bool {
 			return slices.Contains(hold.Nodes, candidate.name) && !candidate.hasLostJournalDisk
 		}) {
-			s.cluster.logger.Warn("the deletion hold names a node with an intact journal disk", "nodes", hold.Nodes)
-			return nil
+			return fmt.Errorf("the deletion hold names %v, of which a node has an intact journal disk", hold.Nodes)
 		}
 		s.cluster.logger.Warn("OPERATOR release the deletion hold", "nodes", hold.Nodes)
 		client, err := gateway.process.Load().node.GetControlClient()

@@ -36,7 +36,7 @@ func DecodeCommandBatch(encoded []byte) (*CommandBatch, error) {
 	if err := commands.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode command batch: %w", err)
 	}
-	if commands.FormatVersion != FormatVersion || len(commands.Commands) == 0 {
+	if commands.FormatVersion != FormatVersion || len(commands.Commands) == 0 && commands.WitnessGroups == nil {
 		return nil, fmt.Errorf("command batch has format version %d and %d commands, expected version %d and at least 1",
 			commands.FormatVersion, len(commands.Commands), FormatVersion)
 	}

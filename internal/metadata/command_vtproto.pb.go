@@ -9,6 +9,7 @@ import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	extent "github.com/tyto-store/tyto/internal/extent"
+	views "github.com/tyto-store/tyto/internal/views"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
@@ -39,6 +40,13 @@ func (m *CommandBatch) CloneVT() *CommandBatch {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Commands = tmpContainer
+	}
+	if rhs := m.WitnessGroups; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *views.GroupList }); ok {
+			r.WitnessGroups = vtpb.CloneVT()
+		} else {
+			r.WitnessGroups = proto.Clone(rhs).(*views.GroupList)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -211,6 +219,13 @@ func (this *CommandBatch) EqualVT(that *CommandBatch) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if equal, ok := interface{}(this.WitnessGroups).(interface{ EqualVT(*views.GroupList) bool }); ok {
+		if !equal.EqualVT(that.WitnessGroups) {
+			return false
+		}
+	} else if !proto.Equal(this.WitnessGroups, that.WitnessGroups) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -443,6 +458,30 @@ func (m *CommandBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessGroups != nil {
+		if vtmsg, ok := interface{}(m.WitnessGroups).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.WitnessGroups)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Commands) > 0 {
 		for iNdEx := len(m.Commands) - 1; iNdEx >= 0; iNdEx-- {
@@ -848,6 +887,16 @@ func (m *CommandBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WitnessGroups != nil {
+		if size, ok := interface{}(m.WitnessGroups).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.WitnessGroups)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1125,6 +1174,50 @@ func (m *CommandBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Commands = append(m.Commands, make([]byte, postIndex-iNdEx))
 			copy(m.Commands[len(m.Commands)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessGroups == nil {
+				m.WitnessGroups = &views.GroupList{}
+			}
+			if unmarshal, ok := interface{}(m.WitnessGroups).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessGroups); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2197,6 +2290,50 @@ func (m *CommandBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Commands = append(m.Commands, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessGroups", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessGroups == nil {
+				m.WitnessGroups = &views.GroupList{}
+			}
+			if unmarshal, ok := interface{}(m.WitnessGroups).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessGroups); err != nil {
+					return err
+				}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -69,7 +69,7 @@ func (s *services) startStorage() {
 	})
 	s.metadataClient = metadataclient.New(metadataclient.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
-		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache,
+		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache, Witness: s.metadataServer.GetWitness(),
 		Logger: logger, Registerer: registerer,
 	})
 	var throttle *flow.Throttle

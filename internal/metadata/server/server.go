@@ -37,6 +37,7 @@ type Server struct {
 	clockSource *witness.Source
 	lookups     *lookupServer
 	gate        *writeGate
+	views       *viewService
 	store       atomic.Pointer[journal.Store]
 
 	// shardsMutex serializes changes of shards, an immutable list in the order of the keys.
@@ -59,11 +60,12 @@ func New(config Config) *Server {
 		commandCount: newCounter("commands_total", "Commands that this node received."),
 		readCount:    newCounter("reads_total", "Listings and other uncached reads that this node received."),
 	}
-	if config.Coherence == coherence.ModeQuorum {
+	if !config.Coherence.NeedsClocks() {
 		server.readMode = journal.ReadQuorum
 	}
 	server.shards.Store(new([]*localShard))
-	server.gate = newWriteGate(config, server.store.Load)
+	server.views = newViewService(server, config)
+	server.gate = newWriteGate(config, server.store.Load, server.views)
 	server.lookups = newLookupServer(server, config)
 	metadata.CommitMethod.HandleInline(config.Transport, server.serveCommit)
 	metadata.ReadMethod.Handle(config.Transport, server.serveRead)
@@ -89,6 +91,7 @@ func (s *Server) Close() {
 	routing.LocateMethod.RemoveHandler(s.transport)
 	s.lookups.close()
 	s.gate.close()
+	s.views.witness.Close()
 	s.clockSource.Close()
 }
 

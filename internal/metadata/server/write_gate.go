@@ -30,7 +30,10 @@ type writeGate struct {
 	transport *rpc.Transport
 	clock     clock.Clock
 	getStore  func() *journal.Store
-	isClosed  atomic.Bool
+	views     *viewService
+	// ctx ends when the gate is closed.
+	ctx   context.Context
+	close context.CancelFunc
 
 	// terms is indexed by term and not by Replica, because a split replaces the Replica while the
 	// term's writes and leases continue.
@@ -51,10 +54,18 @@ type leaderTerm struct {
 	gate              *writeGate
 	shard             topology.ShardID
 	isExpiryScheduled atomic.Bool
+	viewGrantor
+	// ctx ends when the term's state is freed.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
-func newWriteGate(config Config, getStore func() *journal.Store) *writeGate {
+func newWriteGate(config Config, getStore func() *journal.Store, views *viewService) *writeGate {
+	ctx, cancel := context.WithCancel(context.Background())
 	return &writeGate{
+		ctx:               ctx,
+		close:             cancel,
+		views:             views,
 		transport:         config.Transport,
 		clock:             config.Clock,
 		getStore:          getStore,
@@ -64,11 +75,13 @@ func newWriteGate(config Config, getStore func() *journal.Store) *writeGate {
 	}
 }
 
-func (g *writeGate) close() { g.isClosed.Store(true) }
-
 // findTerm returns the state of the term in which replica leads, or nil if it does not lead.
 func (g *writeGate) findTerm(replica *journal.Replica) *leaderTerm {
-	id := termID{replica.ShardID(), replica.LeaderTerm()}
+	return g.getTerm(termID{replica.ShardID(), replica.LeaderTerm()})
+}
+
+// getTerm returns nil if id.term is 0.
+func (g *writeGate) getTerm(id termID) *leaderTerm {
 	g.termsMutex.RLock()
 	term := g.terms[id]
 	g.termsMutex.RUnlock()
@@ -78,7 +91,9 @@ func (g *writeGate) findTerm(replica *journal.Replica) *leaderTerm {
 	g.termsMutex.Lock()
 	defer g.termsMutex.Unlock()
 	if g.terms[id] == nil {
-		g.terms[id] = &leaderTerm{Leader: coherence.NewLeader(id.term, g.clock, coherence.DefaultLimits), gate: g, shard: id.shard}
+		term = &leaderTerm{Leader: coherence.NewLeader(id.term, g.clock, coherence.DefaultLimits), gate: g, shard: id.shard}
+		term.ctx, term.cancel = context.WithCancel(g.ctx)
+		term.leaseID, g.terms[id] = newLeaseID(), term
 		g.watchTerm(id, false)
 	}
 	return g.terms[id]
@@ -93,10 +108,11 @@ func (g *writeGate) watchTerm(id termID, wasAbsent bool) {
 			replica = store.Replica(id.shard)
 		}
 		switch {
-		case g.isClosed.Load():
+		case g.ctx.Err() != nil:
 		case replica == nil && wasAbsent, replica != nil && replica.Status().Term > id.term:
 			g.termsMutex.Lock()
 			defer g.termsMutex.Unlock()
+			g.terms[id].cancel()
 			delete(g.terms, id)
 		default:
 			g.watchTerm(id, replica == nil)
@@ -185,7 +201,8 @@ func (t *leaderTerm) scheduleExpiry() {
 		t.isExpiryScheduled.Store(false)
 		isBlocked := t.Expire()
 		t.resumeWaiters()
-		if isBlocked && !t.gate.isClosed.Load() {
+		t.closeOverdueViews()
+		if isBlocked && t.ctx.Err() == nil {
 			t.scheduleExpiry()
 		}
 	})

@@ -6,13 +6,14 @@ import (
 
 // The first bytes of the shard-local keys. Each is followed by a 64-bit ID.
 const (
-	revocationPrefix   = 'r'
-	sessionPrefix      = 's'
-	closedBucketPrefix = 'b'
-	fencePrefix        = 'f'
-	counterPrefix      = 'c'
-	requestPrefix      = 'q'
-	tombstonePrefix    = 't'
+	revocationPrefix    = 'r'
+	sessionPrefix       = 's'
+	closedBucketPrefix  = 'b'
+	fencePrefix         = 'f'
+	counterPrefix       = 'c'
+	requestPrefix       = 'q'
+	tombstonePrefix     = 't'
+	witnessGroupsPrefix = 'w'
 )
 
 // The IDs under counterPrefix.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -170,5 +171,8 @@ func InspectBatch(encoded []byte) (summary BatchSummary, err error) {
 			!operation.allowsOneZone && (keys.IsBucket(command.Key) || keys.GetObjectSpan().Contains(command.Key))
 		return nil
 	})
+	if err == nil && summary.CommandCount == 0 {
+		err = errors.New("command batch has no commands") // Only the leader itself may propose witness groups.
+	}
 	return summary, err
 }

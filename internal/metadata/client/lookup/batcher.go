@@ -56,6 +56,9 @@ func (b *lookupBatcher) validate(ctx context.Context, validation recordValidatio
 	batch, index, action := b.queue.Add(validation, now)
 	b.perform(action)
 	b.prepareProof(read, b.node)
+	if b.isLeader() && !validation.NeedsQuorum {
+		b.prepareViewProof(read)
+	}
 	select {
 	case <-batch.Done:
 	case <-b.leader.Replaced():
@@ -101,7 +104,7 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 		case len(response.Results) != len(batch.Validations):
 			err = fmt.Errorf("reply has %d results for %d keys", len(response.Results), len(batch.Validations))
 		default:
-			b.applyResponse(batch, response, shard, now)
+			b.applyResponse(batch, request, response, now)
 			b.retryDelay.Store(0)
 			if b.isLeader() {
 				route.EndCall(true)
@@ -138,7 +141,10 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	request := &metadata.LookupRequest{ShardId: route.Shard().Id, RouteKey: route.Span.Start, Items: make([]*metadata.LookupItem, len(batch.Validations))}
 	request.AllowsFollower = !b.isLeader()
 	request.NeedsQuorum = b.isLeader() && (batch.NeedsQuorum || b.prover.NeedsQuorum(b.node, batch.SendTime))
-	if b.usesLeases && b.isLeader() {
+	if b.isLeader() {
+		request.View = b.buildClaim(batch.NeedsQuorum)
+	}
+	if b.usesLeases && b.isLeader() && (b.views == nil || request.View != nil) {
 		request.Session = b.getHolder(request.ShardId).GetState()
 	}
 	isRemote, isInOtherZone := b.node != b.view.SelfID(), isInOtherZone(b.view, b.node)
@@ -163,9 +169,9 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	return request
 }
 
-func (b *lookupBatcher) applyResponse(batch *recordBatch, response *metadata.LookupResponse, shard uint64, now clock.Instant) {
+func (b *lookupBatcher) applyResponse(batch *recordBatch, request *metadata.LookupRequest, response *metadata.LookupResponse, now clock.Instant) {
 	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
-	batch.Lease = b.prover.ConvertProof(response.Proof, batch.SendTime)
+	batch.Lease = b.applyViewProof(b.prover.ConvertProof(response.Proof, batch.SendTime), request.View, response.Proof)
 	b.observeRoster(response.Proof.GetRoster())
 	b.view.ObserveRevocationFloor(response.Proof.GetRevocationFloor())
 	b.observeRebuilds(response.Proof.GetRebuildIds())
@@ -197,6 +203,6 @@ func (b *lookupBatcher) applyResponse(batch *recordBatch, response *metadata.Loo
 		batch.SendTime, batch.Lease.Expiry = now, neverExpires
 	}
 	if response.Session != nil {
-		b.getHolder(shard).Renew(response.Session, batch.SendTime, batch.Lease.Expiry, granted)
+		b.getHolder(request.ShardId).Renew(response.Session, batch.SendTime, batch.Lease.Expiry, granted)
 	}
 }

@@ -43,11 +43,11 @@ type LeaseProverConfig struct {
 	Registerer   prometheus.Registerer
 }
 
-// NewLeaseProver returns the Prover that accepts quorum reads and, unless the mode is ModeQuorum, verified leases.
+// NewLeaseProver returns the Prover that accepts quorum reads and, if the mode needs clocks, verified leases.
 func NewLeaseProver(config LeaseProverConfig) Prover {
 	return &leaseProver{
 		view: config.View, trustsClocks: config.TrustsClocks || failpoint.IsEnabled("trust-local-clock"),
-		refusesLeases: config.Coherence == coherence.ModeQuorum && !failpoint.IsEnabled("accept-lease-in-quorum-mode"),
+		refusesLeases: !config.Coherence.NeedsClocks() && !failpoint.IsEnabled("accept-lease-in-quorum-mode"),
 		clock:         witness.NewClock(witness.Config{Transport: config.Transport, View: config.View, Local: config.Clock, Registerer: config.Registerer}),
 	}
 }

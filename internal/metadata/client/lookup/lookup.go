@@ -20,6 +20,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/views"
 )
 
 const defaultRecordCacheBytes = 64 << 20
@@ -30,6 +31,8 @@ type Config struct {
 	View      *topology.View
 	Router    *routing.Router
 	Prover    Prover
+	// Views is nil unless the Reader uses leases in views.
+	Views *views.Prover
 	// UsesKeyLeases makes the Reader ask for leases on the keys that it reads often.
 	UsesKeyLeases bool
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
@@ -48,6 +51,7 @@ type Reader struct {
 	view            *topology.View
 	router          *routing.Router
 	prover          Prover
+	views           *views.Prover
 	observeRebuilds func(ids []uint64)
 
 	usesLeases bool
@@ -68,6 +72,7 @@ func New(config Config) *Reader {
 		view:            config.View,
 		router:          config.Router,
 		prover:          config.Prover,
+		views:           config.Views,
 		observeRebuilds: config.ObserveRebuilds,
 		usesLeases:      config.UsesKeyLeases,
 		gatewayID:       rand.Uint64(),
@@ -112,13 +117,13 @@ func (r *Reader) GetObject(ctx context.Context, key coherence.Key, byteRange coh
 				batcher := r.findKeyTargets(key).leaderBatcher
 				batcher.perform(batcher.queue.AddRenewal(now))
 			}
-			if expiry := entry.Lease.GetExpiry(); r.confirmTime(&read) < expiry {
+			if r.isLeaseCurrent(&entry.Lease, &read) {
 				r.hitCount.Inc()
 				return entry.Record, nil
 			}
 		}
 	}
-	validation := recordValidation{Key: key, Hash: hash, Cached: entry, Range: byteRange}
+	validation := recordValidation{Key: key, Hash: hash, Cached: entry, Range: byteRange, NeedsQuorum: read.viewConfirmation != nil}
 	batcher := r.findBatcher(&validation, now)
 	if batcher.leader.Route.IsRefusingCalls() {
 		return nil, metadata.ErrShardOutage

@@ -33,6 +33,8 @@ type readTargets struct {
 	batchers map[topology.NodeID]*lookupBatcher
 	// roster is never nil.
 	roster atomic.Pointer[knownRoster]
+	// viewLease may be nil.
+	viewLease atomic.Pointer[viewLease]
 }
 
 // knownRoster is immutable.
@@ -100,7 +102,7 @@ func (t *readTargets) readAtFollower(ctx context.Context, request *metadata.Read
 	ctx, cancel := context.WithTimeout(ctx, followerTimeout)
 	defer cancel()
 	t.prepareProof(read, batcher.node)
-	request.NeedsQuorum, request.AllowsFollower = false, true
+	request.NeedsQuorum, request.AllowsFollower, request.View = false, true, nil
 	response, err := metadata.ReadMethod.Call(ctx, t.transport, t.view.GetAddress(batcher.node), request)
 	if request.AllowsFollower = false; err != nil || response.Status.NeedsOtherLeader() {
 		t.router.Observe(response.GetHint())

@@ -91,7 +91,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
 	flags.BoolVar(&options.hugePages, "huge-pages", false, "keep the caches in transparent huge pages, which saves CPU; not for a virtual machine whose memory is backed on first use")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(),
-		"how a cached record is proven current: quorum, which needs no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")
+		"how a cached record is proven current: quorum or views, which need no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")
 	flags.Float64Var(&config.RosterReadRate, "roster-read-rate", 0,
 		"with --coherence lease or validate: reads a second from which all voters of a shard answer reads; -1 for never (default: 200, or never on 18 nodes or fewer)")
 	flags.BoolVar(&config.TrustsClocks, "trust-clocks", false, "serve leased reads without asking another zone for the time; unsafe on virtual machines")

@@ -101,7 +101,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, rep
 		s.server.countSharedRead(call.shard)
 	}
 	if call.mode == journal.ReadQuorum {
-		if !s.grantsLeases || request.Session == nil {
+		if !call.isTimedRenewal() {
 			call.serveByQuorum()
 			return
 		}
@@ -246,12 +246,9 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 		return nil, err
 	}
 	response := &metadata.LookupResponse{Results: make([]*metadata.LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time), Proof: &l.proof}
-	if l.term != nil && l.grantsLeases && l.request.Session != nil {
-		var evictions []coherence.Invalidation
-		if response.Session, evictions = l.term.Renew(l.peer.Address, l.request.Session, l.validations, l.leaseExpiry); len(evictions) > 0 {
-			l.term.sendInvalidations(evictions)
-		}
-		l.term.resumeWaiters()
+	if l.term != nil {
+		l.proof.ViewLeaseId = l.term.admitClaim(l.request.View)
+		response.Session = l.renewSession()
 	}
 	for index, item := range l.request.Items {
 		result := &l.results[index]
@@ -268,4 +265,30 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 		}
 	}
 	return response, nil
+}
+
+// isTimedRenewal reports whether the request asks for a session lease that ends by time, and may get one.
+func (l *lookup) isTimedRenewal() bool {
+	return l.grantsLeases && l.request.Session != nil && l.request.View == nil
+}
+
+// renewSession grants the requested key leases that it can. It returns nil if the gateway gets no session.
+func (l *lookup) renewSession() (update *coherence.SessionUpdate) {
+	var invalidations []coherence.Invalidation
+	switch claim := l.request.View; {
+	case l.isTimedRenewal():
+		update, invalidations = l.term.Renew(l.peer.Address, l.request.Session, l.validations, l.leaseExpiry)
+	case l.proof.ViewLeaseId != 0 && l.request.Session != nil:
+		view := coherence.HolderView{Number: claim.ViewNumber, Group: metadata.ViewAsString(claim.Group)}
+		if update, invalidations = l.term.RenewInView(l.peer.Address, l.request.Session, l.validations, view); update == nil {
+			l.term.scheduleExpiry() // The table is full, and only a closure ends a session.
+		}
+	default:
+		return nil
+	}
+	if len(invalidations) > 0 {
+		l.term.sendInvalidations(invalidations)
+	}
+	l.term.resumeWaiters()
+	return update
 }

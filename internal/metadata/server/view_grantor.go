@@ -127,10 +127,13 @@ func (t *leaderTerm) hasLease(claim *views.Claim) bool {
 
 // admitClaim returns the lease ID for the reply to a successful read with claim, which may be nil, or 0.
 func (t *leaderTerm) admitClaim(claim *views.Claim) uint64 {
+	if t.hasLease(claim) {
+		return t.leaseID
+	}
 	if claim.GetViewNumber() == 0 || !t.gate.views.isEnabled {
 		return 0
 	}
-	if t.hasLease(claim) || failpoint.IsEnabled("lease-to-unlogged-group") {
+	if failpoint.IsEnabled("lease-to-unlogged-group") {
 		return t.leaseID
 	}
 	if current := t.admission.Load(); current != nil && current.incarnation == t.gate.views.server.view.GetIncarnation() {

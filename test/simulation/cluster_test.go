@@ -57,7 +57,14 @@ type settings struct {
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
-	modes := []coherence.Mode{coherence.ModeLease, coherence.ModeLease, coherence.ModeValidate, coherence.ModeLease, coherence.ModeQuorum}
+	modes := []coherence.Mode{coherence.ModeLease, coherence.ModeLease, coherence.ModeValidate, coherence.ModeViews, coherence.ModeQuorum}
+	if *coherenceFlag != "" {
+		mode, err := coherence.ParseMode(*coherenceFlag)
+		if err != nil {
+			panic(err)
+		}
+		modes = []coherence.Mode{mode}
+	}
 	return settings{
 		Coherence:          modes[seed%uint64(len(modes))],
 		NodesPerZone:       max(pick(random, 3, 3, 4), plan.minNodesPerZone),

@@ -47,6 +47,10 @@ type lookupFixture struct {
 }
 
 func runWithManifest(t *testing.T, mode coherence.Mode, test func(f *lookupFixture)) {
+	runWithSpareNodes(t, mode, 0, test)
+}
+
+func runWithSpareNodes(t *testing.T, mode coherence.Mode, spareNodeCount int, test func(f *lookupFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &lookupFixture{t: t, blocks: blockcache.New(1 << 20), gatewayMode: mode}
 		addRegistry := func() prometheus.Registerer {
@@ -54,7 +58,7 @@ func runWithManifest(t *testing.T, mode coherence.Mode, test func(f *lookupFixtu
 			return f.registries[len(f.registries)-1]
 		}
 		f.Cluster = metadatatest.Start(t, metadatatest.Config{
-			SplitKeys: metadata.InitialSplitKeys()[:3], Coherence: mode,
+			SplitKeys: metadata.InitialSplitKeys()[:3], Coherence: mode, SpareNodeCount: spareNodeCount,
 			ConfigureStore:  func(_ *journaltest.Node, config *journal.Config) { config.RosterReadRate = 200 },
 			ConfigureServer: func(_ *journaltest.Node, config *metadataserver.Config) { config.Registerer = addRegistry() },
 			ConfigureClient: func(config *metadataclient.Config) {

@@ -113,7 +113,7 @@ func (h *Holder) invalidateLocked(update *SessionUpdate) *session {
 	for index, hash := range update.InvalidatedHashes {
 		switch {
 		case firstSequence+uint64(index) <= current.processed:
-		case hash == allKeys:
+		case hash == AllKeys:
 			current.revokeAll()
 		case !failpoint.IsEnabled("ignore-invalidations"):
 			current.revoke(hash)

@@ -164,7 +164,7 @@ func (t *holderTable) invalidateKey(hash uint64, now clock.Instant) {
 // still waits for its own keys.
 func (t *holderTable) invalidateAll(now clock.Instant) {
 	for _, session := range t.sessions {
-		t.enqueue(session, allKeys, now)
+		t.enqueue(session, AllKeys, now)
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 )
 
-// allKeys is the hash in an invalidation that ends every key lease of a session.
-const allKeys = 0
+// AllKeys is the hash in a write or an invalidation that ends every key lease.
+const AllKeys = 0
 
 // Key names an object.
 type Key struct {
@@ -18,7 +18,7 @@ type Key struct {
 // HashKey returns the hash by which leases and invalidations name an object key. It is part of the
 // wire protocol. Keys with equal hashes invalidate each other, which is safe.
 func HashKey(bucketID uint64, name string) uint64 {
-	return max(xxhash.Sum64String(name)^bucketID, allKeys+1)
+	return max(xxhash.Sum64String(name)^bucketID, AllKeys+1)
 }
 
 // Stamp is the point in one Leader's history at which it read a record. The zero value proves nothing.

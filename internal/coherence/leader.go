@@ -142,7 +142,9 @@ func (l *Leader) BeginWrite(hashes []uint64, resume func()) (invalidations []Inv
 	var write *waiter
 	for _, hash := range hashes {
 		l.writes.begin(hash)
-		if l.holders.hasHolders(hash) {
+		if hash == AllKeys {
+			l.holders.invalidateAll(l.clock.Now())
+		} else if l.holders.hasHolders(hash) {
 			if now == 0 {
 				now = l.clock.Now()
 			}
@@ -171,7 +173,7 @@ func (l *Leader) RevokeAll(resume func()) (invalidations []Invalidation, isReady
 	defer l.mutex.Unlock()
 	l.writes.reset()
 	l.holders.invalidateAll(now)
-	revocation := l.holders.addWaiter(allKeys, nil, resume)
+	revocation := l.holders.addWaiter(AllKeys, nil, resume)
 	return l.holders.takeInvalidations(), revocation == nil
 }
 

@@ -92,3 +92,20 @@ func TestFullTableClosesIdleSessions(t *testing.T) {
 	f.finishClosure(f.beginOnlyClosure(), true)
 	require.NotNil(t, f.acquireLeaseInView(second, manifestHash, firstView))
 }
+
+func TestWriteToAllKeysEndsEveryLeaseAndStamp(t *testing.T) {
+	f := newFixture(t, DefaultLimits)
+	holder := f.addGateway()
+	lease := f.acquireLeaseInView(holder, manifestHash, firstView)
+	pending := f.beginWrite(AllKeys)
+	require.False(t, pending.isProposed)
+	f.deliverInvalidations(pending.invalidations)
+	require.True(t, pending.isProposed)
+	require.Zero(t, lease.GetViewNumber())
+	require.Nil(t, f.acquireLeaseInView(holder, otherHash, firstView))
+
+	earlier := []ValidationItem{{Hash: otherHash, Stamp: f.leader.GetStamp()}}
+	f.leader.FinishWrite(pending.hashes)
+	require.False(t, f.leader.Validate(earlier))
+	require.NotNil(t, f.acquireLeaseInView(holder, otherHash, firstView))
+}

@@ -16,17 +16,28 @@ type writeSummary struct {
 	time clock.Instant
 	// oldestValidTime is the oldest time for which the summary is complete.
 	oldestValidTime clock.Instant
-	pendingCounts   [writeSlotCount]uint32
-	finishTimes     [writeSlotCount]clock.Instant
+	// allKeysPendingCount is the number of writes to AllKeys in progress.
+	allKeysPendingCount int
+	pendingCounts       [writeSlotCount]uint32
+	finishTimes         [writeSlotCount]clock.Instant
 }
 
-func (w *writeSummary) begin(hash uint64) { w.pendingCounts[hash%writeSlotCount]++ }
+func (w *writeSummary) begin(hash uint64) {
+	w.pendingCounts[hash%writeSlotCount]++
+	if hash == AllKeys {
+		w.allKeysPendingCount++
+	}
+}
 
 func (w *writeSummary) finish(hashes []uint64, now clock.Instant) {
 	w.time = max(w.time+1, now)
 	for _, hash := range hashes {
 		w.pendingCounts[hash%writeSlotCount]--
 		w.finishTimes[hash%writeSlotCount] = w.time
+		if hash == AllKeys {
+			w.allKeysPendingCount--
+			w.reset()
+		}
 	}
 }
 
@@ -39,7 +50,8 @@ func (w *writeSummary) reset() {
 // isUnchangedSince reports whether no write to the key is in progress or has finished after time.
 func (w *writeSummary) isUnchangedSince(hash uint64, time clock.Instant) bool {
 	slot := hash % writeSlotCount
-	return time >= w.oldestValidTime && (w.pendingCounts[slot] == 0 || failpoint.IsEnabled("lease-during-write")) && w.finishTimes[slot] <= time
+	return time >= w.oldestValidTime && w.allKeysPendingCount == 0 &&
+		(w.pendingCounts[slot] == 0 || failpoint.IsEnabled("lease-during-write")) && w.finishTimes[slot] <= time
 }
 
 func (w *writeSummary) getLastWriteTime(hash uint64) clock.Instant {

@@ -176,3 +176,13 @@ func TestV5UnreachableHolderDelaysOneWriteBriefly(t *testing.T) {
 		f.acquireLease(f.reader)
 	})
 }
+
+func TestV5RevocationFloorEndsEveryKeyLease(t *testing.T) {
+	runWithViews(t, func(f *lookupFixture) {
+		leader, _ := f.findLeader()
+		leader.Clock.SetStopped(false)
+		require.NoError(f.t, f.writer.RaiseRevocationFloors(f.t.Context(), &topology.Map{RevocationVersion: 7}))
+		require.NoError(f.t, f.read(f.reader))
+		require.EqualValues(f.t, 7, f.reader.View.GetRevocationFloor())
+	})
+}

@@ -170,6 +170,9 @@ func (a *Agent) ReportShards() []*ShardReport {
 	defer a.mutex.Unlock()
 	var reports []*ShardReport
 	for _, replica := range a.listReplicas() {
+		if replica.LeaderTerm() == 0 {
+			continue
+		}
 		if status := replica.Status(); status.IsServing {
 			reports = append(reports, &ShardReport{
 				Shard: status.Shard, Term: status.Term, SizeBytes: status.SizeBytes,

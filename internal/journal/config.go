@@ -45,6 +45,12 @@ type Config struct {
 	// RosterReadRate is the number of shared reads a second from which a shard's followers answer them too.
 	// A negative value means never. The default depends on the number of nodes.
 	RosterReadRate float64
+	// IsLeaseless makes the store's leaders, except that of the root shard, hold no lease and prove every read
+	// by a majority. Their successors then serve as soon as they are elected.
+	IsLeaseless bool
+	// MaxActiveReplicas is the number of replicas above which the store's unused leaders become quiescent. A negative
+	// value means always.
+	MaxActiveReplicas int
 
 	// MaxUnresponsiveVoters is the number of voters that a recovery may outwait, by default 1. A higher value loses
 	// writes, and lets tests create the diverged replicas that protocol version 2 can leave behind.
@@ -82,6 +88,7 @@ func (c *Config) applyDefaults() error {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 16<<20)
 	c.RetainedLogBytes = cmp.Or(c.RetainedLogBytes, 512<<20)
 	c.MaxUnresponsiveVoters = cmp.Or(c.MaxUnresponsiveVoters, 1)
+	c.MaxActiveReplicas = cmp.Or(c.MaxActiveReplicas, defaultMaxActiveReplicas)
 	timing := &c.Timing
 	timing.HeartbeatInterval = cmp.Or(timing.HeartbeatInterval, 100*time.Millisecond)
 	timing.ElectionTimeout = cmp.Or(timing.ElectionTimeout, 700*time.Millisecond)
@@ -100,6 +107,8 @@ func (c *Config) applyDefaults() error {
 	}
 	return nil
 }
+
+func (t *Timing) getTicks(count int) time.Duration { return time.Duration(count) * t.HeartbeatInterval }
 
 // getStagger returns the time between the campaigns of two voters of consecutive rank.
 func (t *Timing) getStagger() time.Duration { return t.HeartbeatInterval / 4 }

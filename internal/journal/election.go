@@ -16,17 +16,24 @@ import (
 // election holds a replica's deadlines while it does not lead, and what a candidate learns about
 // earlier leases. Voters campaign in the order of their rank, one stagger apart, so split votes are rare.
 type election struct {
-	// lastContact is when the replica last led or accepted a leader's message, or when the store
-	// started. No lease that relies on this replica began later (I4).
+	// lastContact is when the replica last led or accepted a leader's message, or when the store started.
 	lastContact clock.Instant
+	// lastLeaseContact omits keepalives and leaseless leaders. No lease that relies on this replica began later (I4).
+	lastLeaseContact clock.Instant
+	// keepaliveTime is when the last keepalive arrived, or 0. isQuiescent is true while the deadlines await the next one.
+	keepaliveTime clock.Instant
+	isQuiescent   bool
+	// isUrgent is true if the shard was active under its last leader, or a request waits for it.
+	isUrgent bool
 	// lastMessageTime is like lastContact, but also counts the messages that were dropped.
 	lastMessageTime clock.Instant
 	// Until leaderDeadline the replica refuses to vote against its leader.
 	leaderDeadline   clock.Instant
 	campaignDeadline clock.Instant
 	// renewedAt is when campaignDeadline was last set.
-	renewedAt   clock.Instant
-	failedCount int
+	renewedAt    clock.Instant
+	failedCount  int
+	lastCampaign clock.Instant
 
 	// hasMinorityPreVote is true once the current campaign needs no further pre-vote of a second zone.
 	hasMinorityPreVote bool
@@ -55,7 +62,7 @@ func (e *election) extendDeadlines(now clock.Instant, pause time.Duration) {
 }
 
 func (g *group) setCampaignDeadline(deadline clock.Instant) {
-	g.election.campaignDeadline, g.election.renewedAt = deadline, g.store.now
+	g.election.campaignDeadline, g.election.renewedAt, g.election.isQuiescent = deadline, g.store.now, false
 }
 
 // getRankDelay orders the voters differently for each shard, which spreads the leaders.
@@ -65,11 +72,13 @@ func (g *group) getRankDelay() time.Duration {
 	return time.Duration((index+g.id*4)%uint64(len(voters))) * g.getTiming().getStagger()
 }
 
-func (g *group) postponeElection() {
+func (g *group) postponeElection() { g.setElectionTimeout(g.store.getElectionTimeout()) }
+
+func (g *group) setElectionTimeout(timeout time.Duration) {
 	timing, now := g.getTiming(), g.store.now
 	// The margin covers voters that received the last heartbeat later than the candidate did.
-	g.election.leaderDeadline = now.Add(timing.ElectionTimeout - 3*timing.HeartbeatInterval/2)
-	g.setCampaignDeadline(now.Add(timing.ElectionTimeout + g.getRankDelay()))
+	g.election.leaderDeadline = now.Add(timeout - 3*timing.HeartbeatInterval/2)
+	g.setCampaignDeadline(now.Add(timeout + g.getRankDelay()))
 }
 
 func (g *group) scheduleCampaign(delay time.Duration) {
@@ -81,7 +90,7 @@ func (g *group) scheduleCampaign(delay time.Duration) {
 func (g *group) getRetryDelay() time.Duration {
 	timing := g.getTiming()
 	delay := min(timing.RecoveryWait/2, 2*timing.HeartbeatInterval<<min(g.election.failedCount, 8))
-	return delay + rand.N(delay)
+	return delay + rand.N(delay+g.store.pacing.timeoutMargin)
 }
 
 func (g *group) advanceElection() {
@@ -89,6 +98,10 @@ func (g *group) advanceElection() {
 		g.advanceAt(g.election.campaignDeadline)
 		return
 	}
+	if g.id != topology.RootShardID && !g.store.pacing.tryStart(g.election.isUrgent) {
+		return // Each tick tries again.
+	}
+	g.election.lastCampaign = g.store.now
 	g.scheduleCampaign(g.getRetryDelay())
 	g.repeatPolls() // The reports tell a replica that it was removed.
 	_ = g.node.ForgetLeader()
@@ -110,7 +123,7 @@ func (g *group) mayCampaign() bool {
 func (g *group) startCandidacy() {
 	g.election.candidateSince, g.election.earlierLeasesEnd = g.store.now, 0
 	g.election.grantedVotes, g.election.hasStaleVote = nil, false
-	g.noteSilence(g.store.now.Sub(g.election.lastContact))
+	g.noteSilence(g.store.now.Sub(g.election.lastLeaseContact))
 	g.election.failedCount++
 	g.scheduleCampaign(g.getRetryDelay())
 	signal(g.wake)
@@ -139,7 +152,9 @@ func (g *group) acceptLeaderMessage(message *Message) bool {
 	if message.Term <= g.election.resignedTerm {
 		return false
 	}
-	g.election.lastContact = g.store.now
+	if g.election.lastContact, g.election.isUrgent = g.store.now, true; !message.IsLeaseless && !failpoint.IsEnabled("every-leader-is-leaseless") {
+		g.election.lastLeaseContact = g.store.now
+	}
 	g.postponeElection()
 	if message.isRaft(raftpb.MsgHeartbeat) {
 		g.replicatedIndex = message.ReplicatedIndex
@@ -154,6 +169,7 @@ func (g *group) acceptVoteRequest(message *Message) bool {
 		_ = g.node.ForgetLeader()
 		g.processReady(nil)
 	}
+	g.handleActivation(false)
 	return g.recovery.isCurrentEnough(position{message.LogTerm, message.Index}) || failpoint.IsEnabled("vote-below-floor") // I3
 }
 
@@ -175,6 +191,19 @@ func (g *group) acceptVoteResponse(from topology.StoreID, message *Message) bool
 // that answer on its disk, and finished waiting (I3). Boot IDs also detect that, without a clock.
 func (g *group) isTooOld(start clock.Instant) bool {
 	return g.store.now.Sub(start) >= clock.SubtractDriftMargin(g.getTiming().RecoveryWait)
+}
+
+// handleDisconnect starts the elections of the shards whose leader has closed its connection, as a killed process does.
+// If only that connection has failed, the other voters refuse the pre-vote, and the leader's next message ends the campaign.
+func (s *Store) handleDisconnect(address string) {
+	s.update(func() {
+		for _, g := range s.groups {
+			if g.node != nil && g.recovery.isComplete && g.leadership == nil && g.leader != 0 && s.getAddress(g.leader) == address {
+				g.election.leaderDeadline = s.now
+				g.scheduleCampaign(s.config.Timing.getStagger() + g.getRankDelay())
+			}
+		}
+	})
 }
 
 // handleResignation starts an election without waiting for the timeout.

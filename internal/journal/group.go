@@ -48,6 +48,8 @@ type group struct {
 	election   election
 	boots      bootVector
 	divergence divergence
+	// confirmedContact is when the replica last had a leader and an entry of its term, or 0.
+	confirmedContact clock.Instant
 	// deferredResponses wait for the response of a second zone, by sender.
 	deferredResponses map[topology.StoreID]*Message
 	// isMarkedRestored is IsRestored of the last mark that was enqueued.
@@ -101,7 +103,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 		store: s, id: state.Shard.Id, logger: s.config.Logger.With("shard", state.Shard.Id),
 		state: state, log: log, leaseNonce: newLeaseNonce(), deferredResponses: make(map[topology.StoreID]*Message),
 		recovery: newRecovery(), boots: newBootVector(s.config.Clock.Wall()), wake: make(chan struct{}, 1),
-		election: election{lastContact: s.openedAt, lastMessageTime: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
+		election: election{lastContact: s.openedAt, lastLeaseContact: s.openedAt, lastMessageTime: s.now}, snapshotAfter: make(map[topology.StoreID]clock.Instant),
 	}
 	g.recovery.isRolledBack = log.isRolledBack || s.marker.marks[g.id].GetIsRolledBack()
 	g.divergence.wasReportedBeforeStart = log.isDiverged
@@ -158,15 +160,20 @@ func (g *group) closeNode() {
 	g.closeReplica()
 }
 
-func (g *group) tick(pause time.Duration) {
-	g.checkDirectoryForRebuild()
-	g.enforceSupersession()
+func (g *group) extendDeadlines(pause time.Duration) {
 	g.election.extendDeadlines(g.store.now, pause)
 	if g.leadership != nil {
 		g.leadership.quorumDeadline = g.leadership.quorumDeadline.Add(pause)
 	}
+}
+
+func (g *group) tick() {
+	g.checkDirectoryForRebuild()
+	g.enforceSupersession()
 	g.advance()
-	if g.leadership != nil {
+	if g.leadership != nil && g.leadership.quiescence.isQuiescent {
+		g.tickQuiescentLeader()
+	} else if g.leadership != nil {
 		g.tickLeader()
 	} else if g.node != nil {
 		g.tickRecovery()
@@ -182,6 +189,7 @@ func (g *group) tick(pause time.Duration) {
 		g.enqueueMark()
 	}
 	g.tickDivergence()
+	g.confirmContact()
 	if len(g.applyQueue) > 0 {
 		signal(g.wake)
 	}
@@ -264,6 +272,8 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 		g.handleRelease(from, message)
 	case Kind_KIND_RESIGNATION:
 		g.handleResignation(from, message)
+	case Kind_KIND_ACTIVATION:
+		g.handleActivation(true)
 	}
 }
 
@@ -393,11 +403,12 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 	converted := convertMessageFromRaft(g.id, message)
 	switch message.GetType() {
 	case raftpb.MsgApp:
+		converted.IsLeaseless = !g.grantsLeases()
 		converted.HistoryId = g.findHistoryID(converted.LogTerm)
 		converted.Commit = g.getAnnouncedCommit(message.GetTo(), converted.Commit)
 	case raftpb.MsgHeartbeat:
 		converted.Commit = g.getAnnouncedCommit(message.GetTo(), converted.Commit)
-		converted.ReadGrant = g.leadership.getReadGrant(message.GetTo())
+		converted.ReadGrant, converted.IsLeaseless = g.leadership.getReadGrant(message.GetTo()), !g.grantsLeases()
 		converted.Round, converted.ReplicatedIndex = int64(g.leadership.sentRound), g.replicatedIndex
 		converted.BootIdsDigest = g.leadership.getFollower(message.GetTo()).bootIDsDigest
 	case raftpb.MsgHeartbeatResp:
@@ -434,7 +445,7 @@ func (g *group) handleStorageResponse(response *raftpb.Message) {
 	case response.GetType() == raftpb.MsgAppResp:
 		g.recovery.noteVerified(position{converted.Term, converted.Index})
 	case response.GetType() == raftpb.MsgVoteResp:
-		converted.SilenceNanoseconds = int64(g.store.now.Sub(g.election.lastContact)) // I4
+		converted.SilenceNanoseconds = int64(g.store.now.Sub(g.election.lastLeaseContact)) // I4
 		fallthrough
 	default:
 		if to != g.store.ID() {

@@ -45,6 +45,8 @@ const (
 	Kind_KIND_OPENING Kind = 15
 	// From a leader, with its state, to a replica of an independent rebuild that it supersedes. It has no response.
 	Kind_KIND_SUPERSEDED Kind = 16
+	// A request waits for the leader of a quiescent shard, which must resume its heartbeats.
+	Kind_KIND_ACTIVATION Kind = 20
 )
 
 // Enum value maps for Kind.
@@ -61,6 +63,7 @@ var (
 		11: "KIND_RELEASE",
 		15: "KIND_OPENING",
 		16: "KIND_SUPERSEDED",
+		20: "KIND_ACTIVATION",
 	}
 	Kind_value = map[string]int32{
 		"KIND_RAFT":            0,
@@ -74,6 +77,7 @@ var (
 		"KIND_RELEASE":         11,
 		"KIND_OPENING":         15,
 		"KIND_SUPERSEDED":      16,
+		"KIND_ACTIVATION":      20,
 	}
 )
 
@@ -802,7 +806,9 @@ type Message struct {
 	// In a report or KIND_MISSING: the sender's marker has shown that its disk lost a promise, and it is not restored yet.
 	IsRolledBack bool `protobuf:"varint,39,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
 	// In an append: the history ID of the entry at log_term and index, or 0.
-	HistoryId     uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// In a heartbeat or an append: the leader derives no lease from the response, so no successor waits for one (I4).
+	IsLeaseless   bool `protobuf:"varint,50,opt,name=is_leaseless,json=isLeaseless,proto3" json:"is_leaseless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1093,13 @@ func (x *Message) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *Message) GetIsLeaseless() bool {
+	if x != nil {
+		return x.IsLeaseless
+	}
+	return false
 }
 
 // Marker is a store's record of its promises in the machine's memory.
@@ -1880,8 +1893,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xe6\n" +
-	"\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\x89\v\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1925,7 +1937,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tis_intact\x18& \x01(\bR\bisIntact\x12$\n" +
 	"\x0eis_rolled_back\x18' \x01(\bR\fisRolledBack\x12\x1d\n" +
 	"\n" +
-	"history_id\x18( \x01(\x06R\thistoryId\x1a:\n" +
+	"history_id\x18( \x01(\x06R\thistoryId\x12!\n" +
+	"\fis_leaseless\x182 \x01(\bR\visLeaseless\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfe\x01\n" +
@@ -1997,7 +2010,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\x12\x1f\n" +
 	"\vis_diverged\x18\x03 \x01(\bR\n" +
 	"isDiverged\x12$\n" +
-	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\xce\x01\n" +
+	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\xe3\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -2010,7 +2023,8 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x12\x10\n" +
 	"\fKIND_RELEASE\x10\v\x12\x10\n" +
 	"\fKIND_OPENING\x10\x0f\x12\x13\n" +
-	"\x0fKIND_SUPERSEDED\x10\x10B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\x0fKIND_SUPERSEDED\x10\x10\x12\x13\n" +
+	"\x0fKIND_ACTIVATION\x10\x14B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_journal_proto_rawDescOnce sync.Once

@@ -281,6 +281,7 @@ func (m *Message) CloneVT() *Message {
 	r.IsIntact = m.IsIntact
 	r.IsRolledBack = m.IsRolledBack
 	r.HistoryId = m.HistoryId
+	r.IsLeaseless = m.IsLeaseless
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1028,6 +1029,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if this.IsLeaseless != that.IsLeaseless {
 		return false
 	}
 	if this.AreLeasesRevoked != that.AreLeasesRevoked {
@@ -1995,6 +1999,18 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsLeaseless {
+		i--
+		if m.IsLeaseless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HistoryId != 0 {
 		i -= 8
@@ -3337,6 +3353,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 10
+	}
+	if m.IsLeaseless {
+		n += 3
 	}
 	if m.AreLeasesRevoked {
 		n += 3
@@ -5792,6 +5811,26 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaseless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaseless = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)
@@ -9669,6 +9708,26 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaseless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaseless = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)

@@ -38,8 +38,9 @@ type leadership struct {
 	// recentCommit is the commit index at the last tick, and earlierCommit at the one before.
 	recentCommit, earlierCommit uint64
 
-	proposals proposalQueue
-	roster    roster
+	proposals  proposalQueue
+	roster     roster
+	quiescence quiescence
 	// suspension is the transfer or split in progress, or nil.
 	suspension *suspension
 	// rangeChange is the last split, freeze or merge that this leader proposed, or nil.
@@ -69,8 +70,12 @@ type appendTime struct {
 type follower struct {
 	rosterMember
 	acknowledgedRound clock.Instant
-	isStalled         bool
-	latencies         *StoreLatencies // May be nil.
+	// liveUntil counts from the arrival of a response, so that a leader with slow links still has successors.
+	liveUntil clock.Instant
+	// keepaliveTime is when the follower last accepted a keepalive.
+	keepaliveTime clock.Instant
+	isStalled     bool
+	latencies     *StoreLatencies // May be nil.
 	// hasLostEntries is true if the follower's log is shorter than the library has recorded.
 	hasLostEntries bool
 	// bootIDsDigest identifies the last boot IDs that the follower has sent.
@@ -81,7 +86,8 @@ func (g *group) startLeadership() {
 	now := g.store.now
 	l := &leadership{
 		term: g.log.term, serveAfter: g.election.earlierLeasesEnd, firstIndex: g.log.getLast().index,
-		quorumDeadline: now.Add(clock.AddDriftMargin(g.getTiming().LeaseDuration)),
+		quorumDeadline: now.Add(clock.AddDriftMargin(g.getTiming().LeaseDuration) + g.store.pacing.timeoutMargin),
+		quiescence:     quiescence{activeSince: now},
 		followers:      make(map[topology.StoreID]*follower),
 	}
 	if g.election.leaselessTerm == l.term-1 {
@@ -99,7 +105,9 @@ func (g *group) endLeadership() {
 	g.leadership = nil
 	l.viewClosure.abandon()
 	g.wakeForRelease()
-	g.election.lastContact, g.election.lastMessageTime = g.store.now, g.store.now
+	if g.election.lastContact, g.election.lastMessageTime = g.store.now, g.store.now; g.grantsLeases() {
+		g.election.lastLeaseContact = g.store.now
+	}
 	g.postponeElection()
 	g.publishLease()
 	l.proposals.failQueued(&NotLeaderError{Leader: topology.GetStoreNode(g.election.successor)})
@@ -136,8 +144,11 @@ func (g *group) isEstablished() bool {
 	return hasApplied && g.replica != nil && g.closeInheritedViews() && haveLeasesEnded
 }
 
-func (g *group) isLive(f *follower) bool {
-	return f.acknowledgedRound != 0 && g.store.now.Sub(f.acknowledgedRound) < g.getTiming().ElectionTimeout
+func (g *group) isLive(f *follower) bool { return g.store.now < f.liveUntil }
+
+// grantsLeases is false if the replica, as leader, relies on no lease and lets nobody else rely on one.
+func (g *group) grantsLeases() bool {
+	return !g.store.config.IsLeaseless || g.id == topology.RootShardID
 }
 
 // checkLeaderDeadlines resigns, and returns false, if an acknowledgment has become too old to count (I3).
@@ -174,11 +185,12 @@ func (g *group) tickLeader() {
 	l := g.leadership
 	l.earlierCommit, l.recentCommit = l.recentCommit, g.log.commit
 	g.replicatedIndex = g.log.commit
-	hasLostEntries := false
+	hasLostEntries, areFollowersCurrent := false, true
 	for store, progress := range g.getProgress() {
 		f := l.getFollower(store)
 		g.replicatedIndex = min(g.replicatedIndex, progress.Match)
 		hasLostEntries = hasLostEntries || f.hasLostEntries
+		areFollowersCurrent = areFollowersCurrent && (!g.isLive(f) || progress.Match == g.log.getLast().index)
 		if !g.isLive(f) && progress.State == tracker.StateReplicate && f.acknowledgedRound != 0 {
 			g.node.ReportUnreachable(store) // Stops the stream of appends.
 		} else if g.isLive(f) && progress.Next <= g.log.base.index {
@@ -188,7 +200,13 @@ func (g *group) tickLeader() {
 	g.removeAbandonedLearner()
 	g.raiseGeneration()
 	g.tickRoster()
-	g.sendRound()
+	if g.tryQuiesce(areFollowersCurrent && !hasLostEntries && !g.store.isDiskStalled) {
+		return
+	}
+	if g.isHeartbeatDue() {
+		g.sendRound()
+	}
+	l.quiescence.sentRound = l.sentRound
 	if g.isRangeChangeSlow() && g.countHealthySuccessors() > 0 {
 		g.resign(0, "the disk is too slow for a split or a merge") // A transfer would wait for the suspension.
 	} else if hasLostEntries {
@@ -243,7 +261,7 @@ func (g *group) acceptFollowerResponse(from topology.StoreID, response *Message)
 	switch {
 	case response.isRaft(raftpb.MsgHeartbeatResp):
 		f.acknowledgedRound, f.isStalled = max(f.acknowledgedRound, clock.Instant(response.Round)), response.IsStalled
-		f.latencies = response.Latencies
+		f.latencies, f.liveUntil = response.Latencies, g.store.now.Add(g.store.getElectionTimeout())
 		g.noteLeaseRequest(&f.rosterMember, response)
 		if response.IsUnverified {
 			g.sendVerification(from)
@@ -265,7 +283,7 @@ func (g *group) sendVerification(to topology.StoreID) {
 	if term, err := (raftStorage{g}).Term(match); err == nil {
 		g.store.send(to, &Message{
 			ShardId: g.id, RaftType: int32(raftpb.MsgApp), Term: g.log.term, Index: match, LogTerm: term,
-			Commit: g.getAnnouncedCommit(to, g.log.commit), HistoryId: g.findHistoryID(term),
+			Commit: g.getAnnouncedCommit(to, g.log.commit), HistoryId: g.findHistoryID(term), IsLeaseless: !g.grantsLeases(),
 		})
 	}
 }
@@ -278,7 +296,7 @@ func (g *group) confirmRounds() {
 	}
 	l.confirmedRound = confirmed
 	l.qualifyLeaseRequests()
-	l.quorumDeadline = max(l.quorumDeadline, g.getLeasesEnd())
+	l.quorumDeadline = max(l.quorumDeadline, g.getLeasesEnd().Add(g.store.pacing.timeoutMargin))
 	g.publishLease()
 	if l.isRoundRequested && confirmed == l.sentRound {
 		g.sendRound()

@@ -41,6 +41,8 @@ func (m *loadMeter) noteKey(appendKey func(buffer []byte) []byte) {
 	}
 }
 
+func (m *loadMeter) countAccesses() uint64 { return m.keyCount.Load() + m.scanCount.Load() }
+
 // RecordKeyAccess adds a read that bypasses the Reader to the Load. appendKey appends its key of table 0 to
 // buffer, and runs only if the key is sampled.
 func (r *Replica) RecordKeyAccess(appendKey func(buffer []byte) []byte) { r.load.noteKey(appendKey) }

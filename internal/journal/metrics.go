@@ -10,6 +10,8 @@ type metrics struct {
 	logBytes, elections, snapshots         prometheus.Counter
 	splits, merges, waitingReads           prometheus.Counter
 	readProbes                             prometheus.Counter
+	keepalives                             prometheus.Counter
+	quiescentReplicas                      prometheus.Gauge
 	syncSeconds                            prometheus.Histogram
 	roundTripSeconds, divergedReplicas     prometheus.Gauge
 	unverifiedAgeSeconds, discardedFiles   prometheus.Gauge
@@ -29,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.entries = newCounter("proposed_entries", "Log entries proposed as leader.")
 	m.messages = newCounter("sent_messages", "Messages sent to other replicas.")
 	m.envelopes = newCounter("sent_envelopes", "Network messages that carried them.")
+	m.keepalives = newCounter("sent_keepalives", "Calls that replaced the heartbeats of quiescent shards.")
 	m.logBytes = newCounter("log_bytes", "Bytes written to the log, with padding.")
 	m.elections = newCounter("elections_won", "Terms in which a local replica became leader.")
 	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")
@@ -49,6 +52,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "tyto_journal_diverged_replicas",
 		Help: "Local replicas whose committed entries contradict those of other voters.",
 	})
+	m.quiescentReplicas = factory.NewGauge(prometheus.GaugeOpts{
+		Name: "tyto_journal_quiescent_replicas",
+		Help: "Local replicas of unused shards, which send and expect no heartbeat.",
+	})
 	m.unverifiedAgeSeconds = factory.NewGauge(prometheus.GaugeOpts{
 		Name: "tyto_journal_unverified_age_seconds",
 		Help: "Time since the start of the store's last complete periodic scrub.",
@@ -57,7 +64,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "tyto_journal_discarded_files",
 		Help: "Files with entries that a shard has recovered without, and that a rollback of other disks may have lost.",
 	})
-	m.collectors = append(m.collectors, m.syncSeconds, m.unverifiedAgeSeconds, m.discardedFiles, m.roundTripSeconds, m.divergedReplicas)
+	m.collectors = append(m.collectors, m.syncSeconds, m.unverifiedAgeSeconds, m.discardedFiles, m.roundTripSeconds, m.divergedReplicas, m.quiescentReplicas)
 	return m
 }
 

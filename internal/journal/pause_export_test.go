@@ -25,7 +25,8 @@ func (s *Store) TickAfterPause(shard topology.ShardID, pause time.Duration, rene
 		if renew != nil {
 			renew(g)
 		}
-		g.tick(pause)
+		g.extendDeadlines(pause)
+		g.tick()
 		remaining = e.campaignDeadline.Sub(s.now)
 	})
 	return remaining

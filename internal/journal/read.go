@@ -44,6 +44,11 @@ func (r *Replica) Read(ctx context.Context, mode ReadMode, read func(view ReadVi
 	if term == 0 {
 		return r.newNotLeaderError()
 	}
+	if mode == ReadLease && !r.group.grantsLeases() {
+		mode = ReadQuorum
+	} else if mode == ReadLease && !r.isProven(r.lease.Load(), mode) {
+		r.renewLease()
+	}
 	if mode == ReadRenewal {
 		if err := r.confirmByHeartbeats(ctx, term); err != nil {
 			return err
@@ -115,7 +120,7 @@ func (r *Replica) TryRead(read func(view ReadView) error) error {
 	if current.term == 0 {
 		return &NotLeaderError{Leader: current.leaderHint}
 	}
-	if !r.isProven(current, ReadLease) {
+	if !r.group.grantsLeases() || !r.isProven(current, ReadLease) {
 		return ErrWouldBlock
 	}
 	return r.runRead(current, ReadLease, read)

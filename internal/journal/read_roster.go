@@ -123,7 +123,7 @@ func (g *group) grantReadLease(member *rosterMember) bool {
 	end := request.arrivalTime.Add(clock.AddDriftMargin(g.getTiming().LeaseDuration))
 	isHeld := g.store.now < member.leaseEnd
 	// A request with another nonce may be a delayed one, while the holder of the lease still runs.
-	if request.sendTime == 0 || end <= g.store.now || isHeld && member.grantedNonce != request.nonce {
+	if !g.grantsLeases() || request.sendTime == 0 || end <= g.store.now || isHeld && member.grantedNonce != request.nonce {
 		return false
 	}
 	if !isHeld {

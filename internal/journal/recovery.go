@@ -244,7 +244,7 @@ func (g *group) updateFloor() {
 }
 
 func (g *group) isLeaderless() bool {
-	return g.leadership == nil && g.store.now.Sub(g.election.lastMessageTime) > g.getTiming().ElectionTimeout
+	return g.leadership == nil && g.getLeaderSilence(0) > g.getTiming().ElectionTimeout
 }
 
 func (g *group) getFloorQuery() floorQuery {
@@ -315,6 +315,10 @@ func (g *group) needsRollbackTermGap(term uint64) bool {
 }
 
 func (g *group) scheduleFirstCampaign() {
+	if g.election.keepaliveTime == g.election.lastMessageTime && !g.isLeaderless() && g.election.keepaliveTime != 0 {
+		g.awaitKeepalive() // The leader resumes its heartbeats at its own pace.
+		return
+	}
 	delay := g.getTiming().getStagger() + g.getRankDelay()
 	if g.store.now.Sub(g.store.getRecoveryStart()) < g.getTiming().ElectionTimeout {
 		delay += g.getRankDelay() // Nodes that start together finish waiting at slightly different times.

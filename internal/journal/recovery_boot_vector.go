@@ -116,7 +116,7 @@ func (g *group) repeatRecovery() {
 // checkBootAnnouncement ends a repeated recovery. The other process may have supported a lease until then (I4).
 func (g *group) checkBootAnnouncement() {
 	if g.boots.isUnannounced && g.recovery.isComplete {
-		g.boots.isUnannounced, g.election.lastContact = false, g.store.now
+		g.boots.isUnannounced, g.election.lastContact, g.election.lastLeaseContact = false, g.store.now, g.store.now
 	}
 }
 

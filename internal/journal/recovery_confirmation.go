@@ -1,38 +1,36 @@
 package journal
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// confirmations tracks which replicas are part of the serving history. One that returns from an absence finds a
-// divergence only after some seconds, or never if it reaches no other voter.
-type confirmations struct {
-	// lastContacts has the time at which each replica last had a leader and an entry of its term.
-	lastContacts map[*group]clock.Instant
-	// No contact before minContact counts. Messages from before a pause may be queued, and a leader that was
-	// paused too sends heartbeats without a majority.
-	minContact clock.Instant
+// A replica that returns from an absence finds a divergence only after some seconds, or never if it reaches no other
+// voter. So each records when it was last known to be part of the serving history.
+
+// discardContactsAfterPause ignores the messages that were queued during a pause. A leader that was paused too sends
+// heartbeats without a majority.
+func (s *Store) discardContactsAfterPause(pause time.Duration) {
+	if pause > s.config.Timing.ElectionTimeout {
+		s.minConfirmedContact = s.now.Add(s.config.Timing.RecoveryWait)
+	}
 }
 
-func (s *Store) tickConfirmations(pause time.Duration) {
-	c := &s.confirmations
-	if pause > s.config.Timing.ElectionTimeout {
-		c.minContact = s.now.Add(s.config.Timing.RecoveryWait)
+// confirmContact updates confirmedContact.
+func (g *group) confirmContact() {
+	contact := g.election.lastContact
+	if l := g.leadership; l != nil {
+		// An active leader resigns after one lease without a majority, and a quiescent one only later.
+		if contact = g.store.now; l.quiescence.majorityTime != 0 {
+			contact = min(contact, max(l.quiescence.majorityTime, l.confirmedRound).Add(g.getTiming().LeaseDuration))
+		}
 	}
-	maps.DeleteFunc(c.lastContacts, func(g *group, _ clock.Instant) bool { return s.groups[g.id] != g })
-	for _, g := range s.groups {
-		contact := g.election.lastContact
-		if g.leadership != nil {
-			contact = s.now
-		}
-		if g.isCurrent() && contact >= c.minContact {
-			c.lastContacts[g] = contact
-		}
+	// A queued keepalive can precede the tick that notices a pause.
+	hasPaused := g.store.now.Sub(g.store.lastTick) > g.getTiming().ElectionTimeout
+	if g.isCurrent() && contact >= g.store.minConfirmedContact && !hasPaused {
+		g.confirmedContact = contact
 	}
 }
 
@@ -45,8 +43,7 @@ func (s *Store) CheckHistory() (diverged []topology.ShardID, isConfirmed bool) {
 	now := s.config.Clock.Now()
 	isConfirmed = true
 	for _, g := range s.groups {
-		contact, found := s.confirmations.lastContacts[g]
-		isConfirmed = isConfirmed && found && now.Sub(contact) < s.config.Timing.RecoveryWait
+		isConfirmed = isConfirmed && g.confirmedContact != 0 && now.Sub(g.confirmedContact) < s.config.Timing.RecoveryWait
 		if g.divergence.isKnown() {
 			diverged = append(diverged, g.id)
 		}

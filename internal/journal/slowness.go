@@ -55,7 +55,8 @@ const (
 // latencyMeter measures a store in the same way whether or not it leads, so that a leader can compare
 // itself with its followers. It is guarded by the store's mutex.
 type latencyMeter struct {
-	pingCount int
+	pingCount   int
+	pingedShard topology.ShardID
 	// isRefreshDue makes the next ping go to all voters.
 	isRefreshDue bool
 	// roundTrips has the last sample of each voter, and minimums the least one.
@@ -185,7 +186,11 @@ func (s *Store) measureZoneSilence() time.Duration {
 
 // getPingedGroup requires that the store has a group.
 func (s *Store) getPingedGroup() *group {
-	return s.groups[slices.Min(slices.Collect(maps.Keys(s.groups)))]
+	// The search visits every group, so it is repeated only in each keepalive interval.
+	if m := &s.latencyMeter; s.groups[m.pingedShard] == nil || s.tickCount%keepaliveTickCount == 0 || len(s.groups) <= defaultMaxActiveReplicas {
+		m.pingedShard = slices.Min(slices.Collect(maps.Keys(s.groups)))
+	}
+	return s.groups[s.latencyMeter.pingedShard]
 }
 
 // sendPing visits the voters of one shard in turn, so its cost does not depend on the size of the cluster.

@@ -30,6 +30,20 @@ func (c *testCluster) writeFor(duration time.Duration) (electionCount int) {
 	return int(c.getLeaderReplica(1).Status().Term - firstTerm)
 }
 
+// The round trip is between the election timeout and the lease, so the leader keeps its majority.
+func TestLeaderWithARoundTripAboveTheElectionTimeoutHandsOver(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		slow := c.WaitForLeader(1)
+		time.Sleep(time.Second)
+		for _, other := range c.listOthers(c.listZoneNodes(slow.Name[0])...) {
+			c.Network.SetConditions(slow.Name, other.Name, rpc.Conditions{Delay: 351 * time.Millisecond})
+			c.Network.SetConditions(other.Name, slow.Name, rpc.Conditions{Delay: 351 * time.Millisecond})
+		}
+		time.Sleep(4 * time.Second)
+		require.NotEqual(t, slow.Name, c.WaitForLeader(1).Name)
+	})
+}
+
 func TestSlowLeaderHandsOverOnce(t *testing.T) {
 	t.Parallel()
 	faults := map[string]func(*testCluster, *node, time.Duration){

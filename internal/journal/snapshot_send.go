@@ -46,7 +46,7 @@ func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) err
 // leave too few replicas to elect one, because a store that catches up by snapshot skips the split.
 // Any applied state is committed, so any replica can send it.
 func (g *group) handleMissing(from topology.StoreID) {
-	leaderlessFor := g.store.now.Sub(max(g.election.lastMessageTime, g.store.getRecoveryStart()))
+	leaderlessFor := g.getLeaderSilence(g.store.getRecoveryStart())
 	isLeaderless := leaderlessFor > g.getTiming().ElectionTimeout+4*g.getRankDelay()
 	if g.leadership != nil || isLeaderless && g.getNewestState() == g.state && !g.mayHaveDiverged() {
 		g.startSnapshot(from)

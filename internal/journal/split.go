@@ -103,6 +103,7 @@ func (w *worker) applySplit(entry *raftpb.Entry) error {
 		g.noteRangeChange(left, entry)
 		if !wasRemoved {
 			child := store.addGroup(right, &shardLog{})
+			child.election.isUrgent = true
 			child.recovery.isFirstReplica = true // The parent's recovery may complete later.
 			child.recovery.isRolledBack = child.recovery.isRolledBack || g.recovery.isRolledBack
 			if g.recovery.isCommittedAfterStart(position{entry.GetTerm(), entry.GetIndex()}) {

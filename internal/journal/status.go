@@ -15,7 +15,7 @@ type Status struct {
 	// Leader is the store believed to lead, or 0.
 	Leader   topology.StoreID
 	IsLeader bool
-	// IsServing is true on a leader that has satisfied I4 and holds a valid lease.
+	// IsServing is true on a leader that has satisfied I4 and is in contact with a majority. On the root shard, it holds a valid lease.
 	IsServing bool
 	// IsRecovering is true until the replica has finished its restart recovery (I3).
 	IsRecovering bool
@@ -34,7 +34,7 @@ type Status struct {
 type FollowerStatus struct {
 	Store     topology.StoreID
 	IsLearner bool
-	// IsLive is true if the replica acknowledged a heartbeat within the election timeout.
+	// IsLive is true if the replica has acknowledged a heartbeat within the election timeout, or the last keepalive.
 	IsLive bool
 	// IsCaughtUp is true if the replica is live and holds the entries committed a moment ago.
 	IsCaughtUp bool
@@ -55,11 +55,16 @@ func (r *Replica) Status() Status {
 		status.AppliedIndex, status.LastTerm, status.LastIndex = g.state.AppliedIndex, last.term, last.index
 		status.IsRecovering, status.IsChangingVoters = !g.recovery.isComplete, g.state.isJoint()
 		if g.leadership != nil && g.replica == r {
-			status.IsLeader, status.IsServing = true, r.isProven(r.lease.Load(), ReadLease)
+			status.IsLeader, status.IsServing = true, g.isServing()
 			status.Followers = g.listFollowers()
 		}
 	})
 	return status
+}
+
+func (g *group) isServing() bool {
+	current := g.replica.lease.Load()
+	return current.isReadable && (g.store.now < current.expiry || g.hasKeepaliveMajority())
 }
 
 func (g *group) listFollowers() []FollowerStatus {

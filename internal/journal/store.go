@@ -69,11 +69,16 @@ type Store struct {
 	// absenceTimes says when a recovery outwaited each store that has sent nothing since.
 	absenceTimes map[topology.StoreID]clock.Instant
 	// tombstones has the generation of each tombstone in the database.
-	tombstones         map[topology.ShardID]uint64
-	logQueue           logQueue
-	outbox             outbox
-	marker             marker
-	confirmations      confirmations
+	tombstones map[topology.ShardID]uint64
+	logQueue   logQueue
+	outbox     outbox
+	marker     marker
+	// No contact with a leader before minConfirmedContact counts for CheckHistory.
+	minConfirmedContact clock.Instant
+	// keepalives has the KeepaliveRequest.Shards of the current tick, by recipient.
+	keepalives         map[topology.StoreID][]uint64
+	pacing             pacing
+	tickCount          int
 	lastTick           clock.Instant
 	isDiskStalled      bool
 	declinesReadLeases bool
@@ -100,7 +105,7 @@ func Open(config Config) (*Store, error) {
 		logReadSlots:  make(chan struct{}, max(1, config.MaxOpenFiles/8)),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
 		latencyMeter:  newLatencyMeter(),
-		confirmations: confirmations{lastContacts: make(map[*group]clock.Instant)},
+		keepalives:    make(map[topology.StoreID][]uint64),
 	}
 	s.snapshotLimiter, s.confirmer.store = newSnapshotLimiter(), s
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
@@ -174,6 +179,8 @@ func (s *Store) start() error {
 	s.startWorker(s.runCommitHintWriter)
 	deliverMethod.HandleInline(s.config.Transport, s.handleEnvelope)
 	readRoundMethod.HandleInline(s.config.Transport, s.handleReadRound)
+	keepaliveMethod.HandleInline(s.config.Transport, s.handleKeepalive)
+	s.config.Transport.SetDisconnectHandler(s.handleDisconnect)
 	snapshotMethod.Handle(s.config.Transport, s.snapshots.handleRequest)
 	mergeMethod.Handle(s.config.Transport, s.handleMerge)
 	surveyMethod.Handle(s.config.Transport, s.handleSurvey)
@@ -352,12 +359,38 @@ func (s *Store) tick(isDiskStalled bool) {
 	}
 	s.lastTick, s.isDiskStalled = s.now, isDiskStalled
 	s.measureLatencies()
+	s.pacing.updateMargin(time.Duration(s.latencyMeter.latencies.QueueingNanoseconds))
 	s.tickMarker()
+	s.discardContactsAfterPause(pause)
+	s.tickGroups(pause)
+	s.sendKeepalives()
+}
+
+func (s *Store) tickGroups(pause time.Duration) {
+	s.tickCount++
+	isKeepaliveDue := s.tickCount%keepaliveTickCount == 0
+	var quiescentCount, divergedCount, startedCount int
 	for _, group := range s.groups {
-		group.tick(pause)
+		if pause > 0 {
+			group.extendDeadlines(pause)
+		}
+		isQuiescent := group.updateQuiescence()
+		if isQuiescent {
+			quiescentCount++
+		}
+		if !isQuiescent || isKeepaliveDue {
+			group.tick()
+		}
+		if !isQuiescent && group.isStarting() {
+			startedCount++
+		}
+		if group.divergence.isReported {
+			divergedCount++
+		}
 	}
-	s.tickConfirmations(pause)
-	s.metrics.divergedReplicas.Set(float64(len(s.listDivergedShardsLocked())))
+	s.pacing.startedCount = startedCount
+	s.metrics.quiescentReplicas.Set(float64(quiescentCount))
+	s.metrics.divergedReplicas.Set(float64(divergedCount))
 }
 
 // findOverlap returns a group other than except that owns, or is about to own, a key of shard.

@@ -22,8 +22,8 @@ func getLedShards(store *journal.Store, span keys.Span) (shards []*topology.Shar
 		return nil
 	}
 	for _, replica := range store.Replicas() {
-		if status := replica.Status(); status.IsLeader && !span.Intersect(routing.GetSpan(status.Shard)).IsEmpty() {
-			shards = append(shards, status.Shard)
+		if shard := replica.Shard(); replica.LeaderTerm() != 0 && !span.Intersect(routing.GetSpan(shard)).IsEmpty() {
+			shards = append(shards, shard)
 		}
 	}
 	return shards

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/blockcache"
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/extent/reader"
@@ -164,6 +165,7 @@ func (s *services) buildStoreConfig(id topology.StoreID, directory *journalstore
 		Transport: s.node.transport, View: s.view, Clock: config.Clock, Application: s.metadataServer,
 		Timing: config.JournalTiming, RosterReadRate: config.RosterReadRate, CacheBytes: config.CacheBytes / journalCacheDivisor, MaxOpenFiles: config.Descriptors.JournalFiles,
 		Logger: s.node.logger, Registerer: config.Registerer,
+		IsLeaseless: config.Coherence != coherence.ModeLease && config.Coherence != coherence.ModeValidate,
 	})
 }
 

@@ -172,10 +172,14 @@ func (p *peer) removeConnection(closed *connection, cause error) {
 			}
 		}
 	}
+	wasLastShared := closed.isShared && closed.isEstablished() && len(p.shared) == 0
 	p.mutex.Unlock()
 	isIdle := errors.Is(cause, errIdle) || !closed.isDialer && closed.liveness.isLongIdle.Load()
 	if used == nil || used.class == ClassJoin || isIdle || errors.Is(cause, ErrClosed) {
 		return
+	}
+	if handle := p.transport.disconnectHandler.Load(); handle != nil && wasLastShared && !errors.Is(cause, errSilent) {
+		go (*handle)(p.address)
 	}
 	p.transport.metrics.connectionFailures.Inc()
 	if !p.isUnreachable.Swap(true) {

@@ -61,6 +61,7 @@ type Transport struct {
 	handlers          atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
 	peers             atomic.Pointer[map[string]*peer]      // Copied on write, under mutex.
 	lastConnectionID  atomic.Uint64
+	disconnectHandler atomic.Pointer[func(address string)]
 	// healed is not nil while the transport is isolated, and is closed when that ends.
 	healed  atomic.Pointer[chan struct{}]
 	delays  atomic.Pointer[map[string]time.Duration]
@@ -164,6 +165,12 @@ func (t *Transport) IsReachable(address string) bool {
 	}
 	remote.probe()
 	return false
+}
+
+// SetDisconnectHandler replaces the function that runs, on its own goroutine, when a peer has closed or reset
+// its last shared connection. A connection that ends because of silence or idleness does not count.
+func (t *Transport) SetDisconnectHandler(handle func(address string)) {
+	t.disconnectHandler.Store(&handle)
 }
 
 func (t *Transport) getPeer(address string) *peer {

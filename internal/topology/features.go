@@ -30,6 +30,8 @@ const (
 	FeatureErasureCoding
 	// FeatureAppendRelay is the passing on of a large append within a zone.
 	FeatureAppendRelay
+	// FeatureQuiescence is the keepalives that replace the heartbeats of unused shards.
+	FeatureQuiescence
 	featureCount
 )
 
@@ -43,6 +45,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureRequestIDs:          4,
 	FeatureReadRounds:          4,
 	FeatureErasureCoding:       4,
+	FeatureQuiescence:          4,
 }
 
 // GetVersion returns the first protocol version that has the feature.

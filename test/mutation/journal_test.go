@@ -24,8 +24,13 @@ func TestLeaderLeaseRules(t *testing.T) {
 		{failpoint: "serve-during-earlier-lease", directory: "internal/journal", run: "TestI4LeaderWaitsForEarlierLeases"},
 		{failpoint: "serve-before-first-entry", directory: "internal/journal", run: "TestI4LeaderFirstAppliesAnEntryOfItsTerm"},
 		{failpoint: "ignore-voter-contact", directory: "internal/journal", run: "TestI4LeaderWaitsForEarlierLeases"},
+		{failpoint: "every-leader-is-leaseless", directory: "internal/journal", run: "TestFailoverTimes/killed_with_a_lease"},
 		{failpoint: "read-after-leader-lease", directory: "internal/journal", run: "TestLeaseCountsFromTheSendingOfTheHeartbeat"},
 	})
+}
+
+func TestQuiescenceRules(t *testing.T) {
+	checkMutants(t, []mutant{{failpoint: "quiescent-leader-ignores-majority", directory: "internal/journal", run: "TestIsolatedQuiescentLeaderResigns"}})
 }
 
 func TestAbsenceRules(t *testing.T) {

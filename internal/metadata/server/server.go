@@ -70,6 +70,9 @@ func New(config Config) *Server {
 	metadata.CommitMethod.HandleInline(config.Transport, server.serveCommit)
 	metadata.ReadMethod.Handle(config.Transport, server.serveRead)
 	routing.LocateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *routing.LocateRequest, reply func(*routing.Hint, error)) {
+		if shard := server.findShard(request.Key); shard != nil {
+			shard.replica.CheckLeader()
+		}
 		reply(server.getHint(request.Key), nil)
 	})
 	return server

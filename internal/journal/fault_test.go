@@ -95,7 +95,8 @@ func runSeeds(t *testing.T, injectFault func(*faultRun)) {
 			config.OnOpen = func(node *node) { run.stores[node.ID-1].Store(node.Store) }
 			config.Configure = func(node *node, config *journal.Config) {
 				shortLog.Configure(node, config)
-				config.RosterReadRate = 200
+				config.RosterReadRate, config.MaxActiveReplicas = 200, -1
+				config.IsLeaseless = seed%4 == 0 && node.ID%2 == 0
 			}
 			runFaults(t, run, config, seed, injectFault)
 		})

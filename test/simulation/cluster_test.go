@@ -52,6 +52,8 @@ type settings struct {
 	EpochInterval    time.Duration
 	// RosterReadRate is mostly so low that every shard with a reader has a roster.
 	RosterReadRate float64
+	// MaxActiveReplicas is sometimes negative, so that every unused shard is quiescent.
+	MaxActiveReplicas int
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -76,6 +78,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 		RetainedLogBytes:   pick[int64](random, 256<<10, 64<<20),
 		EpochInterval:      plan.epochInterval,
 		RosterReadRate:     []float64{1, 1, 30}[seed%3],
+		MaxActiveReplicas:  -int(seed % 2),
 	}
 }
 
@@ -85,6 +88,7 @@ func (s settings) tune(componentConfig any) {
 	case *journal.Config:
 		config.MemtableBytes, config.SegmentBytes, config.RetainedLogBytes = 256<<10, 128<<10, s.RetainedLogBytes
 		config.Timing.ScrubInterval, config.RosterReadRate = 10*time.Second, s.RosterReadRate
+		config.MaxActiveReplicas = s.MaxActiveReplicas
 	case *writer.Config:
 		config.MaxExtentSize, config.MaxExtentAge = s.ExtentBytes, 5*time.Second
 	case *compaction.Config:

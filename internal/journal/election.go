@@ -198,7 +198,13 @@ func (g *group) isTooOld(start clock.Instant) bool {
 func (s *Store) handleDisconnect(address string) {
 	s.update(func() {
 		for _, g := range s.groups {
-			if g.node != nil && g.recovery.isComplete && g.leadership == nil && g.leader != 0 && s.getAddress(g.leader) == address {
+			if l := g.leadership; l != nil {
+				for store, f := range l.followers {
+					if l.quiescence.isQuiescent && s.getAddress(store) == address {
+						f.liveUntil = 0
+					}
+				}
+			} else if g.node != nil && g.recovery.isComplete && g.leader != 0 && s.getAddress(g.leader) == address {
 				g.election.leaderDeadline = s.now
 				g.scheduleCampaign(s.config.Timing.getStagger() + g.getRankDelay())
 			}

@@ -67,7 +67,7 @@ func (g *group) measureUse() {
 	if count >= q.accessCount { // TakeLoad restarts the count.
 		recentCount -= q.accessCount
 	}
-	if q.accessCount = count; recentCount >= minAccessCount || recentCount > 0 && g.grantsLeases() {
+	if q.accessCount = count; recentCount >= minAccessCount || g.grantsLeases() && recentCount+g.replica.sharedReadCount.Load() > 0 {
 		g.activateLeader(usedTickCount)
 		g.election.isUrgent = true
 	}

@@ -63,10 +63,19 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 		return cmp.Or(cmp.Compare(right.load, left.load), cmp.Compare(left.Report.Shard.Id, right.Report.Shard.Id))
 	})
 	p.voters, p.leaders = roleWeights{}, roleWeights{}
+	reportedShards := make(map[topology.ShardID]bool, len(p.shards))
 	for _, shard := range p.shards {
+		reportedShards[shard.Report.Shard.Id] = true
 		p.leaders.addShard(shard.Leader, shard, 1)
 		for _, voter := range slices.Concat(shard.Report.Shard.Voters, shard.Report.Shard.Learners) {
 			p.voters.addShard(topology.GetStoreNode(voter), shard, 1)
+		}
+	}
+	for _, listed := range p.snapshot.Shards {
+		if !reportedShards[listed.Id] { // An election must not make the voters appear uneven.
+			for _, voter := range listed.Voters {
+				p.voters.addShard(topology.GetStoreNode(voter), LedShard{}, 1)
+			}
 		}
 	}
 	actions := map[topology.NodeID][]*ShardAction{}

@@ -262,6 +262,25 @@ func TestLoadEstimateOutlastsALeaderChangeButNotASplit(t *testing.T) {
 	require.Greater(t, estimates.clusterLoad, 7000.0, "the other parts have no measurement yet")
 }
 
+func TestShardsWithoutALeaderCountTowardsTheVoters(t *testing.T) {
+	cluster := newPlannedCluster(t, 4, 8)
+	cluster.converge()
+	for _, reported := range cluster.clusterMap.Shards {
+		plan := &planner{snapshot: topology.NewSnapshot(cluster.clusterMap), conditions: map[topology.NodeID]nodeCondition{}}
+		for _, node := range cluster.clusterMap.Nodes {
+			plan.conditions[node.Id] = nodeCondition{isStable: true}
+		}
+		for _, shard := range cluster.clusterMap.Shards {
+			if slices.Equal(slices.Sorted(slices.Values(shard.Voters)), slices.Sorted(slices.Values(reported.Voters))) {
+				plan.shards = append(plan.shards, LedShard{Report: &ShardReport{Shard: shard, LiveVoters: shard.Voters}, Leader: cluster.leaders[shard.Id]})
+			}
+		}
+		for _, actions := range plan.planActions() {
+			require.False(t, slices.ContainsFunc(actions, func(action *ShardAction) bool { return action.ReplacedStore != 0 }))
+		}
+	}
+}
+
 func TestBalancingGivesNoLeadershipToASlowVoter(t *testing.T) {
 	clusterMap := newPlannedCluster(t, 3, 4).clusterMap
 	voters := clusterMap.Shards[0].Voters

@@ -11,8 +11,8 @@ import (
 
 // journal/decisions/load-levelling.md has the measurements behind these values.
 const (
-	// A shard is hot from hotLoad key accesses a second.
-	hotLoad = 100
+	// A shard is hot from hotLoad key accesses a second. Background scans stay below that, and so move no voter.
+	hotLoad = 500
 	// A shard moves only if the two nodes differ by more than imbalanceFactor times its weight. Any factor above 1
 	// levels the nodes, and the margin keeps the noise of the measurements from moving the shard back.
 	imbalanceFactor = 1.5

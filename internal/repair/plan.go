@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -12,6 +13,9 @@ const (
 	// zoneGraceFactor lengthens the grace period while a whole zone is down: its copies cannot be
 	// rebuilt in a third zone, and the attempt would move a large part of the cluster's data.
 	zoneGraceFactor = 8
+	// writerGracePeriod replaces the grace period for an incomplete copy on the node of the extent's writer. That is usually
+	// the fifth copy, which a crash leaves without the last writes.
+	writerGracePeriod = 3 * time.Second
 	// minReachableCopies is the number of reachable copies below which repair starts without a grace period.
 	minReachableCopies = 3
 	// maxFailingDestinations bounds the replicas of a row that were replaced because their disks refuse writes.
@@ -49,6 +53,8 @@ type planner struct {
 	disks    map[topology.DiskID]diskStatus
 	// failingDisks count as diskFull, because a restore on each keeps failing although the map has it as active.
 	failingDisks []topology.DiskID
+	// absentWriters are the nodes that have been down for writerGracePeriod.
+	absentWriters []topology.NodeID
 }
 
 func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) time.Duration, gracePeriod time.Duration) *planner {
@@ -61,6 +67,9 @@ func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) t
 		downtime, grace := getDowntime(node.Id), gracePeriod
 		if !isZoneUp[node.Zone] {
 			grace *= zoneGraceFactor
+		}
+		if downtime > writerGracePeriod {
+			p.absentWriters = append(p.absentWriters, node.Id)
 		}
 		for _, disk := range node.Disks {
 			switch {
@@ -214,6 +223,12 @@ func (p *planner) planCopy(row *extent.Row, cost topology.DiskCost) step {
 	if hasDrainingCopy(p.snapshot, row) {
 		// The drop of that copy would otherwise wait for an incomplete one until its grace period ends.
 		existing = topology.FilterDisks(existing, func(disk topology.DiskID) bool { return p.isReachable(disk) || row.IsComplete(disk) })
+	}
+	if slices.Contains(p.absentWriters, row.WriterNode) && !failpoint.IsEnabled("await-fifth-copy-of-crashed-writer") {
+		existing = topology.FilterDisks(existing, func(disk topology.DiskID) bool {
+			_, node := p.snapshot.FindDisk(disk)
+			return row.IsComplete(disk) || node.GetId() != row.WriterNode
+		})
 	}
 	if p.isFullyPlaced(row, existing) {
 		return step{}

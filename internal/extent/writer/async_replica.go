@@ -30,8 +30,10 @@ type asyncReplica struct {
 	// acknowledgedLength is the length that disk has synced.
 	acknowledgedLength atomic.Uint64
 
-	mutex                            sync.Mutex // Guards the fields below.
-	pending                          *[]byte    // From bufferPool; nil if nothing is waiting.
+	mutex   sync.Mutex // Guards the fields below.
+	pending *[]byte    // From bufferPool; nil if nothing is waiting.
+	// pendingSince is when the first batch of pending was acknowledged.
+	pendingSince                     time.Time
 	isStarted, isFinishing, isBroken bool
 }
 
@@ -62,7 +64,7 @@ func (f *asyncReplica) tryAdd(batch []byte, profile *streamProfile, isLastTry bo
 	}
 	if f.pending == nil {
 		f.pending = bufferPool.Get().(*[]byte)
-		*f.pending = (*f.pending)[:0]
+		*f.pending, f.pendingSince = (*f.pending)[:0], time.Now()
 	}
 	if len(*f.pending)+len(batch) > maxAsyncBacklog {
 		f.isBroken = isLastTry
@@ -92,7 +94,7 @@ func (f *asyncReplica) send(isBackground bool) {
 		case <-ticker.C:
 		}
 		f.mutex.Lock()
-		buffer := f.pending
+		buffer, pendingSince := f.pending, f.pendingSince
 		f.pending, isDone = nil, f.isFinishing || f.isBroken
 		f.mutex.Unlock()
 		flow.Notify(f.drained)
@@ -112,6 +114,7 @@ func (f *asyncReplica) send(isBackground bool) {
 			flow.Notify(f.drained)
 		} else {
 			f.acknowledgedLength.Store(offset)
+			f.writer.metrics.asyncReplicaLag.Observe(time.Since(pendingSince).Seconds())
 		}
 	}
 }

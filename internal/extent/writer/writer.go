@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tyto-store/tyto/internal/blockcache"
@@ -89,6 +90,7 @@ type Writer struct {
 }
 
 type writerMetrics struct {
+	asyncReplicaLag                                           prometheus.Histogram
 	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
 	relayedBytes, bypassedRelays                              prometheus.Counter
 	hedges, duplicateFrames                                   prometheus.Counter
@@ -119,6 +121,11 @@ func New(config Config) *Writer {
 			hedges:                 extent.NewCounter(config.Registerer, "hedged_appends", "Appends that were among the slowest, and went to a second extent too."),
 			duplicateFrames:        extent.NewCounter(config.Registerer, "duplicate_frames", "Written frames that no write needed any more."),
 			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
+			asyncReplicaLag: promauto.With(config.Registerer).NewHistogram(prometheus.HistogramOpts{
+				Name:    "tyto_extent_fifth_copy_lag_seconds",
+				Help:    "Time for which the oldest bytes of an append to the fifth copy had four copies.",
+				Buckets: []float64{0.1, 0.21, 0.25, 0.5, 1, 5},
+			}),
 		},
 	}
 	w.ctx, w.cancel = context.WithCancel(context.Background())

@@ -353,14 +353,14 @@ func (s *appendStream) recordError(disk topology.DiskID, err error) {
 
 // markLateAttempts abandons the late attempts that no request waits for. It returns when another one can become late or slow.
 func (s *appendStream) markLateAttempts(now time.Time) (wakeAt time.Time) {
-	for _, pending := range s.attempts {
+	for index, pending := range s.attempts {
 		if pending.isLate {
 			continue
 		}
 		lateAt := pending.checkAt
 		if !now.Before(lateAt) {
 			responses := pending.getResponses()
-			lateAt = pending.startedAt.Add(s.policy.getLateDelay(&responses, pending.isAwaited()))
+			lateAt = pending.startedAt.Add(s.policy.getLateDelay(&responses, index, pending.isAwaited()))
 		}
 		if pending.isLate = !now.Before(lateAt); pending.isLate {
 			pending.markMissingNodes(s.writer.health, s.writer.config.View.Snapshot())

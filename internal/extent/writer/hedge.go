@@ -4,10 +4,11 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/rpc"
 )
 
 const (
-	// silentLateDelay applies while no replica has answered, when overload is as likely as a failure.
+	// silentLateDelay is the least that applies while no replica has answered, when overload is as likely as a failure.
 	silentLateDelay = time.Second
 	lateMeanFactor  = 3
 
@@ -34,6 +35,7 @@ type hedgePolicy struct {
 	profile *streamProfile
 	// meanLatency is a moving average over the durable attempts, and hedgeDelay estimates their high quantile.
 	meanLatency, hedgeDelay time.Duration
+	lastLatency             time.Duration
 	sampleCount             int
 	creditBytes             int
 }
@@ -44,6 +46,7 @@ func newHedgePolicy(profile *streamProfile) hedgePolicy {
 
 func (p *hedgePolicy) addSample(latency time.Duration, byteCount int) {
 	flow.UpdateMean(&p.meanLatency, latency, 32)
+	p.lastLatency = latency
 	p.creditBytes = min(p.creditBytes+min(byteCount, maxCreditedBytes)/hedgeCreditDivisor, maxHedgeCredit)
 	switch step := p.hedgeDelay / 8; {
 	case p.sampleCount == 0:
@@ -64,8 +67,12 @@ func (p *hedgePolicy) getMinLateDelay() time.Duration {
 }
 
 // getLateDelay returns the age at which an attempt is late. The replicas that have answered show what the load allows.
-func (p *hedgePolicy) getLateDelay(r *responses, isAwaited bool) time.Duration {
-	if len(r.latencies) == 0 {
+// earlierCount is the number of older attempts that are still in flight.
+func (p *hedgePolicy) getLateDelay(r *responses, earlierCount int, isAwaited bool) time.Duration {
+	if len(r.latencies) == 0 && p.profile.class == rpc.ClassBulk {
+		// A saturated link delays all replicas, and each further attempt delays them more.
+		return max(silentLateDelay, 2*p.lastLatency) << min(earlierCount, 3)
+	} else if len(r.latencies) == 0 {
 		return max(silentLateDelay, p.profile.maxLateDelay)
 	} else if !isAwaited {
 		return max(p.profile.maxLateDelay, 4*r.getLastLatency())

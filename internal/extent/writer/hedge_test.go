@@ -14,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // requireIntactExtents closes the writer, and requires five equal replicas of each extent, with every object among its frames.
@@ -104,6 +105,22 @@ func TestClientsThatWaitForEachResponseDoNotWaitForOthers(t *testing.T) {
 			})
 		}
 		clients.Wait()
-		require.Less(t, time.Since(startedAt), (writeCount+5)*commitDuration)
+		// A few batches wait while the clients start. If all did, each write would take three times commitDuration.
+		require.Less(t, time.Since(startedAt), writeCount*commitDuration*5/4)
+	})
+}
+
+// A hedge would only add to the load that delays all replicas.
+func TestLargeAppendsAreNotRepeatedWhileEveryReplicaIsEquallySlow(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		registry := prometheus.NewRegistry()
+		gateway.StartWriter(writer.Config{Registerer: registry})
+		for id := range topology.DiskID(18) {
+			cluster.GetDisk(id + 1).SetDelay(1100 * time.Millisecond)
+		}
+		for range 6 {
+			gateway.Write(300 << 10)
+		}
+		require.LessOrEqual(t, getCounter(t, registry, "write_failovers"), 4.0, "two for the first batch of each append stream")
 	})
 }

@@ -38,6 +38,8 @@ type Fault struct {
 	Disk string `json:"disk,omitempty"`
 	// DelayMilliseconds is the delay of FaultSlowDisk or FaultSlowZoneLinks. 0 selects the default.
 	DelayMilliseconds int `json:"delay_milliseconds,omitempty"`
+	// MegabytesPerSecond, if positive, makes FaultSlowDisk limit the disk's rate. The default delay is then 0.
+	MegabytesPerSecond int `json:"megabytes_per_second,omitempty"`
 	// Peers holds the names or zones of the nodes to which FaultSlowZoneLinks applies.
 	Peers         []string `json:"peers,omitempty"`
 	OffsetSeconds int      `json:"offset_seconds,omitempty"`

@@ -18,6 +18,7 @@ func newFaultCommand() *cobra.Command {
 	var directory string
 	var delay, offset time.Duration
 	var peers []string
+	var megabytesPerSecond int
 	command := &cobra.Command{
 		Use:     "fault",
 		Short:   "Inject a fault into a `tyto dev` cluster",
@@ -55,7 +56,9 @@ func newFaultCommand() *cobra.Command {
 	}
 	addDiskAction := func(action admin.FaultAction, summary string) *cobra.Command {
 		return addAction(fmt.Sprintf("%s NODE INDEX|journal", action), 2, summary, func(ctx context.Context, cluster *devcluster.Cluster, arguments []string) error {
-			return cluster.Inject(ctx, arguments[0], admin.Fault{Action: action, Disk: arguments[1], DelayMilliseconds: int(delay.Milliseconds())})
+			return cluster.Inject(ctx, arguments[0], admin.Fault{
+				Action: action, Disk: arguments[1], DelayMilliseconds: int(delay.Milliseconds()), MegabytesPerSecond: megabytesPerSecond,
+			})
 		})
 	}
 
@@ -75,8 +78,9 @@ func newFaultCommand() *cobra.Command {
 	addDiskAction(admin.FaultFailDisk, "Fail every operation on a disk until the node restarts")
 	addDiskAction(admin.FaultCorruptDisk, "Flip bits in the files of a disk")
 	addDiskAction(admin.FaultFillDisk, "Fail writes to a disk for lack of space")
-	addDiskAction(admin.FaultSlowDisk, "Delay every operation on a disk").
-		Flags().DurationVar(&delay, "delay", 0, "delay of each operation (default 200ms)")
+	diskFlags := addDiskAction(admin.FaultSlowDisk, "Delay every operation on a disk, or limit its rate").Flags()
+	diskFlags.DurationVar(&delay, "delay", 0, "delay of each operation (default 200ms, or none with --rate)")
+	diskFlags.IntVar(&megabytesPerSecond, "rate", 0, "MB/s that reads and writes share in the order of their arrival (default: no limit)")
 	addAction("replace-disk NODE INDEX|journal", 2, "Restart a node with an empty disk in place of one",
 		func(ctx context.Context, cluster *devcluster.Cluster, arguments []string) error {
 			return cluster.ReplaceDisk(ctx, arguments[0], arguments[1])

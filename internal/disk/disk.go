@@ -54,6 +54,9 @@ type Disk struct {
 	// injectedSectorSize is 0 unless SetSectorSize was called.
 	injectedSectorSize atomic.Int64
 
+	// rateLimit is nil unless SetRate has set one.
+	rateLimit atomic.Pointer[rateLimit]
+
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	err   error

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,6 +22,33 @@ func (d *Disk) SetDelay(delay time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.delay = delay
+}
+
+// SetRate makes reads and writes share bytesPerSecond in the order of their arrival, as in the queue of a device.
+// Zero removes the limit.
+func (d *Disk) SetRate(bytesPerSecond int64) {
+	var limit *rateLimit
+	if bytesPerSecond > 0 {
+		limit = &rateLimit{bytesPerSecond: bytesPerSecond}
+	}
+	d.rateLimit.Store(limit)
+}
+
+type rateLimit struct {
+	bytesPerSecond int64
+
+	mutex     sync.Mutex
+	busyUntil time.Time
+}
+
+// reserve queues a transfer of byteCount, and returns the time until it ends.
+func (l *rateLimit) reserve(byteCount int) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	delay := max(l.busyUntil.Sub(now), 0) + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond)
+	l.busyUntil = now.Add(delay)
+	return delay
 }
 
 // SetFull makes the creation of files and every write fail with ErrFull, or ends that.
@@ -52,9 +80,10 @@ func (d *Disk) Resume() {
 	}
 }
 
-// ClearFaults undoes SetDelay, SetFull and Stall.
+// ClearFaults undoes SetDelay, SetRate, SetFull and Stall.
 func (d *Disk) ClearFaults() {
 	d.SetDelay(0)
+	d.SetRate(0)
 	d.SetFull(false)
 	d.Resume()
 }

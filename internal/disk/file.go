@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -105,6 +106,9 @@ func (f *file) transfer(kind operationKind, buffer []byte, offset int64, operati
 	}
 	if offset < 0 {
 		return 0, fs.ErrInvalid
+	}
+	if limit := f.disk.rateLimit.Load(); limit != nil && f.exemption == 0 {
+		time.Sleep(limit.reserve(len(buffer)))
 	}
 	if f.isDirect {
 		return runWithResult(f.disk, kind|f.exemption, func() (int, error) { return f.transferDirect(kind, len(buffer), offset, operation) })

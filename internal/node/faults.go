@@ -54,7 +54,12 @@ func (n *Node) InjectFault(fault admin.Fault) error {
 	case admin.FaultFailDisk:
 		target.Fail()
 	case admin.FaultSlowDisk:
-		target.SetDelay(cmp.Or(time.Duration(fault.DelayMilliseconds)*time.Millisecond, defaultDiskDelay))
+		delay := time.Duration(fault.DelayMilliseconds) * time.Millisecond
+		if fault.MegabytesPerSecond <= 0 {
+			delay = cmp.Or(delay, defaultDiskDelay)
+		}
+		target.SetDelay(delay)
+		target.SetRate(int64(fault.MegabytesPerSecond) * 1e6)
 	case admin.FaultFillDisk:
 		target.SetFull(true)
 	case admin.FaultCorruptDisk:

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 // Frame is one verified data frame of an extent.
@@ -264,5 +265,5 @@ func (s *Scanner) scanVerifiedUnit(ctx context.Context, size int, verify func(un
 
 // isDelayError reports whether a read failed with err before it reached the disk, as after a pause of the process.
 func isDelayError(err error) bool {
-	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, ErrOverloaded)
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) || errors.Is(err, ErrOverloaded) || errors.Is(err, flow.ErrQueueFull)
 }

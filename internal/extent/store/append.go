@@ -8,6 +8,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 // appendFileLifetime is the longest time for which an unused file stays open.
@@ -74,7 +75,7 @@ func (c *appendFileCache) closeFiles() {
 }
 
 // appendBatch durably writes a writer's batch. A repeated request rewrites the same bytes (I10).
-func (v *volume) appendBatch(id extent.ID, offset int64, data []byte, mayUseReserve bool) error {
+func (v *volume) appendBatch(class flow.Class, id extent.ID, offset int64, data []byte, mayUseReserve bool) error {
 	opened, err := v.checkAppend(id, uint64(offset))
 	if err != nil {
 		return err
@@ -86,7 +87,7 @@ func (v *volume) appendBatch(id extent.ID, offset int64, data []byte, mayUseRese
 			}
 		}
 		// A writer sends a later offset only after the first append has made the name durable.
-		return v.writeFile(opened.file, offset, data, syncLevel{data: true, name: offset == 0})
+		return v.writeFile(class, opened.file, offset, data, syncLevel{data: true, name: offset == 0})
 	})
 	if err != nil || !v.appendFiles.put(id, opened) {
 		opened.close()

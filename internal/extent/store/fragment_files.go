@@ -10,6 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 // FragmentDirectoryName is the directory of a data disk that holds the fragments. It has a subdirectory for each last
@@ -50,7 +51,7 @@ func (v *volume) listFragments(ctx context.Context) (files []*extent.FragmentFil
 	if err := v.checkUsable(); err != nil {
 		return nil, err
 	}
-	err = v.backgroundQueue.run(ctx, func() error {
+	err = v.scheduler.Run(ctx, flow.ClassBackground, func() error {
 		names, err := v.device.FS().List(v.device.Join(FragmentDirectoryName))
 		for index := 0; index < len(names) && err == nil; index++ {
 			if len(names[index]) == 2 {
@@ -65,7 +66,7 @@ func (v *volume) listFragments(ctx context.Context) (files []*extent.FragmentFil
 }
 
 // readFragment passes verified content to consume, which must not retain it. A short file or an unreadable sector gives extent.ErrCorrupt.
-func (v *volume) readFragment(file *extent.FragmentFile, offset uint64, length int, mode disk.OpenMode, consume func([]byte)) error {
+func (v *volume) readFragment(class flow.Class, file *extent.FragmentFile, offset uint64, length int, mode disk.OpenMode, consume func([]byte)) error {
 	opened, err := v.device.OpenFile(GetFragmentPath(v.device, file), mode)
 	if err != nil {
 		return err
@@ -73,7 +74,7 @@ func (v *volume) readFragment(file *extent.FragmentFile, offset uint64, length i
 	start := extent.GetSectorOffset(offset)
 	buffer := getAlignedBuffer(int(extent.GetSectorOffset(offset+uint64(length)+extent.SectorContentSize-1) - start))
 	defer putAlignedBuffer(buffer)
-	count, err := opened.ReadAt(*buffer, int64(start))
+	count, err := v.scheduler.Transfer(class, *buffer, int64(start), opened.ReadAt)
 	if errors.Is(err, io.EOF) || errors.Is(err, disk.ErrUnreadable) {
 		if err = nil; count < len(*buffer) {
 			err = fmt.Errorf("fragment %s lacks the sector at %d: %w", file.GetName(), start+uint64(count), extent.ErrCorrupt)
@@ -105,7 +106,7 @@ func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content
 		if err != nil {
 			return err
 		}
-		_, err = opened.WriteAt(sectors, int64(extent.GetSectorOffset(offset)))
+		_, err = v.scheduler.Transfer(flow.ClassBackground, sectors, int64(extent.GetSectorOffset(offset)), opened.WriteAt)
 		return errors.Join(err, opened.Close())
 	})
 }

@@ -120,7 +120,7 @@ func (s *fragmentServer) readContent(ctx context.Context, source *volume, reques
 	if err := source.checkUsable(); err != nil {
 		return err
 	}
-	queue, mode := source.readQueue, disk.OpenMode(0)
+	class, mode := getReadClass(int(request.Length)), disk.OpenMode(0)
 	if request.Background || request.Length > extent.MaxSmallSize+extent.Alignment {
 		mode = disk.Direct
 	}
@@ -131,10 +131,10 @@ func (s *fragmentServer) readContent(ctx context.Context, source *volume, reques
 		if err := s.config.Throttle.Wait(ctx, flow.DirectionOut, int(request.Length)); err != nil {
 			return err
 		}
-		queue = source.backgroundQueue
+		class = flow.ClassBackground
 	}
-	return queue.run(ctx, func() error {
-		return source.readFragment(request.File, request.Offset, int(request.Length), mode, consume)
+	return source.scheduler.Run(ctx, class, func() error {
+		return source.readFragment(class, request.File, request.Offset, int(request.Length), mode, consume)
 	})
 }
 
@@ -154,19 +154,19 @@ func (s *fragmentServer) serveWrite(ctx context.Context, target *volume, request
 	if err := s.config.Throttle.Wait(ctx, flow.DirectionIn, len(request.Data)); err != nil {
 		return err
 	}
-	return target.backgroundQueue.run(ctx, func() error { return target.writeFragment(request.File, request.Offset, request.Data) })
+	return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(request.File, request.Offset, request.Data) })
 }
 
 func (s *fragmentServer) serveFinish(ctx context.Context, target *volume, request *extent.FragmentRequest, _ *extent.FragmentResponse) error {
 	if err := s.verifyFile(ctx, target, getPartialFile(request.File), request.Checksum); err != nil && !failpoint.IsEnabled("finish-fragment-without-read-back") {
 		return err
 	}
-	return target.backgroundQueue.run(ctx, func() error { return target.installFragment(request.File) })
+	return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.installFragment(request.File) })
 }
 
 // verifyFile syncs file and reads it back from the medium. checksum may be nil. Damage gives fs.ErrNotExist or extent.ErrCorrupt.
 func (s *fragmentServer) verifyFile(ctx context.Context, source *volume, file *extent.FragmentFile, checksum *uint32) error {
-	if err := source.backgroundQueue.run(ctx, func() error { return source.syncFragment(file) }); err != nil {
+	if err := source.scheduler.Run(ctx, flow.ClassBackground, func() error { return source.syncFragment(file) }); err != nil {
 		return err
 	}
 	actual, request := uint32(0), &extent.FragmentRequest{File: file, Background: true}
@@ -189,7 +189,7 @@ func (s *fragmentServer) serveRestore(ctx context.Context, target *volume, reque
 	err := s.verifyFile(ctx, target, file, request.Checksum)
 	if err == nil {
 		// A process may have ended between the rename and its sync.
-		return target.backgroundQueue.run(ctx, func() error {
+		return target.scheduler.Run(ctx, flow.ClassBackground, func() error {
 			return target.device.SyncDirectory(getFragmentDirectory(target.device, file.Set.ExtentId))
 		})
 	}
@@ -197,7 +197,7 @@ func (s *fragmentServer) serveRestore(ctx context.Context, target *volume, reque
 		return err
 	}
 	if err := s.rebuildPartialFile(ctx, target, request); err != nil {
-		return errors.Join(err, target.backgroundQueue.run(s.ctx, func() error { return target.removeFragment(getPartialFile(file)) }))
+		return errors.Join(err, target.scheduler.Run(s.ctx, flow.ClassBackground, func() error { return target.removeFragment(getPartialFile(file)) }))
 	}
 	if err = s.serveFinish(ctx, target, request, response); errors.Is(err, extent.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
 		// The sources have supplied every sector, so this status makes repair choose another disk.
@@ -211,7 +211,7 @@ func (s *fragmentServer) serveRestore(ctx context.Context, target *volume, reque
 func (s *fragmentServer) rebuildPartialFile(ctx context.Context, target *volume, request *extent.FragmentRequest) error {
 	file := request.File
 	// An earlier partial file may be too long, or have unreadable sectors.
-	if err := target.backgroundQueue.run(ctx, func() error { return target.removeFragment(getPartialFile(file)) }); err != nil {
+	if err := target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.removeFragment(getPartialFile(file)) }); err != nil {
 		return err
 	}
 	rebuilder := s.client.NewFragmentRebuilder(file.Set, &extent.Fragment{Index: file.Index, Disk: request.Disk}, request.Sources, s.crossZoneBytes.Add)
@@ -220,7 +220,7 @@ func (s *fragmentServer) rebuildPartialFile(ctx context.Context, target *volume,
 		if err != nil {
 			return err
 		}
-		return target.backgroundQueue.run(ctx, func() error { return target.writeFragment(file, offset, content) })
+		return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(file, offset, content) })
 	}
 	// One sector goes first and alone: it creates the directory, and finds the sources that fail.
 	if err := rebuildWindow(ctx, 0, extent.SectorContentSize); err != nil {
@@ -250,7 +250,7 @@ func (s *fragmentServer) serveDelete(ctx context.Context, target *volume, reques
 	if response.IsDeferred = !request.File.IsPartial && s.isDeletionDeferred(id); response.IsDeferred {
 		return errDeletionDeferred
 	}
-	return target.backgroundQueue.run(ctx, func() error { return target.removeFragment(request.File) })
+	return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.removeFragment(request.File) })
 }
 
 func (s *fragmentServer) serveFind(ctx context.Context, _ rpc.Peer, request *extent.FindFragmentsRequest) (*extent.FindFragmentsResponse, error) {
@@ -262,7 +262,7 @@ func (s *fragmentServer) serveFind(ctx context.Context, _ rpc.Peer, request *ext
 	response, source := &extent.FindFragmentsResponse{IsPresent: make([]bool, len(request.Files))}, s.findVolume(request.Disk)
 	err := source.checkUsable()
 	if err == nil {
-		err = source.readQueue.run(ctx, func() (err error) {
+		err = source.scheduler.Run(ctx, flow.ClassSmallRead, func() (err error) {
 			for index := 0; index < len(request.Files) && err == nil; index++ {
 				response.IsPresent[index], err = source.hasFragment(request.Files[index])
 			}

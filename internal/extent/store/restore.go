@@ -11,6 +11,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -155,9 +156,9 @@ func (r *restorer) flush(ctx context.Context, level syncLevel) error {
 	}
 	if len(data) > 0 || level.data {
 		addedBytes := max(r.offset+uint64(len(data)), r.localLength) - max(r.offset, r.localLength)
-		if err := r.target.backgroundQueue.run(ctx, func() error {
+		if err := r.target.scheduler.Run(ctx, flow.ClassBackground, func() error {
 			r.detectDamage(data)
-			if err := r.target.space.runWrite(addedBytes, r.isFenced, func() error { return r.target.write(r.id, int64(r.offset), data, level) }); err != nil {
+			if err := r.target.space.runWrite(addedBytes, r.isFenced, func() error { return r.target.write(flow.ClassBackground, r.id, int64(r.offset), data, level) }); err != nil {
 				return err
 			}
 			return r.verifyOverwrite(data)
@@ -197,7 +198,7 @@ func (r *restorer) verifyOverwrite(written []byte) error {
 
 // compareLocalBytes returns extent.ErrCorrupt unless the device has verified at r.offset. It bypasses the page cache.
 func (r *restorer) compareLocalBytes(verified []byte) error {
-	return r.target.read(r.id, int64(r.offset), len(verified), true, func(data []byte, _ bool) error {
+	return r.target.read(flow.ClassBackground, r.id, int64(r.offset), len(verified), true, func(data []byte, _ bool) error {
 		if !bytes.Equal(data, verified) {
 			return extent.ErrCorrupt
 		}

@@ -160,7 +160,7 @@ func getStatus(err error) extent.Status {
 		return extent.Status_STATUS_REFERENCED
 	case errors.Is(err, extent.ErrCorrupt):
 		return extent.Status_STATUS_CORRUPT
-	case errors.Is(err, extent.ErrOverloaded):
+	case errors.Is(err, extent.ErrOverloaded), errors.Is(err, flow.ErrQueueFull):
 		return extent.Status_STATUS_OVERLOADED
 	default:
 		return extent.Status_STATUS_UNAVAILABLE
@@ -197,10 +197,8 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 	if err := checkAligned(request.Offset, uint64(len(request.Data))); err != nil {
 		return err
 	}
-	queue := target.writeQueue
-	if request.Background {
-		queue = target.backgroundQueue
-	} else {
+	class := getAppendClass(request)
+	if !request.Background {
 		s.config.Throttle.AddClientBytes(len(request.Data))
 	}
 	if request.Background && !request.SkipThrottle {
@@ -209,8 +207,8 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 		}
 	}
 	startedAt := time.Now()
-	if err := queue.run(ctx, func() error {
-		return target.appendBatch(extent.ID(request.ExtentId), int64(request.Offset), request.Data, request.Background)
+	if err := target.scheduler.Run(ctx, class, func() error {
+		return target.appendBatch(class, extent.ID(request.ExtentId), int64(request.Offset), request.Data, request.Background)
 	}); err != nil {
 		return err
 	}
@@ -223,7 +221,7 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 }
 
 func (s *Store) serveFence(ctx context.Context, target *volume, request *extent.ReplicaRequest, response *extent.ReplicaResponse) error {
-	return target.writeQueue.run(ctx, func() (err error) {
+	return target.scheduler.Run(ctx, flow.ClassSmallWrite, func() (err error) {
 		response.Length, err = target.fence(extent.ID(request.ExtentId))
 		if err == nil && s.findVolume(request.Disk) != target {
 			return disk.ErrFailed // The volume that replaced target may have opened the replica before the fence existed.
@@ -237,7 +235,7 @@ func (s *Store) serveLengths(ctx context.Context, _ rpc.Peer, request *extent.Le
 	target := s.findVolume(request.Disk)
 	err := target.checkUsable()
 	if err == nil {
-		err = target.readQueue.run(ctx, func() (err error) {
+		err = target.scheduler.Run(ctx, flow.ClassSmallRead, func() (err error) {
 			for index := 0; index < len(request.ExtentIds) && err == nil; index++ {
 				response.Lengths[index], err = target.getLength(extent.ID(request.ExtentIds[index]))
 			}
@@ -262,7 +260,7 @@ func (s *Store) serveDelete(ctx context.Context, target *volume, request *extent
 	if response.IsDeferred = s.isDeletionDeferred(id); response.IsDeferred {
 		return errDeletionDeferred
 	}
-	err = target.backgroundQueue.run(ctx, func() error { return target.remove(id, request.DeletableLength) })
+	err = target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.remove(id, request.DeletableLength) })
 	if err == nil {
 		target.unreferencedLengths.Delete(id)
 		s.deletedReplicas.Inc()
@@ -400,8 +398,9 @@ func (s *Store) readFile(source *volume, request *extent.ReadRequest, consume fu
 	// Small reads use the page cache, because other gateways tend to read the same object. Filling it
 	// with large reads would cost more than reading them again.
 	isDirect := length > extent.MaxSmallSize+extent.Alignment
-	return source.readQueue.run(s.ctx, func() error {
-		return source.read(id, offset, length, isDirect, func(data []byte, _ bool) error {
+	class := getReadClass(length)
+	return source.scheduler.Run(s.ctx, class, func() error {
+		return source.read(class, id, offset, length, isDirect, func(data []byte, _ bool) error {
 			if len(data) < length {
 				return fs.ErrNotExist
 			}
@@ -418,8 +417,8 @@ func (s *Store) readBackground(ctx context.Context, source *volume, id extent.ID
 	if err := s.config.Throttle.Wait(ctx, flow.DirectionOut, length); err != nil {
 		return err
 	}
-	err := source.backgroundQueue.run(ctx, func() error {
-		return source.read(id, offset, length, true, func(data []byte, hasUnreadableSector bool) error {
+	err := source.scheduler.Run(ctx, flow.ClassBackground, func() error {
+		return source.read(flow.ClassBackground, id, offset, length, true, func(data []byte, hasUnreadableSector bool) error {
 			consume(data, hasUnreadableSector)
 			return nil
 		})

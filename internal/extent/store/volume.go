@@ -13,12 +13,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 const (
@@ -30,9 +30,7 @@ const (
 	spareFenceName = "spare-fence"
 
 	// maxStall is the age of a pending operation at which a disk refuses further requests.
-	maxStall = 5 * time.Second
-	// maxQueueLength bounds the requests that wait for one disk in each queue.
-	maxQueueLength      = 2048
+	maxStall            = 5 * time.Second
 	defaultMaxOpenFiles = 64
 )
 
@@ -44,8 +42,7 @@ type volume struct {
 	space     spaceGuard
 	// appendFiles keeps files open between appends.
 	appendFiles appendFileCache
-	// Separate queues keep fsyncs from delaying reads, and background work from delaying either.
-	writeQueue, readQueue, backgroundQueue *diskQueue
+	scheduler   *flow.DiskScheduler
 	// unreferencedLengths maps the ID of a replica that was too long to delete to the length that is proven
 	// unreferenced, so that only its tail needs a further proof.
 	unreferencedLengths sync.Map
@@ -55,46 +52,16 @@ type volume struct {
 	busy map[extent.ID]chan struct{}
 }
 
-// diskQueue bounds the operations that run on a disk, and those that wait for it.
-type diskQueue struct {
-	slots  chan struct{}
-	length atomic.Int64
-}
-
-func newDiskQueue(concurrency int) *diskQueue {
-	return &diskQueue{slots: make(chan struct{}, concurrency)}
-}
-
-func (q *diskQueue) run(ctx context.Context, operation func() error) error {
-	defer q.length.Add(-1)
-	if q.length.Add(1) > maxQueueLength {
-		return extent.ErrOverloaded
-	}
-	select {
-	case q.slots <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	defer func() { <-q.slots }()
-	return operation()
-}
-
-// openVolume scales the queues down to maxOpenFiles, unless that is 0. A running operation has one file open.
+// openVolume scales the running operations down to maxOpenFiles, unless that is 0. A running operation has one file open.
 func openVolume(device *disk.Disk, maxOpenFiles int) (*volume, error) {
 	if err := device.CheckAlignment(); err != nil {
 		return nil, err
 	}
-	writeCount, readCount, backgroundCount := 32, 16, 4
-	total := writeCount + readCount + backgroundCount
-	if maxOpenFiles != 0 && maxOpenFiles < total {
-		readCount, backgroundCount = max(1, readCount*maxOpenFiles/total), max(1, backgroundCount*maxOpenFiles/total)
-		writeCount = max(1, maxOpenFiles-readCount-backgroundCount)
-	}
 	v := &volume{
 		device: device, directory: device.Join(DirectoryName), space: spaceGuard{device: device}, busy: make(map[extent.ID]chan struct{}),
-		writeQueue: newDiskQueue(writeCount), readQueue: newDiskQueue(readCount), backgroundQueue: newDiskQueue(backgroundCount),
+		scheduler: flow.NewDiskScheduler(maxOpenFiles),
 	}
-	v.appendFiles.capacity = cmp.Or(maxOpenFiles, defaultMaxOpenFiles) - total
+	v.appendFiles.capacity = cmp.Or(maxOpenFiles, defaultMaxOpenFiles) - v.scheduler.GetSlotCount()
 	if spare, err := device.OpenFile(device.Join(spareFenceName), disk.ReadWrite); err == nil {
 		_ = spare.Close() // The disk is usable without the file.
 	}
@@ -175,22 +142,22 @@ func (v *volume) checkPrefix(id extent.ID, offset uint64) error {
 
 type syncLevel struct{ data, name bool }
 
-func (v *volume) write(id extent.ID, offset int64, data []byte, level syncLevel) error {
+func (v *volume) write(class flow.Class, id extent.ID, offset int64, data []byte, level syncLevel) error {
 	file, err := v.device.OpenFile(v.getPath(id), disk.ReadWrite|disk.Direct)
 	if err != nil {
 		return err
 	}
-	return errors.Join(v.writeFile(file, offset, data, level), file.Close())
+	return errors.Join(v.writeFile(class, file, offset, data, level), file.Close())
 }
 
-func (v *volume) writeFile(file disk.File, offset int64, data []byte, level syncLevel) (err error) {
+func (v *volume) writeFile(class flow.Class, file disk.File, offset int64, data []byte, level syncLevel) (err error) {
 	if len(data) > 0 {
 		if !disk.IsAligned(data) {
 			buffer := getAlignedBuffer(len(data))
 			defer putAlignedBuffer(buffer)
 			data = append((*buffer)[:0], data...)
 		}
-		_, err = file.WriteAt(data, offset)
+		_, err = v.scheduler.Transfer(class, data, offset, file.WriteAt)
 	}
 	if failpoint.IsEnabled("skip-extent-fsync") && level.data {
 		level.data, level.name = false, false
@@ -207,7 +174,7 @@ func (v *volume) writeFile(file disk.File, offset int64, data []byte, level sync
 // read passes up to length bytes to consume, which must not retain them. With HasUnreadableSector, random bytes
 // stand for the sectors that the disk cannot read. Those fail their checksums (I11), so they are handled and
 // repaired like any corruption, and the other blocks of the range stay usable.
-func (v *volume) read(id extent.ID, offset int64, length int, isDirect bool, consume func(data []byte, hasUnreadableSector bool) error) error {
+func (v *volume) read(class flow.Class, id extent.ID, offset int64, length int, isDirect bool, consume func(data []byte, hasUnreadableSector bool) error) error {
 	var mode disk.OpenMode
 	skipped, size := 0, length
 	if isDirect {
@@ -220,11 +187,11 @@ func (v *volume) read(id extent.ID, offset int64, length int, isDirect bool, con
 	}
 	buffer := getAlignedBuffer(size)
 	defer putAlignedBuffer(buffer)
-	count, err := file.ReadAt(*buffer, offset-int64(skipped))
+	count, err := v.scheduler.Transfer(class, *buffer, offset-int64(skipped), file.ReadAt)
 	hasUnreadableSector := errors.Is(err, disk.ErrUnreadable)
 	if hasUnreadableSector && !isDirect {
 		_ = file.Close() // The page cache can fail more than the sector.
-		return v.read(id, offset, length, true, consume)
+		return v.read(class, id, offset, length, true, consume)
 	} else if hasUnreadableSector {
 		count, err = readBySector(file, *buffer, offset-int64(skipped))
 	}
@@ -296,7 +263,7 @@ func (v *volume) listExtents(ctx context.Context) (ids []extent.ID, err error) {
 	if err := v.checkUsable(); err != nil {
 		return nil, err
 	}
-	err = v.backgroundQueue.run(ctx, func() error {
+	err = v.scheduler.Run(ctx, flow.ClassBackground, func() error {
 		names, err := v.device.FS().List(v.directory)
 		for _, name := range names {
 			name = strings.TrimSuffix(name, fenceSuffix)

@@ -68,6 +68,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A revocation floor in every shard](decisions/revocation-floor.md)
 - [A term gap after every recovery that cannot exclude a rollback](decisions/rollback-term-gaps.md)
 - [Error fields, listed times and probes](decisions/s3-answers.md)
+- [One scheduler for each disk and link](decisions/scheduler.md)
 - [Scrub keeps its progress](decisions/scrub-progress.md)
 - [One connection for a pair of nodes](decisions/shared-connection.md)
 - [Disks of one node that share a device count as one](decisions/shared-devices.md)

@@ -109,7 +109,7 @@ func NewTransport(config Config) (*Transport, error) {
 	t.handlers.Store(&map[MethodID]*handler{})
 	t.peers.Store(&map[string]*peer{})
 	t.lastConnectionID.Store(rand.Uint64() >> 1)
-	t.workers = workerPool{goroutines: &t.goroutines, closed: t.closed, requests: make(chan *blockingRequest)}
+	t.workers.goroutines = &t.goroutines
 	t.waiters.New = func() any { return make(waiter, 1) }
 	t.goroutines.Go(t.runLivenessChecks)
 	return t, nil
@@ -133,6 +133,7 @@ func (t *Transport) Close() {
 	t.mutex.Unlock()
 	if !wasClosed {
 		close(t.closed)
+		t.workers.close()
 		if t.listener != nil {
 			_ = t.listener.Close() // Nothing is buffered, so nothing can be lost.
 		}

@@ -24,7 +24,15 @@ func (c *connection) startWrite(mode writeMode) {
 			return
 		}
 	}
-	c.wake <- struct{}{}
+	c.wakeWriter()
+}
+
+// wakeWriter never blocks. The channel is full only if the connection has closed.
+func (c *connection) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
 }
 
 // acquireWriteRight sets isWriting if it is clear and any bytes are queued. Whoever clears isWriting calls it
@@ -65,10 +73,7 @@ func (c *connection) runWriter() {
 			return
 		}
 		if c.isWriting.Store(false); !c.acquireWriteRight() {
-			select {
-			case <-c.wake:
-			case <-c.ctx.Done():
-			}
+			<-c.wake
 		}
 	}
 }

@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -35,6 +36,7 @@ type database struct {
 	// is used after Close.
 	userCount atomic.Int64
 	drained   chan struct{}
+	compactor tombstoneCompactor
 }
 
 func openDatabase(config *Config, onFailure func(error)) (*database, error) {
@@ -93,6 +95,8 @@ func openDatabase(config *Config, onFailure func(error)) (*database, error) {
 		return nil, errors.Join(err, options.Lock.Close())
 	}
 	opened := &database{DB: db, options: options, fs: guard, drained: make(chan struct{}, 1)}
+	opened.compactor.db = opened
+	opened.compactor.ctx, opened.compactor.cancel = context.WithCancel(context.Background())
 	if err := opened.checkIdentity(config.StoreID); err != nil {
 		return nil, errors.Join(err, opened.close())
 	}
@@ -159,6 +163,7 @@ func (d *database) release() {
 
 // waitForUsers admits no more users and waits for the current ones.
 func (d *database) waitForUsers() {
+	d.compactor.cancel()
 	if d.userCount.Add(closingBit) != closingBit {
 		<-d.drained
 	}

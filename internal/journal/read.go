@@ -171,7 +171,7 @@ func (r *Replica) readState(view ReadView, read func(view ReadView) error, isSti
 		return &NotLeaderError{}
 	}
 	defer store.db.release()
-	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.load}
+	reader := &stateReader{source: store.db.DB, shard: r.Shard(), load: &r.load, compactor: &store.db.compactor}
 	reader.keyBuffer, view.Reader = reader.initialBuffer[:0], reader
 	err := read(view)
 	if !isStillProven() || store.ctx.Err() != nil {

@@ -16,7 +16,9 @@ type stateReader struct {
 	source pebble.Reader
 	shard  *topology.Shard
 	// load is nil unless the accesses count as a leader's load.
-	load      *loadMeter
+	load *loadMeter
+	// compactor is nil unless the scans are those of requests.
+	compactor *tombstoneCompactor
 	keyBuffer []byte
 	// initialBuffer spares a read of a short key an allocation.
 	initialBuffer [128]byte
@@ -65,7 +67,7 @@ func (r *stateReader) NewIterator(table Table, lower, upper []byte) (Iterator, e
 	if err != nil {
 		return nil, err
 	}
-	return &tableIterator{Iterator: iterator, table: table}, nil
+	return &tableIterator{Iterator: iterator, table: table, bounds: bounds, compactor: r.compactor}, nil
 }
 
 func (r *stateReader) ScanLocal(prefix []byte, visit func(key, value []byte) error) error {
@@ -78,7 +80,16 @@ func (r *stateReader) ScanLocal(prefix []byte, visit func(key, value []byte) err
 type tableIterator struct {
 	*pebble.Iterator
 	table     Table
+	bounds    span
+	compactor *tombstoneCompactor
 	keyBuffer []byte
+}
+
+func (i *tableIterator) Close() error {
+	if i.compactor != nil {
+		i.compactor.observeScan(i.Iterator, i.bounds)
+	}
+	return i.Iterator.Close()
 }
 
 func (i *tableIterator) Key() []byte { return i.Iterator.Key()[1:] }

@@ -18,6 +18,7 @@ at 379 MiB, and all 137 PUTs succeeded, in one run on a busy machine.
 the scan is not interrupted. Pebble's iterator takes no deadline and no limit on skipped entries (`TestKnownIssueOneStepOfAScanVisitsEveryDeletedRow`).
 The size of a shard bounds the scan. On the bare database, during and after the deletion of all 5 million rows of a full shard, one scan took up to 5 s on an overloaded machine.
 In the one run that was followed for two minutes, Pebble's own compactions then kept it under 0.25 s. It was not reproduced through S3.
+Scans now [start that compaction](listing-deleted-keys.md).
 
 **Cost.** One gateway completes at most 16 listings with `max-keys=1000` of one shard in each round trip. At first that held however few keys
 they returned: see [small-listings-refused.md](small-listings-refused.md).

@@ -219,6 +219,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Concurrent listings of long keys took memory past its bound](bugs/large-listings-memory.md)
 - [A test of repair freed the disks during a copy](bugs/last-batch-test-races-with-repair.md)
 - [A leader whose disk turned slow during a split or a merge stayed](bugs/leader-slows-after-range-change-sync.md)
+- [Every listing of a deleted prefix scanned its tombstones again](bugs/listing-deleted-keys.md)
 - [A listing page that crossed hundreds of shards got 503 on every retry](bugs/listing-many-shards.md)
 - [/livez did not answer while a disk was stalled at the start](bugs/livez-silent-during-stalled-disk.md)
 - [Many rows with long keys stalled a shard](bugs/long-keys-stall-a-shard.md)

@@ -2,6 +2,8 @@
 package blockcache
 
 import (
+	"sync/atomic"
+
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -15,6 +17,7 @@ const cacheEntryOverhead = 160
 // It is safe for concurrent use, and a nil Cache holds nothing.
 type Cache struct {
 	blocks *otter.Cache[blockKey, []byte]
+	misses []atomic.Uint32
 }
 
 type blockKey struct {
@@ -24,7 +27,7 @@ type blockKey struct {
 
 // New returns a cache that uses about capacity bytes.
 func New(capacity int64) *Cache {
-	return &Cache{otter.Must(&otter.Options[blockKey, []byte]{
+	return &Cache{misses: make([]atomic.Uint32, max(capacity/extent.BlockSize, minMissEntries)), blocks: otter.Must(&otter.Options[blockKey, []byte]{
 		MaximumWeight: uint64(max(capacity, 1)),
 		Weigher:       func(_ blockKey, block []byte) uint32 { return uint32(cap(block) + cacheEntryOverhead) },
 		// Eviction runs on the caller, so the cache owns no goroutine.
@@ -40,7 +43,7 @@ func (c *Cache) Get(writeID extent.WriteID, blockIndex int64) ([]byte, bool) {
 	return c.blocks.GetIfPresent(blockKey{writeID, blockIndex})
 }
 
-// Put adds a whole, verified block. The cache keeps data, which must not be modified afterwards
+// Put adds a whole, verified block, or a slice under GetSliceIndex. The cache keeps data, which must not be modified afterwards
 // and should not be a small part of a large array.
 func (c *Cache) Put(writeID extent.WriteID, blockIndex int64, data []byte) {
 	if c != nil {

@@ -22,3 +22,6 @@ func openRealFile(path string, isWritable bool) (vfs.File, error) {
 
 // dropCache does nothing, because macOS has no such advice for files.
 func dropCache(uintptr, int64, int64) {}
+
+// readOnce leaves every read to the general path.
+func readOnce(string, []byte, int64) (isFilled bool) { return false }

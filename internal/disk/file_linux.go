@@ -70,3 +70,14 @@ type realFileInfo struct{ fs.FileInfo }
 
 // DeviceID is unknown. Only Pebble uses it, and Pebble opens its files through Disk.FS.
 func (realFileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
+
+// readOnce disables read-ahead, because the neighbours of a frame belong to unrelated objects.
+func readOnce(path string, buffer []byte, offset int64) (isFilled bool) {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	_ = unix.Fadvise(descriptor, 0, 0, unix.FADV_RANDOM) // It affects only performance.
+	count, _ := unix.Pread(descriptor, buffer, offset)
+	return unix.Close(descriptor) == nil && count == len(buffer)
+}

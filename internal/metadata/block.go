@@ -9,7 +9,8 @@ import (
 // GetVersionHint identifies the bytes of object well enough to decide whether to send them.
 func GetVersionHint(object *Object) uint64 { return xxhash.Sum64(object.WriteId) }
 
-// FindBlock returns the bounds of the block that holds all bytes that item selects, if there is one.
+// FindBlock returns the bounds of the block that holds all bytes that item selects, if there is one. The gateway reads
+// a slice of a block by itself.
 func FindBlock(item *LookupItem, object *Object) (offset, length int64, isFound bool) {
 	size, start := int64(object.Size), item.RangeStart
 	if start < 0 {
@@ -20,5 +21,6 @@ func FindBlock(item *LookupItem, object *Object) (offset, length int64, isFound 
 		return 0, 0, false
 	}
 	offset = start - start%extent.BlockSize
-	return offset, min(extent.BlockSize, size-offset), true
+	length = min(extent.BlockSize, size-offset)
+	return offset, length, !extent.IsReadAsSlice(min(item.RangeLength, size-start), length)
 }

@@ -9,6 +9,7 @@ func TestTransportRules(t *testing.T) {
 		{failpoint: "request-proves-liveness", directory: "internal/rpc", run: "TestOneWayPartitionIsDetected"},
 		{failpoint: "accept-forged-sealed-data", directory: "internal/rpc", run: "TestChangedSealedDataClosesTheConnection"},
 		{failpoint: "count-relay-twice", directory: "internal/extent/writer", run: "TestI9RelayedAppendWaitsForTheSecondDisk"},
+		{failpoint: "slice-of-damaged-block", directory: "internal/extent/reader", run: "TestI11SliceComesFromAnIntactBlock"},
 		{failpoint: "trust-half-close", directory: "internal/httpserver", run: "TestProbeDistinguishesACloseFromAHalfClose"},
 	})
 }

@@ -83,6 +83,8 @@ type blockRange struct {
 	count   int
 	// isNew is set if the fifth copy probably lacks the blocks.
 	isNew bool
+	// If sliceLength is not 0, only that part of the single block is needed, and a fetch returns either the part or the block.
+	sliceStart, sliceLength int
 }
 
 func (b blockRange) getSequenceIndex(index int) int64 {
@@ -136,7 +138,7 @@ func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) (fetchResul
 // fetchBlocks returns verified blocks. It depends on the extent table only if the known disks fail.
 func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResult, error) {
 	r.fetches.Inc()
-	r.fetchedBytes.Add(float64(blocks.getStoredSize()))
+	r.fetchedBytes.Add(float64(cmp.Or(blocks.sliceLength, blocks.getStoredSize())))
 	if block := r.readRecentBlock(blocks); block != nil {
 		return fetchResult{blocks: [][]byte{block}}, nil
 	}
@@ -248,6 +250,7 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 	}
 	if blocks.count == 1 {
 		request.WriteId, request.BlockIndex = blocks.writeID[:], uint64(blocks.getSequenceIndex(0))
+		request.SliceStart, request.SliceLength = uint32(blocks.sliceStart), uint32(blocks.sliceLength)
 	}
 	method, meanLatency, margin := extent.ReadMethod, &r.smallLatency, smallHedgeMargin
 	isSmall := blocks.count <= extent.MaxSmallSize/extent.BlockSize
@@ -322,14 +325,22 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 	return failure
 }
 
-// verifyBlocks copies the intact blocks of a response to verified, and reports whether that is now full.
+// verifyBlocks adds the intact blocks of a response to verified, and reports whether that is now full. It moves each over the
+// checksums before it while it is in the CPU's cache, so that a Stream can return them as one chunk.
 func (r *Reader) verifyBlocks(blocks blockRange, result readResult, verified [][]byte) bool {
+	if blocks.sliceLength > 0 && extent.VerifySlice(result.data, extent.GetBlockSeed(blocks.writeID, blocks.getSequenceIndex(0)), blocks.sliceStart, blocks.sliceLength) {
+		verified[0] = result.data[:blocks.sliceLength]
+		return true
+	}
 	isIntact := len(result.data) == blocks.getStoredSize()
 	if isIntact {
 		index := 0
 		for unit := range slices.Chunk(result.data, extent.BlockSize+extent.ChecksumSize) {
 			if extent.VerifyUnit(unit, extent.GetBlockSeed(blocks.writeID, blocks.getSequenceIndex(index))) {
-				verified[index] = unit[:len(unit)-extent.ChecksumSize]
+				verified[index] = result.data[index*extent.BlockSize:][:len(unit)-extent.ChecksumSize]
+				if index > 0 {
+					copy(verified[index], unit)
+				}
 			} else {
 				isIntact = false
 			}

@@ -15,7 +15,8 @@ const (
 	bulkFetchBlocks  = 16
 	smallFetchBlocks = 2
 	maxReadAhead     = 3
-	// maxCachedRead is the longest read whose blocks enter the cache.
+	// maxCachedRead is the longest read whose blocks enter the cache. Above extent.MaxSmallSize they do so only at their second miss,
+	// because most ranges are not read again through the same gateway, and caching them costs half as much as fetching them.
 	maxCachedRead = 4 << 20
 )
 
@@ -27,6 +28,9 @@ type Stream struct {
 	writeID  extent.WriteID
 	segments []*extent.Segment
 	isCached bool
+	// needsAdmission is set until the first miss has decided whether isCached holds.
+	needsAdmission bool
+	isShort        bool // The range has at most extent.MaxSliceSize bytes.
 
 	offset, end   int64       // What remains to be returned.
 	current       fetchResult // Its first block holds offset.
@@ -45,21 +49,25 @@ type prefetch struct {
 // Open returns a stream of length bytes from offset of the byte sequence writeID. segments are in
 // order, and cover at least that range. Nothing is read before Next or Prefetch.
 func (r *Reader) Open(ctx context.Context, writeID extent.WriteID, segments []*extent.Segment, offset, length int64) *Stream {
+	isCached := length <= maxCachedRead && r.config.Cache != nil
 	return &Stream{
 		reader: r, ctx: ctx, writeID: writeID, segments: segments, offset: offset, end: offset + length,
-		isCached: length <= maxCachedRead && r.config.Cache != nil,
+		isCached: isCached, needsAdmission: isCached && length > extent.MaxSmallSize, isShort: length <= extent.MaxSliceSize,
 	}
 }
 
-// Next returns the next chunk, of at most BlockSize bytes, or io.EOF after the last. The chunk must
+// Next returns the next chunk, of at most one fetch, or io.EOF after the last. The chunk must
 // not be modified, and is valid until the next call of Next or Close. An error repeats on later calls.
 func (s *Stream) Next() ([]byte, error) {
 	if s.err == nil && s.offset >= s.end {
 		s.err = io.EOF
 	}
+	if s.err == nil && s.isShort {
+		return s.nextSlice()
+	}
 	var block []byte
 	if s.err == nil {
-		block, s.err = s.nextBlock()
+		block, s.err = s.nextBlocks()
 	}
 	start := s.offset % extent.BlockSize
 	if s.err == nil && start >= int64(len(block)) {
@@ -73,7 +81,18 @@ func (s *Stream) Next() ([]byte, error) {
 	return chunk, nil
 }
 
-func (s *Stream) nextBlock() ([]byte, error) {
+func (s *Stream) nextSlice() ([]byte, error) {
+	length := min(s.end-s.offset, extent.BlockSize-s.offset%extent.BlockSize)
+	chunk, isCached := s.reader.ReadCached(s.writeID, s.offset, length)
+	if !isCached {
+		chunk, s.err = s.reader.FetchRange(s.ctx, s.writeID, s.segments, s.offset, length, asyncReplicaLag)
+	}
+	s.offset += int64(len(chunk))
+	return chunk, s.err
+}
+
+// nextBlocks returns the block at s.offset, together with the following ones that are adjacent in memory.
+func (s *Stream) nextBlocks() ([]byte, error) {
 	if len(s.current.blocks) == 0 {
 		s.releaseBlocks()
 		if len(s.readAhead) == 0 {
@@ -85,9 +104,17 @@ func (s *Stream) nextBlock() ([]byte, error) {
 			return nil, err
 		}
 	}
-	block := s.current.blocks[0]
-	s.current.blocks = s.current.blocks[1:]
-	return block, nil
+	run, rest := s.current.blocks[0], s.current.blocks[1:]
+	for ; len(rest) > 0 && isContinuedBy(run, rest[0]); rest = rest[1:] {
+		run = run[:len(run)+len(rest[0])]
+	}
+	s.current.blocks = rest
+	return run, nil
+}
+
+// isContinuedBy reports whether next, which is not empty, follows run in the same array.
+func isContinuedBy(run, next []byte) bool {
+	return cap(run) >= len(run)+len(next) && &run[:len(run)+1][len(run)] == &next[0]
 }
 
 func (s *Stream) fetchNext() (err error) {
@@ -108,6 +135,9 @@ func (s *Stream) fetchNext() (err error) {
 		blocks.count = min(blocks.count, smallFetchBlocks)
 	} else {
 		s.reservedBytes = size
+	}
+	if s.needsAdmission {
+		s.isCached, s.needsAdmission = s.reader.config.Cache.CountMiss(s.writeID, blocks.getSequenceIndex(0)) > 1, false
 	}
 	if s.isCached {
 		s.current, err = s.reader.fetchShared(s.ctx, blocks)

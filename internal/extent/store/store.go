@@ -340,6 +340,9 @@ func (s *Store) serveRead(_ rpc.Peer, request *extent.ReadRequest, reply func(*e
 		reply(nil, fmt.Errorf("cannot read %d bytes at offset %d", request.Length, request.Offset))
 		return
 	}
+	if request.SliceLength > 0 && len(request.WriteId) == len(extent.WriteID{}) {
+		reply = replyWithSlice(request, reply)
+	}
 	if !request.Background && s.readMemory(request, reply) {
 		s.memoryReads.Inc()
 		return
@@ -366,6 +369,17 @@ func (s *Store) beginRead(id topology.DiskID) *volume {
 		s.readers.Add(1)
 	}
 	return source
+}
+
+// replyWithSlice replaces an intact block by its requested slice. A damaged one is sent whole, for the reader to report.
+func replyWithSlice(request *extent.ReadRequest, reply func(*extent.ReplicaResponse, error)) func(*extent.ReplicaResponse, error) {
+	return func(response *extent.ReplicaResponse, err error) {
+		seed := extent.GetBlockSeed(extent.WriteID(request.WriteId), int64(request.BlockIndex))
+		if slice, isIntact := extent.AppendSlice(nil, response.GetData(), seed, int(request.SliceStart), int(request.SliceLength)); isIntact {
+			response.Data = slice
+		}
+		reply(response, err)
+	}
 }
 
 func (s *Store) readMemory(request *extent.ReadRequest, reply func(*extent.ReplicaResponse, error)) bool {

@@ -181,12 +181,15 @@ func (v *volume) read(class flow.Class, id extent.ID, offset int64, length int, 
 		mode, skipped = disk.Direct, int(offset%extent.Alignment)
 		size = extent.AlignUp(skipped + length)
 	}
-	file, err := v.device.OpenFile(v.getPath(id), mode)
+	path, buffer := v.getPath(id), getAlignedBuffer(size)
+	defer putAlignedBuffer(buffer)
+	if !isDirect && v.device.TryReadAt(path, *buffer, offset) {
+		return consume(*buffer, false)
+	}
+	file, err := v.device.OpenFile(path, mode)
 	if err != nil {
 		return err
 	}
-	buffer := getAlignedBuffer(size)
-	defer putAlignedBuffer(buffer)
 	count, err := v.scheduler.Transfer(class, *buffer, offset-int64(skipped), file.ReadAt)
 	hasUnreadableSector := errors.Is(err, disk.ErrUnreadable)
 	if hasUnreadableSector && !isDirect {

@@ -74,6 +74,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Disks of one node that share a device count as one](decisions/shared-devices.md)
 - [The whole-cluster simulation](decisions/simulation.md)
 - [One slow disk or node](decisions/slow-nodes.md)
+- [Reading only what a small range needs](decisions/small-ranges.md)
 - [Splits, merges and the rebuild of a lost shard](decisions/splits-and-merges.md)
 - [Leases when a clock stops](decisions/stopped-clocks.md)
 - [Reclamation when a clock has stopped](decisions/stopped-writer.md)

@@ -58,7 +58,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer a.actions.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var liveness *topology.Liveness
 	var livenessVersion uint64
+	var acknowledgedReports shardReports
 	var revocations revocationReporter
 	// lastContact is when the node sent its last accepted heartbeat, or 0.
 	var lastContact clock.Instant
@@ -74,6 +76,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		request.MapVersion, request.MapNonce, request.LivenessVersion = baseMap.Version, baseMap.GetNonce(), livenessVersion
 		request.Registration.NodeId = a.config.View.SelfID()
 		request.Shards, request.IsStopping = a.ReportShards(), a.isStopping.Load()
+		sentReports := acknowledgedReports.encodeDelta(request)
 		revocations.report(request, a.config.View, a.heartbeatCount.Load())
 		request.UnreachableNodes = a.listUnreachableNodes()
 		if store := a.config.GetStore(); store != nil {
@@ -86,6 +89,10 @@ func (a *Agent) Run(ctx context.Context) error {
 		response, err := a.client.sendHeartbeat(ctx, request)
 		if _, isRefusal := errors.AsType[*RefusalError](err); isRefusal {
 			return err
+		}
+		if err == nil && response.NeedsAllReports {
+			acknowledgedReports = shardReports{}
+			continue
 		}
 		if isInContact != (err == nil) && ctx.Err() == nil {
 			isInContact = err == nil
@@ -113,9 +120,12 @@ func (a *Agent) Run(ctx context.Context) error {
 				a.config.KeyLease.Renew(requested)
 			}
 			if response.Liveness != nil {
-				a.config.View.SetLiveness(response.Liveness)
+				liveness = applyLiveness(liveness, response)
+				a.config.View.SetLiveness(liveness)
 			}
-			livenessVersion = response.LivenessVersion
+			if livenessVersion, acknowledgedReports = response.LivenessVersion, sentReports; response.ReportsId != sentReports.id {
+				acknowledgedReports = shardReports{}
+			}
 			a.clusterLoad.Store(response.ClusterLoad)
 			a.heartbeatCount.Add(1)
 			for _, action := range response.Actions {
@@ -130,9 +140,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 }
 
-func (a *Agent) listReplicas() []*journal.Replica {
+func (a *Agent) listLedReplicas() []*journal.Replica {
 	if store := a.config.GetStore(); store != nil {
-		return store.Replicas()
+		return store.ListLedReplicas()
 	}
 	return nil
 }
@@ -169,10 +179,7 @@ func (a *Agent) ReportShards() []*ShardReport {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var reports []*ShardReport
-	for _, replica := range a.listReplicas() {
-		if replica.LeaderTerm() == 0 {
-			continue
-		}
+	for _, replica := range a.listLedReplicas() {
 		if status := replica.Status(); status.IsServing {
 			reports = append(reports, &ShardReport{
 				Shard: status.Shard, Term: status.Term, SizeBytes: status.SizeBytes,
@@ -243,7 +250,7 @@ func (a *Agent) HandOverLeadership(ctx context.Context) {
 	if store := a.config.GetStore(); store != nil {
 		transfers.Go(func() { store.DeclineReadLeases(ctx) })
 	}
-	for _, replica := range a.listReplicas() {
+	for _, replica := range a.listLedReplicas() {
 		status := replica.Status()
 		if voters := listCaughtUpVoters(status); status.IsLeader && len(voters) > 0 {
 			transfers.Go(func() {

@@ -411,6 +411,11 @@ type HeartbeatRequest struct {
 	// The liveness_version of the last response.
 	LivenessVersion uint64         `protobuf:"varint,3,opt,name=liveness_version,json=livenessVersion,proto3" json:"liveness_version,omitempty"`
 	Shards          []*ShardReport `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Identifies all of the sender's reports, or is 0 if its build sends and accepts no deltas.
+	ReportsId uint64 `protobuf:"fixed64,7,opt,name=reports_id,json=reportsId,proto3" json:"reports_id,omitempty"`
+	// If not 0, shards has only the reports that differ from those with this ID, and ended_shards the ones to remove.
+	BaseReportsId uint64   `protobuf:"fixed64,8,opt,name=base_reports_id,json=baseReportsId,proto3" json:"base_reports_id,omitempty"`
+	EndedShards   []uint64 `protobuf:"varint,9,rep,packed,name=ended_shards,json=endedShards,proto3" json:"ended_shards,omitempty"`
 	// The oldest allocation epoch of an extent that the node's writer may still commit into.
 	OldestEpoch uint32 `protobuf:"varint,5,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
 	// The node is shutting down, and must not be given leadership.
@@ -501,6 +506,27 @@ func (x *HeartbeatRequest) GetLivenessVersion() uint64 {
 func (x *HeartbeatRequest) GetShards() []*ShardReport {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetReportsId() uint64 {
+	if x != nil {
+		return x.ReportsId
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetBaseReportsId() uint64 {
+	if x != nil {
+		return x.BaseReportsId
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetEndedShards() []uint64 {
+	if x != nil {
+		return x.EndedShards
 	}
 	return nil
 }
@@ -700,6 +726,12 @@ type HeartbeatResponse struct {
 	MajorityUnixMilliseconds int64 `protobuf:"varint,9,opt,name=majority_unix_milliseconds,json=majorityUnixMilliseconds,proto3" json:"majority_unix_milliseconds,omitempty"`
 	// The recent peak of the sum of all shards' loads.
 	ClusterLoad uint64 `protobuf:"varint,10,opt,name=cluster_load,json=clusterLoad,proto3" json:"cluster_load,omitempty"`
+	// The request's reports_id, or 0 if the receiver's build accepts no deltas.
+	ReportsId uint64 `protobuf:"fixed64,11,opt,name=reports_id,json=reportsId,proto3" json:"reports_id,omitempty"`
+	// The receiver lacks base_reports_id, and has ignored the request.
+	NeedsAllReports bool `protobuf:"varint,12,opt,name=needs_all_reports,json=needsAllReports,proto3" json:"needs_all_reports,omitempty"`
+	// liveness.leaders has only the changes since the request's liveness_version, with node 0 for no leader.
+	IsLivenessDelta bool `protobuf:"varint,13,opt,name=is_liveness_delta,json=isLivenessDelta,proto3" json:"is_liveness_delta,omitempty"`
 	// Set instead of a large map.
 	MapOffer      *MapOffer `protobuf:"bytes,30,opt,name=map_offer,json=mapOffer,proto3" json:"map_offer,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -804,6 +836,27 @@ func (x *HeartbeatResponse) GetClusterLoad() uint64 {
 		return x.ClusterLoad
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetReportsId() uint64 {
+	if x != nil {
+		return x.ReportsId
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetNeedsAllReports() bool {
+	if x != nil {
+		return x.NeedsAllReports
+	}
+	return false
+}
+
+func (x *HeartbeatResponse) GetIsLivenessDelta() bool {
+	if x != nil {
+		return x.IsLivenessDelta
+	}
+	return false
 }
 
 func (x *HeartbeatResponse) GetMapOffer() *MapOffer {
@@ -2006,13 +2059,17 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xf1\x06\n" +
+	"isAddition\"\xdb\a\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
 	"mapVersion\x12)\n" +
 	"\x10liveness_version\x18\x03 \x01(\x04R\x0flivenessVersion\x121\n" +
-	"\x06shards\x18\x04 \x03(\v2\x19.tyto.control.ShardReportR\x06shards\x12!\n" +
+	"\x06shards\x18\x04 \x03(\v2\x19.tyto.control.ShardReportR\x06shards\x12\x1d\n" +
+	"\n" +
+	"reports_id\x18\a \x01(\x06R\treportsId\x12&\n" +
+	"\x0fbase_reports_id\x18\b \x01(\x06R\rbaseReportsId\x12!\n" +
+	"\fended_shards\x18\t \x03(\x04R\vendedShards\x12!\n" +
 	"\foldest_epoch\x18\x05 \x01(\rR\voldestEpoch\x12\x1f\n" +
 	"\vis_stopping\x18\x06 \x01(\bR\n" +
 	"isStopping\x12'\n" +
@@ -2034,7 +2091,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12:\n" +
-	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\xa8\x04\n" +
+	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\x9f\x05\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
@@ -2046,7 +2103,11 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x12uptime_nanoseconds\x18\b \x01(\x03R\x11uptimeNanoseconds\x12<\n" +
 	"\x1amajority_unix_milliseconds\x18\t \x01(\x03R\x18majorityUnixMilliseconds\x12!\n" +
 	"\fcluster_load\x18\n" +
-	" \x01(\x04R\vclusterLoad\x123\n" +
+	" \x01(\x04R\vclusterLoad\x12\x1d\n" +
+	"\n" +
+	"reports_id\x18\v \x01(\x06R\treportsId\x12*\n" +
+	"\x11needs_all_reports\x18\f \x01(\bR\x0fneedsAllReports\x12*\n" +
+	"\x11is_liveness_delta\x18\r \x01(\bR\x0fisLivenessDelta\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\"\\\n" +
 	"\bMapOffer\x126\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1a.tyto.topology.MapManifestR\bmanifest\x12\x18\n" +

@@ -147,6 +147,8 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Registration = m.Registration.CloneVT()
 	r.MapVersion = m.MapVersion
 	r.LivenessVersion = m.LivenessVersion
+	r.ReportsId = m.ReportsId
+	r.BaseReportsId = m.BaseReportsId
 	r.OldestEpoch = m.OldestEpoch
 	r.IsStopping = m.IsStopping
 	r.S3Failure = m.S3Failure
@@ -163,6 +165,11 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Shards = tmpContainer
+	}
+	if rhs := m.EndedShards; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.EndedShards = tmpContainer
 	}
 	if rhs := m.DivergedShards; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -235,6 +242,9 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.UptimeNanoseconds = m.UptimeNanoseconds
 	r.MajorityUnixMilliseconds = m.MajorityUnixMilliseconds
 	r.ClusterLoad = m.ClusterLoad
+	r.ReportsId = m.ReportsId
+	r.NeedsAllReports = m.NeedsAllReports
+	r.IsLivenessDelta = m.IsLivenessDelta
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.Map }); ok {
@@ -943,6 +953,21 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.IsStopping != that.IsStopping {
 		return false
 	}
+	if this.ReportsId != that.ReportsId {
+		return false
+	}
+	if this.BaseReportsId != that.BaseReportsId {
+		return false
+	}
+	if len(this.EndedShards) != len(that.EndedShards) {
+		return false
+	}
+	for i, vx := range this.EndedShards {
+		vy := that.EndedShards[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if len(this.DivergedShards) != len(that.DivergedShards) {
 		return false
 	}
@@ -1116,6 +1141,15 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if this.ClusterLoad != that.ClusterLoad {
+		return false
+	}
+	if this.ReportsId != that.ReportsId {
+		return false
+	}
+	if this.NeedsAllReports != that.NeedsAllReports {
+		return false
+	}
+	if this.IsLivenessDelta != that.IsLivenessDelta {
 		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
@@ -2356,6 +2390,38 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
+	if len(m.EndedShards) > 0 {
+		var pksize12 int
+		for _, num := range m.EndedShards {
+			pksize12 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize12
+		j11 := i
+		for _, num := range m.EndedShards {
+			for num >= 1<<7 {
+				dAtA[j11] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j11++
+			}
+			dAtA[j11] = uint8(num)
+			j11++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize12))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.BaseReportsId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseReportsId))
+		i--
+		dAtA[i] = 0x41
+	}
+	if m.ReportsId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReportsId))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.IsStopping {
 		i--
 		if m.IsStopping {
@@ -2507,6 +2573,32 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.IsLivenessDelta {
+		i--
+		if m.IsLivenessDelta {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.NeedsAllReports {
+		i--
+		if m.NeedsAllReports {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.ReportsId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReportsId))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.ClusterLoad != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterLoad))
@@ -3982,6 +4074,19 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.IsStopping {
 		n += 2
 	}
+	if m.ReportsId != 0 {
+		n += 9
+	}
+	if m.BaseReportsId != 0 {
+		n += 9
+	}
+	if len(m.EndedShards) > 0 {
+		l = 0
+		for _, e := range m.EndedShards {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if len(m.DivergedShards) > 0 {
 		l = 0
 		for _, e := range m.DivergedShards {
@@ -4133,6 +4238,15 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.ClusterLoad != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterLoad))
+	}
+	if m.ReportsId != 0 {
+		n += 9
+	}
+	if m.NeedsAllReports {
+		n += 2
+	}
+	if m.IsLivenessDelta {
+		n += 2
 	}
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
@@ -5784,6 +5898,102 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsId", wireType)
+			}
+			m.ReportsId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportsId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseReportsId", wireType)
+			}
+			m.BaseReportsId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseReportsId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.EndedShards = append(m.EndedShards, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.EndedShards) == 0 {
+					m.EndedShards = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.EndedShards = append(m.EndedShards, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedShards", wireType)
+			}
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -6838,6 +7048,56 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsId", wireType)
+			}
+			m.ReportsId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportsId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAllReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsAllReports = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLivenessDelta", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLivenessDelta = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)
@@ -10777,6 +11037,102 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsId", wireType)
+			}
+			m.ReportsId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportsId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseReportsId", wireType)
+			}
+			m.BaseReportsId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BaseReportsId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.EndedShards = append(m.EndedShards, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.EndedShards) == 0 {
+					m.EndedShards = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.EndedShards = append(m.EndedShards, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedShards", wireType)
+			}
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -11847,6 +12203,56 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsId", wireType)
+			}
+			m.ReportsId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReportsId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAllReports", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsAllReports = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLivenessDelta", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLivenessDelta = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MapOffer", wireType)

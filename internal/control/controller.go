@@ -280,15 +280,17 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 			observed.registrations[registration.Name], isQueued = registration, true
 			return false, nil
 		}
+		if response.NeedsAllReports = !decodeDelta(request, observed.nodes[node.Id].heartbeat); response.NeedsAllReports {
+			return true, nil
+		}
 		observed.recordHeartbeat(node.Id, request, now)
+		response.ReportsId = request.ReportsId
 		if snapshot.Version > request.MapVersion {
 			if response.MapDelta = observed.recentMaps.getDelta(request.MapVersion, request.MapNonce, snapshot.Map); response.MapDelta == nil {
 				response.Map = snapshot.Map
 			}
 		}
-		if response.LivenessVersion = observed.livenessVersion; response.LivenessVersion != request.LivenessVersion {
-			response.Liveness = observed.liveness
-		}
+		observed.liveness.describeTo(request, response)
 		if wall, isKnown := observed.majorityTime.extrapolateTo(now); isKnown {
 			response.MajorityUnixMilliseconds = wall.UnixMilli()
 		}

@@ -2,7 +2,6 @@ package control
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -39,9 +38,8 @@ type observations struct {
 	loads loadEstimates
 
 	recentMaps recentMaps
-	liveness   *topology.Liveness
-	// livenessVersion is random, so that it differs between controllers.
-	livenessVersion uint64
+	ledShards  ledShardCache
+	liveness   livenessLog
 
 	// majorityTime is nil unless a majority of the storage nodes has reported.
 	majorityTime *wallReading
@@ -117,23 +115,20 @@ func FindLedShards(heartbeats map[topology.NodeID]*HeartbeatRequest) map[topolog
 	return shards
 }
 
+// refreshLiveness also refreshes ledShards, and so precedes planActions and collectChanges in each round.
 func (o *observations) refreshLiveness(snapshot *topology.Snapshot, now clock.Instant) {
-	liveness := &topology.Liveness{DownMilliseconds: map[uint32]int64{}, Leaders: map[uint64]uint32{}}
+	downMilliseconds := map[topology.NodeID]int64{}
 	for _, node := range snapshot.Nodes {
 		if _, isKnown := o.nodes[node.Id]; !isKnown {
 			o.nodes[node.Id] = observedNode{lastSeen: now}
 		}
 		// Whole seconds limit how often the liveness is sent to every node.
 		if downtime := o.getDowntime(node.Id, now); downtime > 0 {
-			liveness.DownMilliseconds[node.Id] = (downtime.Truncate(time.Second) + time.Second).Milliseconds()
+			downMilliseconds[node.Id] = (downtime.Truncate(time.Second) + time.Second).Milliseconds()
 		}
 	}
-	for id, shard := range FindLedShards(o.getHeartbeats(now)) {
-		liveness.Leaders[id] = shard.Leader
-	}
-	if !liveness.EqualVT(o.liveness) {
-		o.liveness, o.livenessVersion = liveness, rand.Uint64()
-	}
+	haveReportsChanged := o.ledShards.refresh(o.getHeartbeats(now), snapshot)
+	o.liveness.update(downMilliseconds, o.ledShards.leaders, haveReportsChanged)
 }
 
 func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instant, voterGracePeriod time.Duration) {
@@ -150,7 +145,7 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 			divergedShards:   slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetBlockedShards()),
 		}
 	}
-	plan.shards = slices.Collect(maps.Values(FindLedShards(o.getHeartbeats(now))))
+	plan.shards = slices.Collect(maps.Values(o.ledShards.shards))
 	o.loads.updateLoads(plan.shards)
 	o.actions, o.lastPlan = plan.planActions(), now
 }
@@ -162,12 +157,7 @@ func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Ins
 	heartbeats := o.getHeartbeats(now)
 	changes.revocations = collectRevocationChanges(snapshot, heartbeats)
 	changes.hold = collectHoldChanges(snapshot, heartbeats)
-	for _, shard := range FindLedShards(heartbeats) {
-		reported := shard.Report.Shard
-		if !reported.EqualVT(snapshot.FindShard(reported.StartKey)) && isNewerThanDirectory(snapshot.Shards, reported) {
-			changes.shards = append(changes.shards, reported)
-		}
-	}
+	changes.shards = o.ledShards.unlistedShards
 	for _, membership := range snapshot.EarlierMemberships {
 		if !o.hasOutdatedMajority(membership, membership.LastVersion) {
 			changes.supersededVersions = append(changes.supersededVersions, membership.LastVersion)

@@ -194,14 +194,11 @@ func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
 		previous := histories
 		histories = map[*journal.Replica]*shardHistory{}
 		shardLoads := map[topology.ShardID]uint32{}
-		for _, replica := range a.listReplicas() {
+		for _, replica := range a.listLedReplicas() {
 			load := replica.TakeLoad()
-			if replica.LeaderTerm() == 0 {
-				continue
-			}
 			if histories[replica] = previous[replica]; histories[replica] == nil {
 				histories[replica] = &shardHistory{}
-				continue // The load covers only a part of the interval.
+				continue // The load is not that of one interval.
 			}
 			decision := histories[replica].planResize(measured, a.config.View.Snapshot(), float64(a.clusterLoad.Load()), replica.Status(), load)
 			shardLoads[replica.ShardID()] = histories[replica].getReportedLoad()

@@ -280,8 +280,12 @@ func (s *Store) listDivergedShardsLocked() (shards []topology.ShardID) {
 func (s *Store) ListBlockedShards(shards []*topology.Shard) (blocked []topology.ShardID) {
 	var divergedShards []*topology.Shard
 	s.update(func() {
+		hasExcludedReplica := false
 		for _, g := range s.groups {
-			if g.mayHaveDiverged() {
+			hasExcludedReplica = hasExcludedReplica || g.isExcluded()
+		}
+		for _, g := range s.groups {
+			if hasExcludedReplica && g.mayHaveDiverged() {
 				divergedShards = append(divergedShards, g.state.Shard)
 			}
 		}

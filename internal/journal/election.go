@@ -201,7 +201,7 @@ func (s *Store) handleDisconnect(address string) {
 			if l := g.leadership; l != nil {
 				for store, f := range l.followers {
 					if l.quiescence.isQuiescent && s.getAddress(store) == address {
-						f.liveUntil = 0
+						f.liveUntil, l.quiescence.followers = 0, nil
 					}
 				}
 			} else if g.node != nil && g.recovery.isComplete && g.leader != 0 && s.getAddress(g.leader) == address {

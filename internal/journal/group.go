@@ -59,6 +59,10 @@ type group struct {
 	leaseNonce  int64
 	newestRound position
 
+	// listedShard is the result of findListedShard in searchedMap.
+	searchedMap *topology.Snapshot
+	listedShard *topology.Shard
+
 	// replicatedIndex is an index that every replica of the shard has reached.
 	replicatedIndex uint64
 	evictableIndex  uint64

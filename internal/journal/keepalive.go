@@ -26,6 +26,7 @@ func (s *Store) getKeepaliveTimeout() time.Duration {
 // enqueueKeepalives adds the shard to the requests that leave at the end of the tick.
 func (g *group) enqueueKeepalives() {
 	s := g.store
+	g.leadership.quiescence.followers = nil
 	for _, voter := range g.state.Shard.Voters {
 		if topology.GetStoreNode(voter) != topology.GetStoreNode(s.ID()) {
 			s.keepalives[voter] = append(s.keepalives[voter], g.id, g.log.term, g.log.commit)
@@ -113,6 +114,9 @@ func (s *Store) handleKeepaliveResponse(request *KeepaliveRequest, response *Kee
 			continue
 		}
 		f := g.leadership.getFollower(request.ToStore)
+		if g.isLive(f) != (state == FollowerState_FOLLOWER_STATE_CURRENT) {
+			g.leadership.quiescence.followers = nil
+		}
 		f.isStalled, f.latencies, f.liveUntil = response.IsStalled, latencies, 0
 		switch state {
 		case FollowerState_FOLLOWER_STATE_CURRENT:

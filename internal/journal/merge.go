@@ -143,7 +143,7 @@ func (s *ShardState) mayBeAbsorbed() bool { return s.GetIsFrozen() && !s.isTenta
 func (g *group) tickMerge() {
 	store, shard := g.store, g.state.Shard
 	// The directory may describe another history, so the listed shard's voters must confirm the merge.
-	listed := store.config.View.Snapshot().FindShard(shard.StartKey)
+	listed := g.findListedShard()
 	isListedAsMerged := isMergedInto(shard, listed) && g.areAncestorsCurrent()
 	if !isListedAsMerged && !g.state.mayBeAbsorbed() {
 		return

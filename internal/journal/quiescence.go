@@ -37,6 +37,8 @@ type quiescence struct {
 	needsHeartbeats bool
 	// majorityTime is when a majority last accepted a keepalive, or 0 if the leader has never been quiescent.
 	majorityTime clock.Instant
+	// followers is the last result of listReportedFollowers, or nil if that is outdated.
+	followers []FollowerStatus
 }
 
 func (s *Store) allowsQuiescence() bool {

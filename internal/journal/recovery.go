@@ -120,9 +120,17 @@ func (g *group) getNewestState() *ShardState {
 	return g.state
 }
 
+// findListedShard returns the cluster map's owner of the shard's start key, which never changes. The result may be nil.
+func (g *group) findListedShard() *topology.Shard {
+	if snapshot := g.store.config.View.Snapshot(); snapshot != g.searchedMap {
+		g.searchedMap, g.listedShard = snapshot, snapshot.FindShard(g.state.Shard.StartKey)
+	}
+	return g.listedShard
+}
+
 // findInDirectory returns the cluster map's descriptor of the shard if it is newer than any other.
 func (g *group) findInDirectory() *topology.Shard {
-	listed := g.store.config.View.Snapshot().FindShard(g.state.Shard.StartKey)
+	listed := g.findListedShard()
 	if listed.GetId() != g.id || listed.Generation <= g.getNewestState().Shard.Generation {
 		return nil
 	}

@@ -24,9 +24,9 @@ type Status struct {
 	AppliedIndex     uint64
 	// LastTerm and LastIndex identify the last log entry.
 	LastTerm, LastIndex uint64
-	// SizeBytes estimates the size of the shard's tables. It is a few seconds old.
+	// SizeBytes estimates the size of the shard's tables. It is a few seconds old, or up to a minute if the shard is quiescent.
 	SizeBytes uint64
-	// Followers lists the other voters and the learners. It is set only on the leader.
+	// Followers lists the other voters and the learners. It is set only on the leader, and must not be modified.
 	Followers []FollowerStatus
 }
 
@@ -56,7 +56,7 @@ func (r *Replica) Status() Status {
 		status.IsRecovering, status.IsChangingVoters = !g.recovery.isComplete, g.state.isJoint()
 		if g.leadership != nil && g.replica == r {
 			status.IsLeader, status.IsServing = true, g.isServing()
-			status.Followers = g.listFollowers()
+			status.Followers = g.listReportedFollowers()
 		}
 	})
 	return status
@@ -65,6 +65,15 @@ func (r *Replica) Status() Status {
 func (g *group) isServing() bool {
 	current := g.replica.lease.Load()
 	return current.isReadable && (g.store.now < current.expiry || g.hasKeepaliveMajority())
+}
+
+// listReportedFollowers reuses its result between two keepalives.
+func (g *group) listReportedFollowers() []FollowerStatus {
+	q := &g.leadership.quiescence
+	if !q.isQuiescent || q.followers == nil {
+		q.followers = g.listFollowers()
+	}
+	return q.followers
 }
 
 func (g *group) listFollowers() []FollowerStatus {

@@ -234,9 +234,22 @@ func (s *Store) Replica(shard topology.ShardID) *Replica { return (*s.replicas.L
 
 // Replicas returns the current handles, sorted by shard ID.
 func (s *Store) Replicas() []*Replica {
-	return slices.SortedFunc(maps.Values(*s.replicas.Load()), func(first, second *Replica) int {
-		return cmp.Compare(first.ShardID(), second.ShardID())
-	})
+	return slices.SortedFunc(maps.Values(*s.replicas.Load()), compareReplicas)
+}
+
+// ListLedReplicas returns those of Replicas that lead. It takes no lock.
+func (s *Store) ListLedReplicas() (replicas []*Replica) {
+	for _, replica := range *s.replicas.Load() {
+		if replica.LeaderTerm() != 0 {
+			replicas = append(replicas, replica)
+		}
+	}
+	slices.SortFunc(replicas, compareReplicas)
+	return replicas
+}
+
+func compareReplicas(first, second *Replica) int {
+	return cmp.Compare(first.ShardID(), second.ShardID())
 }
 
 // Failed returns a channel that is closed when the store stops because of an error.

@@ -21,8 +21,8 @@ func getLedShards(store *journal.Store, span keys.Span) (shards []*topology.Shar
 	if store == nil {
 		return nil
 	}
-	for _, replica := range store.Replicas() {
-		if shard := replica.Shard(); replica.LeaderTerm() != 0 && !span.Intersect(routing.GetSpan(shard)).IsEmpty() {
+	for _, replica := range store.ListLedReplicas() {
+		if shard := replica.Shard(); !span.Intersect(routing.GetSpan(shard)).IsEmpty() {
 			shards = append(shards, shard)
 		}
 	}

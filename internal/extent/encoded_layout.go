@@ -95,11 +95,8 @@ func (p *placement) add(fragment *Fragment) bool {
 	if node == nil {
 		return false
 	}
-	zoneCount, nodeCount := 0, 0
+	nodeCount := 0
 	for index, other := range p.fragments {
-		if p.nodes[index].Zone == node.Zone {
-			zoneCount++
-		}
 		if p.nodes[index] == node {
 			nodeCount++
 		}
@@ -107,14 +104,24 @@ func (p *placement) add(fragment *Fragment) bool {
 			return false
 		}
 	}
-	if p.maxPerZone > 0 && zoneCount >= p.maxPerZone || p.maxPerNode > 0 && nodeCount >= p.maxPerNode {
+	if p.maxPerZone > 0 && p.countInZone(node.Zone) >= p.maxPerZone || p.maxPerNode > 0 && nodeCount >= p.maxPerNode {
 		return false
 	}
 	p.fragments, p.nodes = append(p.fragments, fragment), append(p.nodes, node)
 	return true
 }
 
+func (p *placement) countInZone(zone string) (count int) {
+	for _, node := range p.nodes {
+		if node.Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
 func (p *placement) addAll(fragments []*Fragment) *placement {
+	p.fragments, p.nodes = slices.Grow(p.fragments, len(fragments)), slices.Grow(p.nodes, len(fragments))
 	for _, fragment := range fragments {
 		p.add(fragment)
 	}
@@ -124,6 +131,9 @@ func (p *placement) addAll(fragments []*Fragment) *placement {
 // addFromZone adds up to count of indexes on the cheapest disks of zone, first on nodes that have no fragment.
 // It returns the indexes that are left. It skips the files in excluded.
 func (p *placement) addFromZone(zone string, cost topology.DiskCost, indexes []uint32, count int, excluded []*Fragment) []uint32 {
+	if len(indexes) == 0 || p.maxPerZone > 0 && p.countInZone(zone) >= p.maxPerZone {
+		return indexes
+	}
 	ranked := p.snapshot.RankDisks(zone, cost)
 	for _, needsFreeNode := range []bool{true, false} {
 		for _, disk := range ranked {

@@ -100,6 +100,8 @@ type FragmentRequest struct {
 	Sources []*Fragment `protobuf:"bytes,7,rep,name=sources,proto3" json:"sources,omitempty"`
 	// Combine: the indexes of the fragments in the whole sum.
 	InputIndexes []uint32 `protobuf:"varint,8,rep,packed,name=input_indexes,json=inputIndexes,proto3" json:"input_indexes,omitempty"`
+	// Read: the range is one stored block, of which the response may have only this part.
+	Slice *BlockSlice `protobuf:"bytes,9,opt,name=slice,proto3" json:"slice,omitempty"`
 	// Write.
 	Data          []byte `protobuf:"bytes,15,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -192,11 +194,79 @@ func (x *FragmentRequest) GetInputIndexes() []uint32 {
 	return nil
 }
 
+func (x *FragmentRequest) GetSlice() *BlockSlice {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
 func (x *FragmentRequest) GetData() []byte {
 	if x != nil {
 		return x.Data
 	}
 	return nil
+}
+
+// BlockSlice has the arguments of AppendSlice.
+type BlockSlice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seed          uint32                 `protobuf:"fixed32,1,opt,name=seed,proto3" json:"seed,omitempty"`
+	Start         uint32                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Length        uint32                 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockSlice) Reset() {
+	*x = BlockSlice{}
+	mi := &file_internal_extent_fragment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockSlice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockSlice) ProtoMessage() {}
+
+func (x *BlockSlice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_fragment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockSlice.ProtoReflect.Descriptor instead.
+func (*BlockSlice) Descriptor() ([]byte, []int) {
+	return file_internal_extent_fragment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BlockSlice) GetSeed() uint32 {
+	if x != nil {
+		return x.Seed
+	}
+	return 0
+}
+
+func (x *BlockSlice) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *BlockSlice) GetLength() uint32 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
 }
 
 type FragmentResponse struct {
@@ -216,7 +286,7 @@ type FragmentResponse struct {
 
 func (x *FragmentResponse) Reset() {
 	*x = FragmentResponse{}
-	mi := &file_internal_extent_fragment_proto_msgTypes[2]
+	mi := &file_internal_extent_fragment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +298,7 @@ func (x *FragmentResponse) String() string {
 func (*FragmentResponse) ProtoMessage() {}
 
 func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_fragment_proto_msgTypes[2]
+	mi := &file_internal_extent_fragment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +311,7 @@ func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentResponse.ProtoReflect.Descriptor instead.
 func (*FragmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_extent_fragment_proto_rawDescGZIP(), []int{2}
+	return file_internal_extent_fragment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FragmentResponse) GetStatus() Status {
@@ -292,7 +362,7 @@ type FindFragmentsRequest struct {
 
 func (x *FindFragmentsRequest) Reset() {
 	*x = FindFragmentsRequest{}
-	mi := &file_internal_extent_fragment_proto_msgTypes[3]
+	mi := &file_internal_extent_fragment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +374,7 @@ func (x *FindFragmentsRequest) String() string {
 func (*FindFragmentsRequest) ProtoMessage() {}
 
 func (x *FindFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_fragment_proto_msgTypes[3]
+	mi := &file_internal_extent_fragment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +387,7 @@ func (x *FindFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*FindFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_extent_fragment_proto_rawDescGZIP(), []int{3}
+	return file_internal_extent_fragment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FindFragmentsRequest) GetDisk() uint32 {
@@ -355,7 +425,7 @@ type FindFragmentsResponse struct {
 
 func (x *FindFragmentsResponse) Reset() {
 	*x = FindFragmentsResponse{}
-	mi := &file_internal_extent_fragment_proto_msgTypes[4]
+	mi := &file_internal_extent_fragment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +437,7 @@ func (x *FindFragmentsResponse) String() string {
 func (*FindFragmentsResponse) ProtoMessage() {}
 
 func (x *FindFragmentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_fragment_proto_msgTypes[4]
+	mi := &file_internal_extent_fragment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +450,7 @@ func (x *FindFragmentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindFragmentsResponse.ProtoReflect.Descriptor instead.
 func (*FindFragmentsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_extent_fragment_proto_rawDescGZIP(), []int{4}
+	return file_internal_extent_fragment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FindFragmentsResponse) GetStatus() Status {
@@ -413,7 +483,7 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	"\x03set\x18\x01 \x01(\v2\x18.tyto.extent.FragmentSetR\x03set\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1d\n" +
 	"\n" +
-	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xbc\x02\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\xeb\x02\n" +
 	"\x0fFragmentRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12-\n" +
 	"\x04file\x18\x02 \x01(\v2\x19.tyto.extent.FragmentFileR\x04file\x12\x16\n" +
@@ -424,9 +494,15 @@ const file_internal_extent_fragment_proto_rawDesc = "" +
 	"background\x12\x1f\n" +
 	"\bchecksum\x18\x06 \x01(\aH\x00R\bchecksum\x88\x01\x01\x12/\n" +
 	"\asources\x18\a \x03(\v2\x15.tyto.extent.FragmentR\asources\x12#\n" +
-	"\rinput_indexes\x18\b \x03(\rR\finputIndexes\x12\x12\n" +
+	"\rinput_indexes\x18\b \x03(\rR\finputIndexes\x12-\n" +
+	"\x05slice\x18\t \x01(\v2\x17.tyto.extent.BlockSliceR\x05slice\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04dataB\v\n" +
-	"\t_checksum\"\xcf\x01\n" +
+	"\t_checksum\"N\n" +
+	"\n" +
+	"BlockSlice\x12\x12\n" +
+	"\x04seed\x18\x01 \x01(\aR\x04seed\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\rR\x05start\x12\x16\n" +
+	"\x06length\x18\x03 \x01(\rR\x06length\"\xcf\x01\n" +
 	"\x10FragmentResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1d\n" +
@@ -458,31 +534,33 @@ func file_internal_extent_fragment_proto_rawDescGZIP() []byte {
 	return file_internal_extent_fragment_proto_rawDescData
 }
 
-var file_internal_extent_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_extent_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_extent_fragment_proto_goTypes = []any{
 	(*FragmentFile)(nil),          // 0: tyto.extent.FragmentFile
 	(*FragmentRequest)(nil),       // 1: tyto.extent.FragmentRequest
-	(*FragmentResponse)(nil),      // 2: tyto.extent.FragmentResponse
-	(*FindFragmentsRequest)(nil),  // 3: tyto.extent.FindFragmentsRequest
-	(*FindFragmentsResponse)(nil), // 4: tyto.extent.FindFragmentsResponse
-	(*FragmentSet)(nil),           // 5: tyto.extent.FragmentSet
-	(*Fragment)(nil),              // 6: tyto.extent.Fragment
-	(Status)(0),                   // 7: tyto.extent.Status
+	(*BlockSlice)(nil),            // 2: tyto.extent.BlockSlice
+	(*FragmentResponse)(nil),      // 3: tyto.extent.FragmentResponse
+	(*FindFragmentsRequest)(nil),  // 4: tyto.extent.FindFragmentsRequest
+	(*FindFragmentsResponse)(nil), // 5: tyto.extent.FindFragmentsResponse
+	(*FragmentSet)(nil),           // 6: tyto.extent.FragmentSet
+	(*Fragment)(nil),              // 7: tyto.extent.Fragment
+	(Status)(0),                   // 8: tyto.extent.Status
 }
 var file_internal_extent_fragment_proto_depIdxs = []int32{
-	5, // 0: tyto.extent.FragmentFile.set:type_name -> tyto.extent.FragmentSet
+	6, // 0: tyto.extent.FragmentFile.set:type_name -> tyto.extent.FragmentSet
 	0, // 1: tyto.extent.FragmentRequest.file:type_name -> tyto.extent.FragmentFile
-	6, // 2: tyto.extent.FragmentRequest.sources:type_name -> tyto.extent.Fragment
-	7, // 3: tyto.extent.FragmentResponse.status:type_name -> tyto.extent.Status
-	6, // 4: tyto.extent.FragmentResponse.failed_source:type_name -> tyto.extent.Fragment
-	0, // 5: tyto.extent.FindFragmentsRequest.files:type_name -> tyto.extent.FragmentFile
-	7, // 6: tyto.extent.FindFragmentsResponse.status:type_name -> tyto.extent.Status
-	0, // 7: tyto.extent.FindFragmentsResponse.files:type_name -> tyto.extent.FragmentFile
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	7, // 2: tyto.extent.FragmentRequest.sources:type_name -> tyto.extent.Fragment
+	2, // 3: tyto.extent.FragmentRequest.slice:type_name -> tyto.extent.BlockSlice
+	8, // 4: tyto.extent.FragmentResponse.status:type_name -> tyto.extent.Status
+	7, // 5: tyto.extent.FragmentResponse.failed_source:type_name -> tyto.extent.Fragment
+	0, // 6: tyto.extent.FindFragmentsRequest.files:type_name -> tyto.extent.FragmentFile
+	8, // 7: tyto.extent.FindFragmentsResponse.status:type_name -> tyto.extent.Status
+	0, // 8: tyto.extent.FindFragmentsResponse.files:type_name -> tyto.extent.FragmentFile
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_fragment_proto_init() }
@@ -499,7 +577,7 @@ func file_internal_extent_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_fragment_proto_rawDesc), len(file_internal_extent_fragment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

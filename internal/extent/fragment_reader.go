@@ -54,6 +54,8 @@ type fragmentRange struct {
 	index  uint32
 	offset uint64
 	length int
+	// slice, if not nil, lets the fragment with index answer with that part.
+	slice *BlockSlice
 }
 
 // splitRange yields the ranges of data fragments that hold a range of the extent, as far as the extent reaches.
@@ -72,8 +74,16 @@ func (s *FragmentSet) splitRange(offset uint64, length int) iter.Seq[fragmentRan
 
 // ReadRange returns fewer than length bytes only at the end of the extent. The error matches ErrCorrupt only if every
 // working disk has answered.
-func (r *FragmentReader) ReadRange(ctx context.Context, offset uint64, length int) (data []byte, err error) {
+func (r *FragmentReader) ReadRange(ctx context.Context, offset uint64, length int) ([]byte, error) {
+	return r.ReadBlocks(ctx, offset, length, nil)
+}
+
+// ReadBlocks is ReadRange. If slice is not nil, the range is one block, and the result is either that or the encoded slice.
+func (r *FragmentReader) ReadBlocks(ctx context.Context, offset uint64, length int, slice *BlockSlice) (data []byte, err error) {
 	for piece := range r.Set.splitRange(offset, length) {
+		if piece.length == length {
+			piece.slice = slice
+		}
 		content, err := r.readContent(ctx, piece)
 		if err != nil {
 			return nil, fmt.Errorf("read %d bytes at offset %d of fragment %d: %w", piece.length, piece.offset, piece.index, err)
@@ -93,11 +103,11 @@ func (r *FragmentReader) readContent(ctx context.Context, piece fragmentRange) (
 	firstSector, lastSector := piece.offset/SectorContentSize, (piece.offset+uint64(piece.length)-1)/SectorContentSize
 	if errors.Is(err, errDamagedSectors) && firstSector < lastSector {
 		middle := (firstSector + lastSector + 1) / 2 * SectorContentSize
-		first, err := r.readContent(ctx, fragmentRange{piece.index, piece.offset, int(middle - piece.offset)})
+		first, err := r.readContent(ctx, fragmentRange{index: piece.index, offset: piece.offset, length: int(middle - piece.offset)})
 		if err != nil {
 			return nil, err
 		}
-		second, err := r.readContent(ctx, fragmentRange{piece.index, middle, piece.length - len(first)})
+		second, err := r.readContent(ctx, fragmentRange{index: piece.index, offset: middle, length: piece.length - len(first)})
 		return slices.Concat(first, second), err
 	}
 	if errors.Is(err, ErrCorrupt) && r.zeroesLostSectors {
@@ -239,8 +249,14 @@ func (f *fragmentFetch) sendRequest(ctx context.Context, fragment *Fragment) err
 		}
 	}
 	f.pendingCount++
-	results, length := f.results, f.piece.length
+	if fragment.Index == f.piece.index {
+		request.Slice = f.piece.slice
+	}
+	results, length, slice := f.results, f.piece.length, request.Slice
 	ReadFragmentMethod.WithClass(f.Class).Go(f.Client.transport, f.Client.FindAddress(fragment.Disk), request, BackgroundReadTimeout, func(response *FragmentResponse, err error) {
+		if slice != nil && len(response.GetData()) == int(slice.Length)+SliceOverhead {
+			length = len(response.Data)
+		}
 		results <- fragmentResult{fragment, response.GetData(), checkFragmentLength(fragment, response, length, CheckStatus(fragment.Disk, response.GetStatus(), err))}
 	})
 	return nil

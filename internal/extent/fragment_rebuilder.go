@@ -38,7 +38,7 @@ func (c *Client) NewFragmentRebuilder(set *FragmentSet, target *Fragment, source
 
 // ReadContent returns a range of the fragment. If the preferred sources do not suffice, it uses every intact sector of every source.
 func (b *FragmentRebuilder) ReadContent(ctx context.Context, offset uint64, length int) ([]byte, error) {
-	piece := fragmentRange{b.index, offset, length}
+	piece := fragmentRange{index: b.index, offset: offset, length: length}
 	for ctx.Err() == nil {
 		groups := b.chooseSources()
 		if groups == nil {
@@ -155,7 +155,7 @@ func (s *FragmentSet) sumTerms(piece fragmentRange, inputIndexes []uint32, conte
 
 // CombineFragments is the other zone's part of a FragmentRebuilder. It sets the Data or the FailedSource of response.
 func (c *Client) CombineFragments(ctx context.Context, request *FragmentRequest, response *FragmentResponse) (err error) {
-	set, piece := request.File.Set, fragmentRange{request.File.Index, request.Offset, int(request.Length)}
+	set, piece := request.File.Set, fragmentRange{index: request.File.Index, offset: request.Offset, length: int(request.Length)}
 	received := make([][]byte, len(request.Sources))
 	contents := make([][]byte, set.GetFragmentCount())
 	for position, err := range ForEachFragment(request.Sources, func(position int, source *Fragment) (err error) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
 )
 
@@ -51,7 +52,7 @@ type nodeDisk struct {
 }
 
 func isDataDirectory(name string) bool {
-	return name == "extents" || strings.HasPrefix(name, journalstore.DirectoryPrefix)
+	return name == store.DirectoryName || name == store.FragmentDirectoryName || strings.HasPrefix(name, journalstore.DirectoryPrefix)
 }
 
 // readLabel leaves the label empty if the disk is new.

@@ -54,6 +54,12 @@ func (p *planner) mayDecode(row *extent.Row, keep func(topology.DiskID) bool) bo
 // planFragmentStep returns the next step for a row that IsEncoded. It does not restore the fragments in failed again.
 func (p *planner) planFragmentStep(row *extent.Row, cost topology.DiskCost, failed []*extent.Fragment) fragmentStep {
 	encoding, set := row.Encoding, row.Encoding.Set
+	// Every scan plans every row, and nearly all need no step.
+	if len(row.Disks) == 0 && len(encoding.Fragments) == set.GetFragmentCount() && !slices.ContainsFunc(encoding.Fragments, func(fragment *extent.Fragment) bool {
+		return fragment.IsIncomplete || p.disks[fragment.Disk] < diskFull
+	}) && set.IsFullyPlaced(p.snapshot, encoding.Fragments) {
+		return fragmentStep{}
+	}
 	if !p.mayDecode(row, p.isReachable) {
 		if !p.mayDecode(row, p.mayReturn) && slices.ContainsFunc(row.Disks, p.isReachable) {
 			return fragmentStep{kind: fragmentStepRevert}

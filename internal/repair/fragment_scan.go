@@ -74,7 +74,8 @@ func (s *Service) getColdTime() int64 {
 	return s.config.Clock.Wall().Add(-s.config.EncodeAfter).Unix()
 }
 
-// addStoredBytes counts the space that row takes. An extent that was closed by coldTime, in Unix seconds, is due for encoding.
+// addStoredBytes counts the space that row takes. An extent that was closed by coldTime, in Unix seconds, is due for encoding,
+// unless a replica that its seal missed can still lengthen it.
 func (s *Summary) addStoredBytes(row *extent.Row, coldTime int64) {
 	s.LogicalBytes += row.Length
 	s.RawBytes += row.Length * uint64(len(row.Disks))
@@ -82,7 +83,7 @@ func (s *Summary) addStoredBytes(row *extent.Row, coldTime int64) {
 		s.EncodedBytes += row.Length
 		s.RawBytes += row.Encoding.Set.GetFileLength() * uint64(len(row.Encoding.Fragments))
 	}
-	if row.HasFinalLength() && row.ClosedTime <= coldTime && len(row.Disks) > 0 {
+	if row.HasFinalLength() && row.ClosedTime <= coldTime && len(row.Disks) > 0 && len(row.UnexaminedDisks) == 0 {
 		s.EncodingBacklogBytes += row.Length
 	}
 }

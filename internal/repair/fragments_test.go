@@ -317,8 +317,7 @@ func TestFragmentsLeaveADrainingDiskAndMoveToAnEmptyOne(t *testing.T) {
 		})
 		f.WaitUntil(20*time.Second, func() bool {
 			require.Zero(t, f.getSummary().UnderReplicatedBytes)
-			files, err := f.GetOwner(18).Store.ListFragments(t.Context(), 18)
-			return err == nil && len(files) == 3 && f.CountFragmentFiles() == 4*15
+			return f.CountFragmentsOnDisk(18) == 3 && f.CountFragmentFiles() == 4*15
 		})
 		for _, e := range extents {
 			f.waitUntilFullyEncoded(time.Second, e)

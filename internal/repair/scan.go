@@ -16,7 +16,8 @@ const (
 	maxQueueLength = 8192
 	// rowCost estimates the time to read and assess one row. Measured time would include the waits
 	// for failed nodes, and so delay the next scan just when it is needed.
-	rowCost = 5 * time.Microsecond
+	rowCost        = 5 * time.Microsecond
+	encodedRowCost = 20 * time.Microsecond
 	// scanTimeout bounds the wait for each page, so that a lost shard does not hold up the others.
 	scanTimeout = 10 * time.Second
 	pageSize    = 4096
@@ -122,7 +123,9 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 }
 
 func (s *scan) assessRow(ctx context.Context, shard topology.ShardID, row *extent.Row, summary *Summary) {
-	s.rowCount++
+	if s.rowCount++; row.IsEncoded() {
+		s.rowCount += int(encodedRowCost/rowCost) - 1
+	}
 	id, intact := extent.ID(row.Id), s.plan.listIntactDisks(row)
 	copyCount := s.plan.countIntactCopies(row)
 	summary.BytesByCopyCount[min(copyCount, len(summary.BytesByCopyCount)-1)] += row.Length

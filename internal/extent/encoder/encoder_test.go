@@ -17,11 +17,15 @@ func runWithClosedExtent(t *testing.T, size int, test func(t *testing.T, cluster
 	t.Parallel()
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		cluster.EnableFeatures()
-		object := extenttest.WriteFiveCopies(gateway, size)
-		gateway.Writer.RotateExtents()
-		cluster.WaitUntil(2*time.Second, func() bool { return cluster.GetRow(object.GetExtent()).State == extent.State_STATE_CLOSED })
-		test(t, cluster, gateway, object)
+		test(t, cluster, gateway, writeClosedExtent(cluster, gateway, size))
 	})
+}
+
+func writeClosedExtent(cluster *extenttest.Cluster, gateway *extenttest.Node, size int) *extenttest.Object {
+	object := extenttest.WriteFiveCopies(gateway, size)
+	gateway.Writer.RotateExtents()
+	cluster.WaitUntil(2*time.Second, func() bool { return cluster.GetRow(object.GetExtent()).State == extent.State_STATE_CLOSED })
+	return object
 }
 
 func updateRow(t *testing.T, cluster *extenttest.Cluster, id extent.ID, update func(*extent.Row)) {
@@ -91,11 +95,34 @@ func TestHealthyRangeReadsOneFragmentAndAPausedNodeIsBypassed(t *testing.T) {
 		readFirstBlock(gateway)
 		require.Equal(t, readCount+1, cluster.SumCounter("tyto_extent_disk_reads_total"))
 
+		fragments := gateway.Client.NewBackgroundReader(encoding.Set, encoding.Fragments)
+		slice := &extent.BlockSlice{Seed: extent.GetBlockSeed(object.Owner.WriteID, 0), Start: 5000, Length: 256}
+		encoded, err := fragments.ReadBlocks(t.Context(), uint64(extent.GetBlockOffset(0)), extent.BlockSize+extent.ChecksumSize, slice)
+		require.NoError(t, err)
+		require.True(t, extent.VerifySlice(encoded, slice.Seed, 5000, 256))
+		require.Equal(t, object.Data[5000:5256], encoded[:256])
+
 		cluster.Network.SetPaused(holder.Name, true)
 		defer cluster.Network.Heal()
 		startTime := time.Now()
 		readFirstBlock(gateway)
 		require.Less(t, time.Since(startTime), 50*time.Millisecond)
+	})
+}
+
+func TestFirstReadOfAnotherEncodedExtentAsksNoFormerReplica(t *testing.T) {
+	runWithClosedExtent(t, 100, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node, first *extenttest.Object) {
+		second := writeClosedExtent(cluster, gateway, 100)
+		encodeAndDropReplicas(t, cluster, first.GetExtent())
+		encodeAndDropReplicas(t, cluster, second.GetExtent())
+		replicated := writeClosedExtent(cluster, gateway, 100)
+		gateway.RequireReadable(first)
+		readCount := cluster.SumCounter("tyto_extent_disk_reads_total")
+		gateway.RequireReadable(second)
+		require.Equal(t, readCount+1, cluster.SumCounter("tyto_extent_disk_reads_total"))
+		cluster.Table.IsUnavailable.Store(true)
+		defer cluster.Table.IsUnavailable.Store(false)
+		gateway.RequireReadable(replicated, first)
 	})
 }
 

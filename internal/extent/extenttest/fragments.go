@@ -41,12 +41,17 @@ func (c *Cluster) RemoveFragments(set *extent.FragmentSet, fragments ...*extent.
 	}
 }
 
+// CountFragmentsOnDisk is CountFragmentFiles for one disk.
+func (c *Cluster) CountFragmentsOnDisk(id topology.DiskID) (count int) {
+	_ = c.GetOwner(id).Store.VisitFragments(c.t.Context(), id, func(*extent.FragmentFile) { count++ }) // A disk that fails has none.
+	return count
+}
+
 // CountFragmentFiles returns the number of files of fragments, partial ones too, on the working disks of running nodes.
 func (c *Cluster) CountFragmentFiles() (count int) {
 	for _, node := range c.Nodes {
 		for id := range node.Disks {
-			files, _ := node.Store.ListFragments(c.t.Context(), id)
-			count += len(files)
+			count += c.CountFragmentsOnDisk(id)
 		}
 	}
 	return count

@@ -19,8 +19,8 @@ const maxCachedEncodings = 32 << 10
 // is not known to be encoded.
 func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified *fetchResult) (isRead bool, err error) {
 	id := extent.ID(blocks.segment.ExtentId)
-	encoding, found := r.locations.encodings.GetIfPresent(id)
-	if !found {
+	encoding := r.findEncoding(ctx, id, blocks.isNew)
+	if encoding == nil {
 		return false, nil
 	}
 	class, meanLatency, margin := rpc.ClassData, &r.smallLatency, smallHedgeMargin
@@ -36,7 +36,11 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 		},
 		OnResult: func(disk topology.DiskID, isLate bool, err error) { r.recordFragmentResult(id, disk, isLate, err) },
 	}
-	data, err := fragments.ReadRange(ctx, blocks.getStoredOffset(), blocks.getStoredSize())
+	var slice *extent.BlockSlice
+	if blocks.sliceLength > 0 {
+		slice = &extent.BlockSlice{Seed: extent.GetBlockSeed(blocks.writeID, blocks.getSequenceIndex(0)), Start: uint32(blocks.sliceStart), Length: uint32(blocks.sliceLength)}
+	}
+	data, err := fragments.ReadBlocks(ctx, blocks.getStoredOffset(), blocks.getStoredSize(), slice)
 	if err != nil {
 		return false, err
 	}
@@ -53,6 +57,29 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 		r.locations.markStale(id)
 	}
 	return true, nil
+}
+
+// findEncoding returns nil unless the extent is known to be encoded. If that is probable, it reads the row, which
+// saves asking two former replicas first.
+func (r *Reader) findEncoding(ctx context.Context, id extent.ID, isNew bool) *extent.Encoding {
+	encoding, found := r.locations.encodings.GetIfPresent(id)
+	if found || isNew || id.Epoch() >= r.locations.firstReplicatedEpoch.Load() {
+		return encoding
+	}
+	if disks, _ := r.locations.findDisks(id); len(disks) > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
+	defer cancel()
+	disks, err := r.lookUpReplicas(ctx, id)
+	if err != nil {
+		r.locations.firstReplicatedEpoch.Store(0) // Replicas can be read without the table.
+		return nil
+	}
+	if encoding, found = r.locations.encodings.GetIfPresent(id); !found {
+		r.locations.setDisks(id, disks)
+	}
+	return encoding
 }
 
 func (r *Reader) recordFragmentResult(id extent.ID, disk topology.DiskID, isLate bool, err error) {
@@ -73,9 +100,12 @@ func (r *Reader) recordFragmentResult(id extent.ID, disk topology.DiskID, isLate
 
 // recordEncoding makes later reads of the extent use its fragments exactly if row IsEncoded.
 func (l *locationCache) recordEncoding(row *extent.Row) {
+	epoch, previous := extent.ID(row.Id).Epoch(), l.firstReplicatedEpoch.Load()
 	if row.IsEncoded() {
+		l.firstReplicatedEpoch.Store(max(previous, epoch+1))
 		l.encodings.Set(extent.ID(row.Id), &extent.Encoding{Set: row.Encoding.Set, Fragments: row.Encoding.Fragments})
 	} else {
+		l.firstReplicatedEpoch.Store(min(previous, epoch))
 		l.encodings.Invalidate(extent.ID(row.Id))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -28,6 +29,8 @@ type locationCache struct {
 	disks  *otter.Cache[extent.ID, []topology.DiskID]
 	// encodings has the extents that were encoded at their last lookup.
 	encodings *otter.Cache[extent.ID, *extent.Encoding]
+	// firstReplicatedEpoch is a guess from the last lookups: the extents of earlier epochs are probably encoded.
+	firstReplicatedEpoch atomic.Uint32
 
 	mutex sync.Mutex // Guards stale.
 	// stale has the extents that await a lookup.

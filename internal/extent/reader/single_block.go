@@ -64,7 +64,7 @@ func (r *Reader) fetchSlice(ctx context.Context, blocks blockRange, sliceIndex i
 		if err != nil {
 			return nil, err
 		}
-		// Fragments, the node's own memory and a node of protocol version 3 supply the whole block.
+		// A decode, the node's own memory and a node of protocol version 3 supply the whole block.
 		if block := fetched.blocks[0]; len(block) != blocks.sliceLength {
 			fetched.blocks[0] = bytes.Clone(block[blocks.sliceStart:][:blocks.sliceLength])
 		}

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
@@ -47,22 +50,29 @@ func (v *volume) listFragmentDirectory(directory string) (files []*extent.Fragme
 	return files, ignoreNotExist(err)
 }
 
-func (v *volume) listFragments(ctx context.Context) (files []*extent.FragmentFile, err error) {
+func (v *volume) visitFragments(ctx context.Context, visit func(*extent.FragmentFile)) error {
 	if err := v.checkUsable(); err != nil {
-		return nil, err
+		return err
 	}
-	err = v.scheduler.Run(ctx, flow.ClassBackground, func() error {
-		names, err := v.device.FS().List(v.device.Join(FragmentDirectoryName))
-		for index := 0; index < len(names) && err == nil; index++ {
-			if len(names[index]) == 2 {
-				var listed []*extent.FragmentFile
-				listed, err = v.listFragmentDirectory(v.device.Join(FragmentDirectoryName, names[index]))
-				files = append(files, listed...)
-			}
-		}
+	var names []string
+	err := v.scheduler.Run(ctx, flow.ClassBackground, func() (err error) {
+		names, err = v.device.FS().List(v.device.Join(FragmentDirectoryName))
 		return ignoreNotExist(err)
 	})
-	return files, err
+	names = slices.DeleteFunc(names, func(name string) bool { return len(name) != 2 })
+	rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	for index := 0; index < len(names) && err == nil; index++ {
+		var files []*extent.FragmentFile
+		err = v.scheduler.Run(ctx, flow.ClassBackground, func() (err error) {
+			files, err = v.listFragmentDirectory(v.device.Join(FragmentDirectoryName, names[index]))
+			return err
+		})
+		for _, file := range files {
+			visit(file)
+		}
+		err = cmp.Or(err, ctx.Err())
+	}
+	return err
 }
 
 // readFragment passes verified content to consume, which must not retain it. A short file or an unreadable sector gives extent.ErrCorrupt.

@@ -57,9 +57,10 @@ func newFragmentServer(store *Store) *fragmentServer {
 // GetDamagedFragments returns the channel of the local fragments in which reads have found damage.
 func (s *Store) GetDamagedFragments() <-chan LocalFragment { return s.fragments.damaged }
 
-// ListFragments returns the files of fragments on a local disk, also partial and short ones.
-func (s *Store) ListFragments(ctx context.Context, id topology.DiskID) ([]*extent.FragmentFile, error) {
-	return s.findVolume(id).listFragments(ctx)
+// VisitFragments calls visit, which may block, with the file of each fragment on a local disk, also partial and short ones. It
+// lists one directory at a time, in random order, so that frequent restarts leave no file out.
+func (s *Store) VisitFragments(ctx context.Context, id topology.DiskID, visit func(*extent.FragmentFile)) error {
+	return s.findVolume(id).visitFragments(ctx, visit)
 }
 
 func checkFragmentRequest(request *extent.FragmentRequest) error {
@@ -102,7 +103,15 @@ func (s *fragmentServer) serveRead(_ rpc.Peer, request *extent.FragmentRequest, 
 	go func() {
 		defer s.readers.Done()
 		s.diskReads.Inc()
-		err := s.readContent(s.ctx, source, request, func(content []byte) { reply(&extent.FragmentResponse{Data: content}, nil) })
+		err := s.readContent(s.ctx, source, request, func(content []byte) {
+			if slice := request.Slice; slice != nil && slice.Start < extent.BlockSize && slice.Length <= extent.MaxSliceSize {
+				// Otherwise the reader gets the block, and finds that it fails its checksum.
+				if encoded, isIntact := extent.AppendSlice(nil, content, slice.Seed, int(slice.Start), int(slice.Length)); isIntact {
+					content = encoded
+				}
+			}
+			reply(&extent.FragmentResponse{Data: content}, nil)
+		})
 		if err != nil {
 			reply(&extent.FragmentResponse{Status: getStatus(err)}, nil)
 		}

@@ -3,13 +3,12 @@ package scrub
 import (
 	"context"
 	"errors"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -62,42 +61,44 @@ func (s *Scrubber) listExtents(ctx context.Context, disk topology.DiskID) ([]ext
 	if err != nil {
 		return nil, err
 	}
-	files, err := s.config.Store.ListFragments(ctx, disk)
-	for _, file := range files {
-		ids = append(ids, extent.ID(file.Set.ExtentId))
-	}
+	err = s.config.Store.VisitFragments(ctx, disk, func(file *extent.FragmentFile) { ids = append(ids, extent.ID(file.Set.ExtentId)) })
 	slices.Sort(ids)
 	return slices.Compact(ids), err
 }
 
 // CheckFragments is CheckReplicas for the local fragments. It returns those that await a reference scan.
 func (s *Scrubber) CheckFragments(ctx context.Context, limiter *rate.Limiter, report *Report, visitListed func(*extent.Row, topology.DiskID)) (unresolved []store.LocalFragment) {
-	var fragments []store.LocalFragment
-	extents := make(map[extent.Replica]bool)
+	var withoutRow []extent.Replica
 	for disk, device := range s.config.Store.ListDisks() {
-		files, err := s.config.Store.ListFragments(ctx, disk)
-		if err != nil && device.Err() == nil {
+		if err := s.config.Store.VisitFragments(ctx, disk, func(file *extent.FragmentFile) {
+			if limiter.Wait(ctx) != nil {
+				return
+			}
+			local := store.LocalFragment{Disk: disk, File: file}
+			row, isUnresolved := s.lookUpAndCheckFragment(ctx, local, report)
+			if row == nil {
+				withoutRow = append(withoutRow, extent.Replica{Extent: extent.ID(file.Set.ExtentId)})
+			}
+			if isUnresolved {
+				unresolved = append(unresolved, local)
+			}
+			if !file.IsPartial && row.GetEncoding().FindFragment(disk, file) != nil {
+				visitListed(row, disk)
+			}
+		}); err != nil && device.Err() == nil {
 			report.FailedCount++
 		}
-		for _, file := range files {
-			fragments, extents[extent.Replica{Extent: extent.ID(file.Set.ExtentId)}] = append(fragments, store.LocalFragment{Disk: disk, File: file}), true
-		}
 	}
-	s.config.Prover.FragmentScanner.RetainReplicas(slices.Collect(maps.Keys(extents)))
-	rand.Shuffle(len(fragments), func(i, j int) { fragments[i], fragments[j] = fragments[j], fragments[i] })
-	for _, local := range fragments {
-		if limiter.Wait(ctx) != nil {
-			break
-		}
-		row, isUnresolved := s.lookUpAndCheckFragment(ctx, local, report)
-		if isUnresolved {
-			unresolved = append(unresolved, local)
-		}
-		if !local.File.IsPartial && row.GetEncoding().FindFragment(local.Disk, local.File) != nil {
-			visitListed(row, local.Disk)
-		}
-	}
+	s.config.Prover.FragmentScanner.RetainReplicas(withoutRow)
 	return unresolved
+}
+
+// checkFragmentsContinuously has a loop of its own, because a pass over the fragments of a full node takes hours.
+func (s *Scrubber) checkFragmentsContinuously(ctx context.Context) {
+	limiter := rate.NewLimiter(orphanLookupRate, orphanLookupBurst)
+	for clock.Sleep(ctx, references.PassInterval) {
+		s.CheckFragments(ctx, limiter, &Report{}, func(*extent.Row, topology.DiskID) {})
+	}
 }
 
 // resolveFragments is resolveUnknownOwners for fragments.

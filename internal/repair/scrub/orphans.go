@@ -44,7 +44,6 @@ func (s *Scrubber) checkOrphansContinuously(ctx context.Context) {
 	checker, limiter := s.NewOrphanChecker(), rate.NewLimiter(orphanLookupRate, orphanLookupBurst)
 	for clock.Sleep(ctx, references.PassInterval) {
 		checker.CheckReplicas(ctx, limiter, &Report{}, func(*extent.Row, extent.Replica) {})
-		s.CheckFragments(ctx, limiter, &Report{}, func(*extent.Row, topology.DiskID) {})
 	}
 }
 

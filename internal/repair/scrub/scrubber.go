@@ -62,7 +62,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	for _, loop := range []func(context.Context){
 		s.recordDamageReports, s.scrubContinuously, s.checkOrphansContinuously, s.checkOpenReplicasContinuously, s.config.Prover.Scanner.Run,
-		s.config.Prover.FragmentScanner.Run,
+		s.checkFragmentsContinuously, s.config.Prover.FragmentScanner.Run,
 	} {
 		loops.Go(func() { loop(ctx) })
 	}

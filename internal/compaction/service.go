@@ -100,6 +100,8 @@ type Config struct {
 	EncodeAfter time.Duration
 	// MinEncodedLength is the length below which extents are merged first.
 	MinEncodedLength int64
+	// AfterEncodingStep is encoder.Encoder.AfterStep.
+	AfterEncodingStep func(encoder.Step, *extent.Encoding)
 }
 
 // Service is one node's share of compaction.
@@ -173,7 +175,7 @@ func NewService(config Config) *Service {
 		},
 	}
 	service.guard = &references.DeletionGuard{Table: config.Metadata, Client: service.extents, GetLossState: config.GetLossState}
-	service.encoder = &encoder.Encoder{Client: service.extents, View: config.View, Table: config.Metadata, Clock: config.Clock}
+	service.encoder = &encoder.Encoder{Client: service.extents, View: config.View, Table: config.Metadata, Clock: config.Clock, AfterStep: config.AfterEncodingStep}
 	service.pins = newPinPoller(config.View, service.extents)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tyto_compaction_pinned_extents", Help: "Evacuated extents whose deletion waits for a download or for a node's answer.",

@@ -71,8 +71,9 @@ func (s *scenario) auditCopies() {
 // checkFiveCopies searches the disks of a healthy cluster for the objects that the round has audited, so
 // it relies neither on the status nor on a scrub's report.
 func (s *scenario) checkFiveCopies() error {
-	for _, disksByZone := range s.findCopies(s.auditedBodies, time.Time{}) {
-		if countZones(disksByZone, 2) < 2 || countZones(disksByZone, 1) < len(zones) {
+	isEncoded := s.findEncodedBodies(s.auditedBodies)
+	for index, disksByZone := range s.findCopies(s.auditedBodies, time.Time{}) {
+		if !isEncoded[index] && (countZones(disksByZone, 2) < 2 || countZones(disksByZone, 1) < len(zones)) {
 			return fmt.Errorf("expected two disks in each of two zones and one in the third, actual %v", disksByZone)
 		}
 	}

@@ -31,6 +31,7 @@ var (
 	serverFlags     = flag.String("server-flags", "", "further flags of every server, separated by spaces")
 	historyOnlyFlag = flag.Bool("history-only", false, "do not check answers as they arrive, which shows what the check of the history finds alone")
 	episodesFlag    = flag.String("episodes", "", "run only the episodes whose names match this regular expression, and those in every round")
+	encodeFlag      = flag.Bool("encode", false, "erasure-code the extents as they close")
 	powerLossFlag   = flag.Bool("power-loss", false, "put each disk on a loop device, so that a crash drops unsynced writes; needs root")
 )
 
@@ -125,6 +126,9 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 	// A small cache sends most reads of the main load to the disks. Shards split under that load,
 	// and merge when a later round has moved to other keys.
 	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --roster-read-rate 5 --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
+	if *encodeFlag {
+		arguments = append(arguments, "--encode-after", "1s")
+	}
 	nodeCount := cmp.Or(*clustertest.NodeCountFlag, []int{2 * voterCount, voterCount}[seed%2])
 	s := &scenario{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), faultCounts: map[string]int{}, states: map[string]*nodeState{},
@@ -163,6 +167,7 @@ func (s *scenario) runRound() {
 	for _, load := range s.loads {
 		load.Stop()
 	}
+	s.waitForEncodedBytes()
 	s.checkRepairWithoutRestart()
 	// The restart empties the caches.
 	s.waitForVoters()

@@ -54,6 +54,7 @@ type settings struct {
 	RosterReadRate float64
 	// MaxActiveReplicas is sometimes negative, so that every unused shard is quiescent.
 	MaxActiveReplicas int
+	Encodes           bool
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -77,6 +78,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 		CompactionInterval: pick(random, time.Second, 4*time.Second),
 		RetainedLogBytes:   pick[int64](random, 256<<10, 64<<20),
 		EpochInterval:      plan.epochInterval,
+		Encodes:            plan.encodes,
 		RosterReadRate:     []float64{1, 1, 30}[seed%3],
 		MaxActiveReplicas:  -int(seed % 2),
 	}
@@ -84,6 +86,9 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 
 // tune shrinks sizes and intervals, so that a short run reaches the work that takes hours in production.
 func (s settings) tune(componentConfig any) {
+	if s.Encodes {
+		tuneEncoding(componentConfig)
+	}
 	switch config := componentConfig.(type) {
 	case *journal.Config:
 		config.MemtableBytes, config.SegmentBytes, config.RetainedLogBytes = 256<<10, 128<<10, s.RetainedLogBytes

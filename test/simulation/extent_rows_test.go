@@ -24,7 +24,7 @@ func (s *simulation) scheduleRowLoss(start time.Duration) {
 				return
 			}
 			for _, id := range listReferencedExtents(ctx, inspector.Metadata, pick(random, s.workload.listWrittenKeys()...)) {
-				err := inspector.Metadata.UpdateExtent(ctx, id, func(*extent.Row) (*extent.Row, error) { return nil, nil })
+				err := inspector.Metadata.UpdateExtent(ctx, id, func(row *extent.Row) (*extent.Row, error) { return revertEncoding(random, row), nil })
 				s.cluster.logger.Warn("FAULT delete an extent row", "extent", id, "error", err)
 			}
 		})

@@ -42,6 +42,7 @@ func (s *simulation) executeForcedRecovery() {
 	time.Sleep(3 * time.Second)
 	stopClients()
 	s.waitUntilHealthy()
+	s.waitUntilEncoded()
 	time.Sleep(2 * time.Second)
 
 	// One zone is absent, and all but two nodes of each other one.

@@ -13,6 +13,7 @@ import (
 // moves must end, and leave the machine with replicas that are older than itself.
 func (s *simulation) checkGrowth() {
 	s.releaseHoldOfLostStores()
+	s.waitUntilEncoded() // Replicas that are merged or encoded later would not stay on the new machine.
 	s.cluster.logger.Warn("PHASE add a machine")
 	var oldReplicas []string
 	for _, existing := range s.cluster.machines {
@@ -42,7 +43,7 @@ func (s *simulation) checkGrowth() {
 func (m *machine) listReplicaFiles() (names []string) {
 	for _, installed := range m.disks {
 		listed, _ := installed.FS().Unwrap().List(installed.Join(store.DirectoryName)) // A journal disk has no such directory.
-		names = append(names, listed...)
+		names = slices.Concat(names, listed, listFragmentFiles(installed))
 	}
 	return names
 }

@@ -21,11 +21,14 @@ type plan struct {
 	epochInterval   time.Duration
 	// clockZone is the only zone in which clocks stop (I14).
 	clockZone string
+	// encodes makes every closed extent due for erasure coding.
+	encodes bool
 }
 
 func drawPlan(seed uint64) plan {
 	random := rand.New(rand.NewPCG(seed, 2))
 	drawn := plan{damage: damages[seed%uint64(len(damages))], epochInterval: 2 * time.Second, clockZone: pick(random, zones...)}
+	drawn.encodes = seed%encodingSeedPeriod == 0 || *encodeFlag
 	isLarge := random.IntN(10) == 0
 	switch draw := random.IntN(40); {
 	case drawn.damage.excludesLongFaults:
@@ -58,6 +61,9 @@ func (p plan) describePlan() string {
 	}
 	if p.minNodesPerZone > 0 {
 		description += fmt.Sprintf(", large cluster: %d nodes", len(zones)*p.minNodesPerZone)
+	}
+	if p.encodes {
+		description += ", erasure coding"
 	}
 	return description
 }

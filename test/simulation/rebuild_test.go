@@ -143,13 +143,18 @@ func (s *simulation) runRecover(ctx context.Context, gateway *machine) {
 
 // callRecover calls the handler of `tyto recover` with options in JSON. It returns the response body, or nil if gateway is down.
 func (s *simulation) callRecover(ctx context.Context, gateway *machine, options string) []byte {
+	return s.callAdmin(ctx, gateway, "recover", options)
+}
+
+// callAdmin returns nil if gateway is down.
+func (s *simulation) callAdmin(ctx context.Context, gateway *machine, command, options string) []byte {
 	running := gateway.process.Load()
 	if running == nil {
 		return nil
 	}
-	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/recover", strings.NewReader(options)), httptest.NewRecorder()
+	request, response := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/"+command, strings.NewReader(options)), httptest.NewRecorder()
 	request.SetBasicAuth(admin.UserName, admin.DerivePassword(joinToken))
 	admin.NewHandler(admin.Config{Backend: running.node, Token: joinToken}).ServeHTTP(response, request)
-	s.cluster.logger.Warn("OPERATOR tyto recover", "machine", gateway.name, "options", options, "status", response.Code, "response", response.Body.String())
+	s.cluster.logger.Warn("OPERATOR tyto "+command, "machine", gateway.name, "options", options, "status", response.Code, "response", response.Body.String())
 	return response.Body.Bytes()
 }

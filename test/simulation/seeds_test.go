@@ -25,6 +25,7 @@ var (
 	seedCountFlag = flag.Uint64("seeds", uint64(len(damages)), "the number of seeds to run, each in its own process")
 	planFlag      = flag.String("plan", "", "skip, and do not count, the seeds whose plan does not contain this text")
 	coherenceFlag = flag.String("coherence", "", "the coherence mode of every seed, instead of the one that it draws")
+	encodeFlag    = flag.Bool("encode", false, "use erasure coding in every seed")
 	artifactsFlag = flag.String("failures", filepath.Join(os.TempDir(), "tyto-simulation"), "the directory for the files of failed seeds")
 )
 
@@ -69,7 +70,8 @@ func selectSeeds(t *testing.T) (seeds []uint64) {
 func runSeedProcess(t *testing.T, seed uint64) {
 	ctx, cancel := context.WithTimeout(t.Context(), drawPlan(seed).getTimeout())
 	defer cancel()
-	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-seed=", seed), "-failures="+*artifactsFlag, "-coherence="+*coherenceFlag)
+	command := exec.CommandContext(ctx, os.Args[0], "-test.run=^TestSeeds$", "-test.v", fmt.Sprint("-seed=", seed), "-failures="+*artifactsFlag,
+		"-coherence="+*coherenceFlag, fmt.Sprint("-encode=", *encodeFlag))
 	// One thread is cheapest and most repeatable. Two threads add preemption at any instruction.
 	command.Env = append(os.Environ(), "GOMAXPROCS="+[]string{"2", "1", "1", "1"}[seed%4])
 	// Nodes redial unreachable peers, and each attempt would generate an ML-KEM key.

@@ -80,10 +80,13 @@ func (s *simulation) execute() {
 	}
 	if s.seed%2 == 0 {
 		s.checkGrowth()
+		s.checkDecommission()
 	}
 
 	// A cluster that reports full redundancy must survive the largest promised loss again.
+	s.waitUntilEncoded()
 	s.destroyZoneAndDisk(false)
+	s.failSecondDataDisk()
 	s.restartAndRead(s.seed%4 == 1)
 }
 

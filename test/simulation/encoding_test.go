@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/admin"
+	"github.com/tyto-store/tyto/internal/compaction"
+	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/encoder"
+	"github.com/tyto-store/tyto/internal/extent/store"
+	"github.com/tyto-store/tyto/internal/repair"
+)
+
+const (
+	// encodingSeedPeriod has no factor in common with the periods of the damages, the modes and the growth.
+	encodingSeedPeriod = 7
+	// immediateEncodeAfter makes every closed extent due, whatever the wall clocks say.
+	immediateEncodeAfter = -100_000 * time.Hour
+)
+
+func tuneEncoding(componentConfig any) {
+	switch config := componentConfig.(type) {
+	case *compaction.Config:
+		config.EncodeAfter, config.MinEncodedLength = immediateEncodeAfter, 32<<10
+		// Each attempt waits after one of its steps, so that the faults of the schedule strike there.
+		config.AfterEncodingStep = func(step encoder.Step, encoding *extent.Encoding) {
+			if uint64(step) == encoding.Set.Attempt%uint64(encoder.StepSwitched+1) {
+				time.Sleep(500 * time.Millisecond)
+			}
+		}
+	case *repair.Config:
+		config.EncodeAfter = immediateEncodeAfter
+	}
+}
+
+// waitUntilEncoded returns when the cluster is healthy and has no closed extent with replicas.
+func (s *simulation) waitUntilEncoded() {
+	if !s.encodes {
+		return
+	}
+	s.releaseHoldOfLostStores()
+	s.waitUntil("every closed extent is encoded", healthTimeout, func() error {
+		gateway := s.listGateways()[0]
+		status, err := gateway.getStatus(s.t.Context())
+		if err != nil || status.Healthy && status.Redundancy.EncodedBytes > 0 && status.Redundancy.EncodingBacklogBytes == 0 {
+			return err
+		}
+		failure := fmt.Errorf("problems: %q, %+v, deletion hold: %+v", status.Problems, status.Redundancy, status.DeletionHold)
+		inspector, err := gateway.getInspector()
+		if err == nil {
+			ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+			defer cancel()
+			err = inspector.Metadata.ScanExtents(ctx, nil, func(row *extent.Row) error {
+				if row.Length > 0 && len(row.Disks) > 0 {
+					failure = fmt.Errorf("%w\n%v", failure, row)
+				}
+				return nil
+			})
+		}
+		return errors.Join(failure, err)
+	})
+}
+
+// failSecondDataDisk follows destroyZoneAndDisk with a disk of the third zone, which leaves exactly enough fragments.
+func (s *simulation) failSecondDataDisk() {
+	if !s.encodes {
+		return
+	}
+	survivors := slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool { return slices.Contains(s.lostMachines, other) })
+	damaged := survivors[slices.IndexFunc(survivors, func(other *machine) bool { return other.injectedFailures != 0 })]
+	target := pick(s.random, slices.DeleteFunc(survivors, func(other *machine) bool { return other.zone == damaged.zone })...)
+	diskIndex := 1 - max(0, slices.IndexFunc(target.disks, holdsJournal))
+	s.cluster.logger.Warn("FAULT destroy a second data disk", "target", target.name, "disk", diskIndex)
+	s.failDisk(target, diskIndex)
+}
+
+// checkDecommission follows checkGrowth, and removes an older machine of the zone that has grown. With the code of the
+// larger cluster, the remaining disks may be too few for some fragments.
+func (s *simulation) checkDecommission() {
+	if !s.encodes {
+		return
+	}
+	s.waitUntilEncoded()
+	added := s.cluster.machines[len(s.cluster.machines)-1]
+	removed := pick(s.random, slices.DeleteFunc(s.cluster.listStorageMachines(), func(other *machine) bool {
+		return other.zone != added.zone || other == added
+	})...)
+	s.cluster.logger.Warn("PHASE decommission", "target", removed.name)
+	s.waitUntil("the machine is removed", healthTimeout, func() error {
+		var progress admin.DrainProgress
+		if response := s.callAdmin(s.t.Context(), added, "decommission/"+removed.name, "{}"); json.Unmarshal(response, &progress) != nil || !progress.Removed {
+			return fmt.Errorf("the response is %s", response)
+		}
+		return nil
+	})
+	stopped := removed.process.Swap(nil) // It may have stopped by itself, which crash would report.
+	stopped.host.Crash()
+	s.cluster.closing.Go(stopped.node.Close)
+	s.cluster.machines = s.cluster.listOthers([]*machine{removed})
+	s.readEverything()
+}
+
+// revertEncoding returns nil, for the loss of row. For some encoded rows it returns the state before the switch, whose replicas may be gone.
+func revertEncoding(random *rand.Rand, row *extent.Row) *extent.Row {
+	if !row.IsEncoded() || random.IntN(3) == 0 {
+		return nil
+	}
+	row.LayoutKind, row.Disks, row.IncompleteDisks = extent.LayoutKind_LAYOUT_KIND_REPLICATED, row.WriteDisks, nil
+	if random.IntN(2) == 0 {
+		row.Encoding = nil
+	}
+	return row
+}
+
+func listFragmentFiles(installed *disk.Disk) (names []string) {
+	directories, _ := installed.FS().Unwrap().List(installed.Join(store.FragmentDirectoryName)) // It is absent without a fragment.
+	for _, directory := range directories {
+		listed, _ := installed.FS().Unwrap().List(installed.Join(store.FragmentDirectoryName, directory))
+		names = append(names, listed...)
+	}
+	return names
+}

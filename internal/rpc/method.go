@@ -97,6 +97,7 @@ func (t *Transport) call(ctx context.Context, node uint32, address string, class
 	if err := ctx.Err(); err != nil {
 		return nil, wrapNotSent(err)
 	}
+	address, id, request = resolveForwarding(address, id, request)
 	caller, err := t.getPeer(address).getClient(class)
 	if err != nil {
 		return nil, err
@@ -166,6 +167,7 @@ func (m Method[Request, Response]) Send(t *Transport, address string, request *R
 }
 
 func (t *Transport) send(address string, class Class, id MethodID, request encodable, call pendingCall) error {
+	address, id, request = resolveForwarding(address, id, request)
 	caller, err := t.getPeer(address).getClient(class)
 	if err == nil {
 		_, err = caller.send(id, request, call, writeInBackground)

@@ -210,7 +210,7 @@ func (c *Client) sendDirectly(ctx context.Context, leader *routing.Leader, w *wr
 			batch, indexes = metadata.AppendCommand(batch, command), append(indexes, index)
 		}
 	}
-	response, err := metadata.CommitMethod.Call(ctx, c.transport, leader.GetAddress(), w.history.newCommitRequest(batch))
+	response, err := metadata.CommitMethod.Call(ctx, c.transport, leader.GetCallAddress(), w.history.newCommitRequest(batch))
 	for position, status := range c.getStatuses(leader.Route, response, err, len(indexes)) {
 		w.setStatus(indexes[position], status)
 	}

@@ -151,7 +151,7 @@ func (q *commitQueue) sendBatch(commands []*queuedCommand) {
 	for _, command := range commands {
 		request.Batch = append(request.Batch, command.encoded...)
 	}
-	metadata.CommitMethod.Go(q.client.transport, q.leader.GetAddress(), request, routing.AttemptTimeout, func(response *metadata.CommitResponse, err error) {
+	metadata.CommitMethod.Go(q.client.transport, q.leader.GetCallAddress(), request, routing.AttemptTimeout, func(response *metadata.CommitResponse, err error) {
 		for index, status := range q.client.getStatuses(q.leader.Route, response, err, len(commands)) {
 			commands[index].storedTime.Store(getStoredTime(response, index))
 			commands[index].status <- status

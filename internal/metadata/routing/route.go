@@ -63,6 +63,10 @@ type Leader struct {
 	Route *Route
 	Node  topology.NodeID
 
+	// proxy, if not 0, is the voter that has forwarded the calls since proxySince.
+	proxy      topology.NodeID
+	proxySince time.Time
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	attachment
@@ -124,7 +128,10 @@ func (r *Route) observeLeaderLocked(node topology.NodeID, term uint64) {
 }
 
 func (r *Route) setLeaderLocked(node topology.NodeID) {
-	leader := &Leader{Route: r, Node: node}
+	r.replaceLeaderLocked(&Leader{Route: r, Node: node})
+}
+
+func (r *Route) replaceLeaderLocked(leader *Leader) {
 	leader.ctx, leader.cancel = context.WithCancel(r.router.ctx)
 	if previous := r.leader.Swap(leader); previous != nil {
 		previous.cancel()
@@ -169,6 +176,7 @@ func (r *Route) checkProgress() {
 		r.otherStalledCalls.Store(r.countOtherStalledCalls())
 		r.stalledIntervals.Add(1)
 	}
+	r.dropUnneededProxy()
 	r.isTimerArmed.Store(false)
 	if r.waitingCalls.Load() == 0 || r.router.ctx.Err() != nil {
 		return
@@ -225,6 +233,7 @@ func (r *Route) probeNode(node topology.NodeID) {
 			r.router.mutex.Unlock()
 		}
 		r.router.Observe(hint)
+		r.considerProxy(node, hint)
 	})
 }
 

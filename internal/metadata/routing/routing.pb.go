@@ -71,8 +71,10 @@ type Hint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *topology.Shard        `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The node that leads in term, or 0 if the replica knows none.
-	Leader        uint32 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Leader uint32 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term   uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// In the response to a LocateRequest: the node reaches the leader, and forwards calls to it.
+	CanForward    bool `protobuf:"varint,4,opt,name=can_forward,json=canForward,proto3" json:"can_forward,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,17 +130,26 @@ func (x *Hint) GetTerm() uint64 {
 	return 0
 }
 
+func (x *Hint) GetCanForward() bool {
+	if x != nil {
+		return x.CanForward
+	}
+	return false
+}
+
 var File_internal_metadata_routing_routing_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_routing_routing_proto_rawDesc = "" +
 	"\n" +
 	"'internal/metadata/routing/routing.proto\x12\x15tyto.metadata.routing\x1a internal/topology/topology.proto\"!\n" +
 	"\rLocateRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"^\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\x7f\n" +
 	"\x04Hint\x12*\n" +
 	"\x05shard\x18\x01 \x01(\v2\x14.tyto.topology.ShardR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04termB6Z4github.com/tyto-store/tyto/internal/metadata/routingb\x06proto3"
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vcan_forward\x18\x04 \x01(\bR\n" +
+	"canForwardB6Z4github.com/tyto-store/tyto/internal/metadata/routingb\x06proto3"
 
 var (
 	file_internal_metadata_routing_routing_proto_rawDescOnce sync.Once

@@ -73,8 +73,11 @@ func New(config Config) *Server {
 		if shard := server.findShard(request.Key); shard != nil {
 			shard.replica.CheckLeader()
 		}
-		reply(server.getHint(request.Key), nil)
+		hint := server.getHint(request.Key)
+		hint.CanForward = hint.Leader != 0 && config.Transport.IsReachable(config.View.GetAddress(hint.Leader))
+		reply(hint, nil)
 	})
+	config.Transport.ServeForwarding()
 	return server
 }
 

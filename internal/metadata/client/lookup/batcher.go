@@ -89,12 +89,12 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 	route := b.leader.Route
 	request := b.buildRequest(batch)
 	shard := request.ShardId
-	timeout := followerTimeout
+	timeout, address := followerTimeout, b.view.GetAddress(b.node)
 	if b.isLeader() {
-		timeout = routing.AttemptTimeout
+		timeout, address = routing.AttemptTimeout, b.leader.GetCallAddress()
 		route.BeginCall()
 	}
-	metadata.LookupMethod.Go(b.transport, b.view.GetAddress(b.node), request, timeout, func(response *metadata.LookupResponse, err error) {
+	metadata.LookupMethod.Go(b.transport, address, request, timeout, func(response *metadata.LookupResponse, err error) {
 		now := b.prover.Now()
 		switch {
 		case err != nil:
@@ -144,7 +144,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	if b.isLeader() {
 		request.View = b.buildClaim(batch.NeedsQuorum)
 	}
-	if b.usesLeases && b.isLeader() && (b.views == nil || request.View != nil) {
+	if b.usesLeases && b.isLeader() && !b.leader.IsForwarded() && (b.views == nil || request.View != nil) {
 		request.Session = b.getHolder(request.ShardId).GetState()
 	}
 	isRemote, isInOtherZone := b.node != b.view.SelfID(), isInOtherZone(b.view, b.node)

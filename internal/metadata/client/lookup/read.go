@@ -31,7 +31,7 @@ func (r *Reader) Read(ctx context.Context, request *metadata.ReadRequest) (respo
 				targets.prepareViewProof(&read)
 			}
 		}
-		if response, err = metadata.ReadMethod.Call(ctx, r.transport, leader.GetAddress(), request); err != nil {
+		if response, err = metadata.ReadMethod.Call(ctx, r.transport, leader.GetCallAddress(), request); err != nil {
 			return err
 		}
 		if response.Status.NeedsOtherLeader() {

@@ -276,6 +276,8 @@ func (g *group) handleMessage(from topology.StoreID, message *Message) {
 		g.handleRelease(from, message)
 	case Kind_KIND_RESIGNATION:
 		g.handleResignation(from, message)
+	case Kind_KIND_FLUSH:
+		g.store.startEarlyFlush()
 	case Kind_KIND_ACTIVATION:
 		g.handleActivation(true)
 	}

@@ -32,6 +32,7 @@ func (g *group) enqueueRecord(entries []*raftpb.Entry, isReset bool) {
 	record.Entries, log.storedCommit = convertEntriesFromRaft(entries), log.commit
 	for _, entry := range entries {
 		log.appendEntry(entry, queue.location)
+		g.store.unflushedBytes += len(entry.Data)
 	}
 	log.isRolledBack, log.isDiverged = g.isRolledBack(), g.divergence.isKnown()
 	record.IsRolledBack, record.IsDiverged = log.isRolledBack, log.isDiverged

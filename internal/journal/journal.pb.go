@@ -47,6 +47,8 @@ const (
 	Kind_KIND_SUPERSEDED Kind = 16
 	// A request waits for the leader of a quiescent shard, which must resume its heartbeats.
 	Kind_KIND_ACTIVATION Kind = 20
+	// The leader is about to propose a split, so the receiver should flush its memtable now.
+	Kind_KIND_FLUSH Kind = 21
 )
 
 // Enum value maps for Kind.
@@ -64,6 +66,7 @@ var (
 		15: "KIND_OPENING",
 		16: "KIND_SUPERSEDED",
 		20: "KIND_ACTIVATION",
+		21: "KIND_FLUSH",
 	}
 	Kind_value = map[string]int32{
 		"KIND_RAFT":            0,
@@ -78,6 +81,7 @@ var (
 		"KIND_OPENING":         15,
 		"KIND_SUPERSEDED":      16,
 		"KIND_ACTIVATION":      20,
+		"KIND_FLUSH":           21,
 	}
 )
 
@@ -2010,7 +2014,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\tsuccessor\x18\x02 \x01(\v2\x14.tyto.topology.ShardR\tsuccessor\x12\x1f\n" +
 	"\vis_diverged\x18\x03 \x01(\bR\n" +
 	"isDiverged\x12$\n" +
-	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\xe3\x01\n" +
+	"\x0elacks_term_gap\x18\x04 \x01(\bR\flacksTermGap*\xf3\x01\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_RAFT\x10\x00\x12\r\n" +
 	"\tKIND_POLL\x10\x01\x12\x0f\n" +
@@ -2024,7 +2028,9 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\fKIND_RELEASE\x10\v\x12\x10\n" +
 	"\fKIND_OPENING\x10\x0f\x12\x13\n" +
 	"\x0fKIND_SUPERSEDED\x10\x10\x12\x13\n" +
-	"\x0fKIND_ACTIVATION\x10\x14B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\x0fKIND_ACTIVATION\x10\x14\x12\x0e\n" +
+	"\n" +
+	"KIND_FLUSH\x10\x15B-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_journal_proto_rawDescOnce sync.Once

@@ -5,11 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tyto-store/tyto/internal/topology"
+)
+
+const (
+	// A store flushes ahead of a split if it has received minEarlyFlushBytes of entries since it last did.
+	minEarlyFlushBytes = 1 << 20
+	earlyFlushTimeout  = time.Second
 )
 
 // Split gives the keys from key upwards to a new shard with the same voters. newShard must never have
@@ -25,6 +32,7 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 	if err != nil {
 		return err
 	}
+	r.flushVoters(ctx)
 	term, err := r.suspend(ctx, func() error {
 		shard := g.state.Shard
 		if !shard.Contains(key) || bytes.Equal(key, shard.StartKey) || newShard == 0 || g.store.groups[newShard] != nil {
@@ -45,6 +53,44 @@ func (r *Replica) Split(ctx context.Context, key []byte, newShard topology.Shard
 	return r.proposeRangeChange(ctx, term, append([]byte{splitEntry}, command...), func() bool {
 		return g.replica != nil && !g.replica.Shard().Contains(key)
 	})
+}
+
+// flushVoters empties the voters' memtables while the shard still serves. The flush that applies a split then has
+// little to write. It waits only for the local flush, since the others take about as long.
+func (r *Replica) flushVoters(ctx context.Context) {
+	g := r.group
+	var flushed <-chan struct{}
+	_ = r.updateLeader(0, func(*leadership) error { // The suspension notices a change of the leader.
+		if flushed = g.store.startEarlyFlush(); flushed != nil {
+			for _, voter := range g.state.Shard.Voters {
+				g.store.send(voter, &Message{ShardId: g.id, Kind: Kind_KIND_FLUSH})
+			}
+		}
+		return nil
+	})
+	if flushed == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, earlyFlushTimeout)
+	defer cancel()
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+	}
+}
+
+// startEarlyFlush returns a channel that is closed after the flush, or nil if it is not worthwhile.
+func (s *Store) startEarlyFlush() <-chan struct{} {
+	if s.isDiskStalled || s.unflushedBytes < minEarlyFlushBytes {
+		return nil
+	}
+	s.unflushedBytes = 0
+	flushed := make(chan struct{})
+	s.startWorker(func() error {
+		defer close(flushed)
+		return s.db.Flush()
+	})
+	return flushed
 }
 
 // splitRange ends the range of s at the key of command, and returns the state of the new shard without its lineage.

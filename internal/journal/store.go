@@ -76,8 +76,10 @@ type Store struct {
 	// No contact with a leader before minConfirmedContact counts for CheckHistory.
 	minConfirmedContact clock.Instant
 	// keepalives has the KeepaliveRequest.Shards of the current tick, by recipient.
-	keepalives         map[topology.StoreID][]uint64
-	pacing             pacing
+	keepalives map[topology.StoreID][]uint64
+	pacing     pacing
+	// unflushedBytes is the size of the entries since the last startEarlyFlush.
+	unflushedBytes     int
 	tickCount          int
 	lastTick           clock.Instant
 	isDiskStalled      bool

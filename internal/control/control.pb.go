@@ -416,6 +416,8 @@ type HeartbeatRequest struct {
 	// If not 0, shards has only the reports that differ from those with this ID, and ended_shards the ones to remove.
 	BaseReportsId uint64   `protobuf:"fixed64,8,opt,name=base_reports_id,json=baseReportsId,proto3" json:"base_reports_id,omitempty"`
 	EndedShards   []uint64 `protobuf:"varint,9,rep,packed,name=ended_shards,json=endedShards,proto3" json:"ended_shards,omitempty"`
+	// The share of the machine's recent demand for CPU that its hypervisor has withheld.
+	StolenCpuShare float32 `protobuf:"fixed32,10,opt,name=stolen_cpu_share,json=stolenCpuShare,proto3" json:"stolen_cpu_share,omitempty"`
 	// The oldest allocation epoch of an extent that the node's writer may still commit into.
 	OldestEpoch uint32 `protobuf:"varint,5,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
 	// The node is shutting down, and must not be given leadership.
@@ -529,6 +531,13 @@ func (x *HeartbeatRequest) GetEndedShards() []uint64 {
 		return x.EndedShards
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetStolenCpuShare() float32 {
+	if x != nil {
+		return x.StolenCpuShare
+	}
+	return 0
 }
 
 func (x *HeartbeatRequest) GetOldestEpoch() uint32 {
@@ -2059,7 +2068,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\xdb\a\n" +
+	"isAddition\"\x85\b\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2069,7 +2078,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
 	"reports_id\x18\a \x01(\x06R\treportsId\x12&\n" +
 	"\x0fbase_reports_id\x18\b \x01(\x06R\rbaseReportsId\x12!\n" +
-	"\fended_shards\x18\t \x03(\x04R\vendedShards\x12!\n" +
+	"\fended_shards\x18\t \x03(\x04R\vendedShards\x12(\n" +
+	"\x10stolen_cpu_share\x18\n" +
+	" \x01(\x02R\x0estolenCpuShare\x12!\n" +
 	"\foldest_epoch\x18\x05 \x01(\rR\voldestEpoch\x12\x1f\n" +
 	"\vis_stopping\x18\x06 \x01(\bR\n" +
 	"isStopping\x12'\n" +

@@ -149,6 +149,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.LivenessVersion = m.LivenessVersion
 	r.ReportsId = m.ReportsId
 	r.BaseReportsId = m.BaseReportsId
+	r.StolenCpuShare = m.StolenCpuShare
 	r.OldestEpoch = m.OldestEpoch
 	r.IsStopping = m.IsStopping
 	r.S3Failure = m.S3Failure
@@ -967,6 +968,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.StolenCpuShare != that.StolenCpuShare {
+		return false
 	}
 	if len(this.DivergedShards) != len(that.DivergedShards) {
 		return false
@@ -2389,6 +2393,12 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize10))
 		i--
 		dAtA[i] = 0x7a
+	}
+	if m.StolenCpuShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.StolenCpuShare))))
+		i--
+		dAtA[i] = 0x55
 	}
 	if len(m.EndedShards) > 0 {
 		var pksize12 int
@@ -4086,6 +4096,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.StolenCpuShare != 0 {
+		n += 5
 	}
 	if len(m.DivergedShards) > 0 {
 		l = 0
@@ -5994,6 +6007,17 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EndedShards", wireType)
 			}
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StolenCpuShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StolenCpuShare = float32(math.Float32frombits(v))
 		case 15:
 			if wireType == 0 {
 				var v uint64
@@ -11133,6 +11157,17 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EndedShards", wireType)
 			}
+		case 10:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StolenCpuShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.StolenCpuShare = float32(math.Float32frombits(v))
 		case 15:
 			if wireType == 0 {
 				var v uint64

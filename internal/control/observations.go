@@ -141,6 +141,7 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 		plan.conditions[id] = nodeCondition{
 			downtime:         o.getDowntime(id, now),
 			isStable:         heartbeat != nil && !heartbeat.IsStopping && now.Sub(node.upSince) > stableThreshold,
+			stolenCPUShare:   float64(heartbeat.GetStolenCpuShare()),
 			unreachableNodes: heartbeat.GetUnreachableNodes(),
 			divergedShards:   slices.Concat(heartbeat.GetDivergedShards(), heartbeat.GetBlockedShards()),
 		}

@@ -23,6 +23,8 @@ type nodeCondition struct {
 	downtime time.Duration
 	// isStable is true for a node that has been up long enough to be given optional work.
 	isStable bool
+	// stolenCPUShare is HeartbeatRequest.StolenCpuShare.
+	stolenCPUShare float64
 	// unreachableNodes are the nodes that this one cannot dial.
 	unreachableNodes []topology.NodeID
 	// divergedShards are the shards of which the node accepts no entry and no snapshot.
@@ -53,6 +55,8 @@ type planner struct {
 	voterGracePeriod time.Duration
 
 	voters, leaders roleWeights
+	// medianStolenShare is over the stable nodes.
+	medianStolenShare float64
 }
 
 // planActions returns the next action of each shard that needs one, by the node that leads it.
@@ -62,7 +66,7 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 	slices.SortFunc(p.shards, func(left, right LedShard) int {
 		return cmp.Or(cmp.Compare(right.load, left.load), cmp.Compare(left.Report.Shard.Id, right.Report.Shard.Id))
 	})
-	p.voters, p.leaders = roleWeights{}, roleWeights{}
+	p.voters, p.leaders, p.medianStolenShare = roleWeights{}, roleWeights{}, p.findMedianStolenShare()
 	reportedShards := make(map[topology.ShardID]bool, len(p.shards))
 	for _, shard := range p.shards {
 		reportedShards[shard.Report.Shard.Id] = true
@@ -217,7 +221,7 @@ func (p *planner) chooseTargetInZone(shard LedShard, voter topology.StoreID, zon
 	return best
 }
 
-// chooseLeader returns the node of the live voter with the least weight as a leader, or nil.
+// chooseLeader returns the node of the live voter that would have the least weight as a leader, or nil.
 func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 	var best *topology.Node
 	for _, voter := range shard.Report.LiveVoters {
@@ -226,7 +230,7 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 			slices.Contains(shard.Report.SlowVoters, voter) {
 			continue
 		}
-		if best == nil || p.leaders.isLighter(node.Id, best.Id, shard) {
+		if best == nil || p.isBetterLeader(node.Id, best.Id, shard) {
 			best = node
 		}
 	}
@@ -234,12 +238,12 @@ func (p *planner) chooseLeader(shard LedShard) *topology.Node {
 }
 
 func (p *planner) planLeaderMove(shard LedShard, summaries weightSummaries) *ShardAction {
-	weight := p.leaders.getWeight(shard.Leader, shard)
+	weight := p.getSlowdown(shard.Leader, shard) * p.leaders.getWeight(shard.Leader, shard)
 	if !summaries[""].isExcessive(weight, shard) {
 		return nil
 	}
 	target := p.chooseLeader(shard)
-	if target == nil || weight-p.leaders.getWeight(target.Id, shard) <= shard.getMinImbalance() {
+	if target == nil || weight-p.predictLeaderWeight(target.Id, shard) <= shard.getMinImbalance()-shard.getWeight() {
 		return nil
 	}
 	return &ShardAction{TargetStore: target.StoreId}

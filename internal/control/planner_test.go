@@ -33,12 +33,13 @@ func newRegistrations(nodesPerZone int, zones ...string) []*Registration {
 
 // plannedCluster executes the planner's actions instantly.
 type plannedCluster struct {
-	t          require.TestingT
-	clusterMap *topology.Map
-	leaders    map[topology.ShardID]topology.NodeID
-	downtimes  map[topology.NodeID]time.Duration
-	roundCount int
-	loads      map[topology.ShardID]float64
+	t            require.TestingT
+	clusterMap   *topology.Map
+	leaders      map[topology.ShardID]topology.NodeID
+	downtimes    map[topology.NodeID]time.Duration
+	roundCount   int
+	stolenShares map[topology.NodeID]float64
+	loads        map[topology.ShardID]float64
 }
 
 func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *plannedCluster {
@@ -48,7 +49,7 @@ func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *planne
 	}
 	clusterMap, err := buildInitialMap(newRegistrations(nodesPerZone, "a", "b", "c"), splitKeys)
 	require.NoError(t, err)
-	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, map[topology.ShardID]float64{}}
+	cluster := &plannedCluster{t, clusterMap, map[topology.ShardID]topology.NodeID{}, map[topology.NodeID]time.Duration{}, 0, nil, map[topology.ShardID]float64{}}
 	for _, shard := range clusterMap.Shards {
 		cluster.leaders[shard.Id] = topology.GetStoreNode(shard.Voters[0])
 	}
@@ -61,7 +62,7 @@ func (c *plannedCluster) converge() int {
 		require.Less(c.t, actionCount, 2000, "the planner does not converge")
 		plan := &planner{snapshot: topology.NewSnapshot(c.clusterMap), voterGracePeriod: time.Minute, conditions: map[topology.NodeID]nodeCondition{}}
 		for _, node := range c.clusterMap.Nodes {
-			plan.conditions[node.Id] = nodeCondition{downtime: c.downtimes[node.Id], isStable: c.downtimes[node.Id] == 0}
+			plan.conditions[node.Id] = nodeCondition{downtime: c.downtimes[node.Id], isStable: c.downtimes[node.Id] == 0, stolenCPUShare: c.stolenShares[node.Id]}
 		}
 		for _, shard := range c.clusterMap.Shards {
 			live := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
@@ -279,6 +280,20 @@ func TestShardsWithoutALeaderCountTowardsTheVoters(t *testing.T) {
 			require.False(t, slices.ContainsFunc(actions, func(action *ShardAction) bool { return action.ReplacedStore != 0 }))
 		}
 	}
+}
+
+func TestHotLeaderLeavesOnlyAMachineWithMoreStolenCPUThanOthers(t *testing.T) {
+	cluster := newPlannedCluster(t, 3, 4)
+	cluster.loads[3], cluster.loads[4], cluster.stolenShares = 5000, 5000, map[topology.NodeID]float64{}
+	cluster.converge()
+	for _, node := range cluster.clusterMap.Nodes {
+		cluster.stolenShares[node.Id] = 0.3
+	}
+	require.Zero(t, cluster.converge())
+	slowNode := cluster.leaders[3]
+	cluster.stolenShares[slowNode] = 0.5
+	require.Equal(t, 1, cluster.converge())
+	require.NotContains(t, []topology.NodeID{slowNode, cluster.leaders[4]}, cluster.leaders[3])
 }
 
 func TestBalancingGivesNoLeadershipToASlowVoter(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -21,6 +22,10 @@ const (
 	// A shard's smoothed load follows a rise within riseRoundCount plans, and a fall within fallRoundCount, so
 	// that a pause of the clients moves nothing.
 	riseRoundCount, fallRoundCount = 2, 8
+	// A hot shard weighs more on a leader that has more CPU stolen than the median node: by a factor that rises from 1
+	// at an excess of minStolenExcess to maxSlowdown at maxStolenExcess. Every request waits for a leader, but for no single follower.
+	minStolenExcess, maxStolenExcess = 0.1, 0.4
+	maxSlowdown                      = 4
 	// clusterLoadDecay bridges the seconds in which the shards of a split have no measurement.
 	clusterLoadDecay = 0.97
 )
@@ -70,7 +75,9 @@ func (w weight) selectClass(shard LedShard) (same, other float64) {
 	return w.coldCount, w.hotLoad
 }
 
-func (s LedShard) getMinImbalance() float64 { return imbalanceFactor * max(1, s.load) }
+func (s LedShard) getWeight() float64 { return max(1, s.load) }
+
+func (s LedShard) getMinImbalance() float64 { return imbalanceFactor * s.getWeight() }
 
 // roleWeights has the weight of each node's voters, or of its leaders.
 type roleWeights map[topology.NodeID]weight
@@ -93,6 +100,39 @@ func (r roleWeights) isLighter(left, right topology.NodeID, shard LedShard) bool
 	leftSame, leftOther := r[left].selectClass(shard)
 	rightSame, rightOther := r[right].selectClass(shard)
 	return cmp.Or(cmp.Compare(leftSame, rightSame), cmp.Compare(leftOther, rightOther)) < 0
+}
+
+func (p *planner) findMedianStolenShare() float64 {
+	var shares []float64
+	for _, condition := range p.conditions {
+		if condition.isStable {
+			shares = append(shares, condition.stolenCPUShare)
+		}
+	}
+	if len(shares) == 0 {
+		return 0
+	}
+	slices.Sort(shares)
+	return shares[len(shares)/2]
+}
+
+// getSlowdown returns the factor of the weight of shard as a leader on node.
+func (p *planner) getSlowdown(node topology.NodeID, shard LedShard) float64 {
+	excess := min(p.conditions[node].stolenCPUShare-p.medianStolenShare, maxStolenExcess)
+	if shard.load == 0 || excess < minStolenExcess {
+		return 1
+	}
+	return 1 + (maxSlowdown-1)*(excess-minStolenExcess)/(maxStolenExcess-minStolenExcess)
+}
+
+// predictLeaderWeight returns the weight of node once it also leads shard.
+func (p *planner) predictLeaderWeight(node topology.NodeID, shard LedShard) float64 {
+	return p.getSlowdown(node, shard) * (p.leaders.getWeight(node, shard) + shard.getWeight())
+}
+
+func (p *planner) isBetterLeader(left, right topology.NodeID, shard LedShard) bool {
+	leftWeight, rightWeight := p.predictLeaderWeight(left, shard), p.predictLeaderWeight(right, shard)
+	return leftWeight < rightWeight || leftWeight == rightWeight && p.leaders.isLighter(left, right, shard)
 }
 
 // weightSummary describes the nodes that may receive a shard. It spares a level cluster the search for targets.

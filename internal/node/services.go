@@ -190,6 +190,9 @@ func (s *services) describeNode() *control.HeartbeatRequest {
 			request.FailedJournalDisk = device.Path()
 		}
 	}
+	if getShare := s.node.config.GetStolenCPUShare; getShare != nil {
+		request.StolenCpuShare = float32(getShare())
+	}
 	if err := s.checkS3Descriptors(); err != nil {
 		request.S3Failure = err.Error()
 	}

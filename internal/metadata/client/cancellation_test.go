@@ -67,8 +67,8 @@ func TestQueuedCommandIsPolledBeforeItIsSent(t *testing.T) {
 				ctx = metadataclient.WithCaller(ctx, testCaller{isAbandoned: &isAbandoned, cancel: cancel})
 				_ = f.client.PutObject(ctx, f.bucket, fmt.Sprint("key", index), makeObject("value"), nil)
 			})
+			synctest.Wait() // Commands that arrive together would share a batch.
 		}
-		synctest.Wait()
 		isAbandoned.Store(true)
 		writers.Wait()
 		time.Sleep(time.Second)

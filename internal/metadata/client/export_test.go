@@ -11,7 +11,7 @@ import (
 )
 
 // MaxAcceptedCommands is the number of writes that a client takes one by one while a shard is silent.
-const MaxAcceptedCommands = maxBatchesInFlight + maxQueuedCommands
+const MaxAcceptedCommands = maxAcceptedCommands
 
 const MaxBatchesInFlight = maxBatchesInFlight
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,8 @@ const (
 	maxBatchesInFlight = 32
 	maxBatchCommands   = 1000
 	maxBatchSize       = 512 << 10
-	// maxQueuedCommands sheds load at the client when a shard cannot keep up.
-	maxQueuedCommands = 8192
+	// maxAcceptedCommands counts those that wait or are in flight. It sheds load at the client when a shard cannot keep up.
+	maxAcceptedCommands = 8192
 )
 
 // commitQueue makes the first attempt of single commands to one presumed leader.
@@ -30,6 +31,12 @@ type commitQueue struct {
 	mutex         sync.Mutex
 	waiting       []*queuedCommand
 	inFlightCount int
+	// sentCommandCount is the number of commands in those batches.
+	sentCommandCount int
+	// isGathering is true while a caller of add has yielded, and will then send the waiting commands.
+	isGathering bool
+	// wasLastBatchShared is true if the last batch had several commands.
+	wasLastBatchShared bool
 }
 
 type queuedCommand struct {
@@ -72,16 +79,33 @@ func (c *Client) sendBatched(ctx context.Context, leader *routing.Leader, w *wri
 	w.storedTime = command.storedTime.Load()
 }
 
+// add yields the processor before it sends, unless the queue has a lone caller. The writes of one append become
+// runnable together, and then share a call.
 func (q *commitQueue) add(command *queuedCommand) {
 	q.mutex.Lock()
-	if len(q.waiting) < maxQueuedCommands {
+	if len(q.waiting)+q.sentCommandCount < maxAcceptedCommands {
 		q.waiting = append(q.waiting, command)
 	} else {
 		command.status <- metadata.Status_STATUS_OVERLOADED
 	}
-	commands := q.takeBatchLocked()
+	if q.isGathering {
+		q.mutex.Unlock()
+		return
+	}
+	if q.inFlightCount > 0 || q.wasLastBatchShared {
+		q.isGathering = true
+		q.mutex.Unlock()
+		runtime.Gosched()
+		q.mutex.Lock()
+		q.isGathering = false
+	}
+	// Commands of different sessions or histories need separate batches.
+	for commands := q.takeBatchLocked(); len(commands) > 0; commands = q.takeBatchLocked() {
+		q.mutex.Unlock()
+		q.send(commands)
+		q.mutex.Lock()
+	}
 	q.mutex.Unlock()
-	q.send(commands)
 }
 
 // withdraw returns the status of a command whose caller stops waiting.
@@ -113,21 +137,22 @@ func (q *commitQueue) takeBatchLocked() []*queuedCommand {
 	}
 	commands := slices.Clone(q.waiting[:count])
 	q.waiting = slices.Delete(q.waiting, 0, count)
-	q.inFlightCount++
+	q.inFlightCount, q.sentCommandCount, q.wasLastBatchShared = q.inFlightCount+1, q.sentCommandCount+count, count > 1
 	return commands
 }
 
 // finishBatch returns the next batch, if any.
-func (q *commitQueue) finishBatch() []*queuedCommand {
+func (q *commitQueue) finishBatch(commandCount int) []*queuedCommand {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.inFlightCount--
+	q.inFlightCount, q.sentCommandCount = q.inFlightCount-1, q.sentCommandCount-commandCount
 	return q.takeBatchLocked()
 }
 
 // send returns to its caller each command whose context may have been abandoned, and sends the others.
 func (q *commitQueue) send(commands []*queuedCommand) {
-	for ; len(commands) > 0; commands = q.finishBatch() {
+	for len(commands) > 0 {
+		takenCount := len(commands)
 		commands = slices.DeleteFunc(commands, func(command *queuedCommand) bool {
 			isReturned := !mayCommitFromQueue(command.ctx)
 			if isReturned {
@@ -136,13 +161,14 @@ func (q *commitQueue) send(commands []*queuedCommand) {
 			return isReturned
 		})
 		if len(commands) > 0 {
-			q.sendBatch(commands)
+			q.sendBatch(commands, takenCount)
 			return
 		}
+		commands = q.finishBatch(takenCount)
 	}
 }
 
-func (q *commitQueue) sendBatch(commands []*queuedCommand) {
+func (q *commitQueue) sendBatch(commands []*queuedCommand, takenCount int) {
 	size := 0
 	for _, command := range commands {
 		size += len(command.encoded)
@@ -156,6 +182,6 @@ func (q *commitQueue) sendBatch(commands []*queuedCommand) {
 			commands[index].storedTime.Store(getStoredTime(response, index))
 			commands[index].status <- status
 		}
-		q.send(q.finishBatch())
+		q.send(q.finishBatch(takenCount))
 	})
 }

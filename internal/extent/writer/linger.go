@@ -11,6 +11,8 @@ import (
 const (
 	maxLinger   = 10 * time.Millisecond
 	lingerBytes = 256 << 10
+	// With a longer mean time between writes, a batch would mostly wait in vain.
+	maxMeanInterval = 2 * maxLinger
 )
 
 // concurrencyMeter counts the small writes from their submission until their commits end.
@@ -18,9 +20,13 @@ type concurrencyMeter struct {
 	count int
 	// typicalCount is a moving average of count that rises four times as fast as it falls.
 	typicalCount float64
+	meanInterval time.Duration
+	lastWriteAt  time.Time
 }
 
-func (m *concurrencyMeter) beginWrite() {
+func (m *concurrencyMeter) beginWrite(now time.Time) {
+	flow.UpdateMean(&m.meanInterval, min(now.Sub(m.lastWriteAt), time.Second), 32)
+	m.lastWriteAt = now
 	m.count++
 	sampleCount := 32.0
 	if float64(m.count) > m.typicalCount {
@@ -32,5 +38,10 @@ func (m *concurrencyMeter) beginWrite() {
 func (m *concurrencyMeter) endWrite() { m.count-- }
 
 // getBatchTarget estimates the number of clients that each wait for a response before their next write. Once that
-// many are queued, no further write can arrive. It is at most 1 for a lone client, and for a meter that counts no writes.
-func (m *concurrencyMeter) getBatchTarget() int { return int(m.typicalCount + 0.3) }
+// many are queued, no further write can arrive. It is at most 1 for a lone client, for rare writes, and for a meter that counts none.
+func (m *concurrencyMeter) getBatchTarget() int {
+	if m.meanInterval > maxMeanInterval {
+		return 1
+	}
+	return int(m.typicalCount + 0.3)
+}

@@ -105,7 +105,7 @@ func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) 
 func (q *appendQueue) beginWrite() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.concurrency.beginWrite()
+	q.concurrency.beginWrite(time.Now())
 }
 
 func (q *appendQueue) endWrite() {

@@ -20,9 +20,10 @@ const (
 	maxEntryBytes = 512 << 10
 	// maxPendingEntries bounds the entries that are proposed and not yet applied.
 	maxPendingEntries = 16
-	// delayPerCommand scales the time between entries with the number of commands that recent entries
-	// held. One client then never waits, and a busy shard waits MaxBatchDelay (journal/decisions/journal-batching.md).
-	delayPerCommand = 2 * time.Millisecond
+	// The time between entries is delayPerOverlap for each command that a new one finds unfinished, on average and beyond
+	// freeOverlap. One client then never waits, and a busy shard waits MaxBatchDelay (journal/decisions/small-writes.md).
+	delayPerOverlap = 16 * time.Millisecond
+	freeOverlap     = 0.15
 )
 
 // The first byte of a normal entry's data. Empty data is a new leader's first entry, or that of probeDiskDuringRangeChange.
@@ -53,8 +54,8 @@ type proposalQueue struct {
 	queuedBytes int
 	pending     []pendingEntry
 	lastEntry   clock.Instant
-	// meanCommandCount is a moving average over the recent entries.
-	meanCommandCount float64
+	// meanOverlap is a moving average of the commands that were queued or pending when another arrived, counting at most two.
+	meanOverlap float64
 }
 
 // Propose orders command in the shard's log. It never blocks. If term is not 0, the command can be
@@ -75,6 +76,7 @@ func (r *Replica) Propose(term uint64, command []byte, done func(result any, err
 		if queue.queuedBytes+len(command) > maxQueuedBytes || len(queue.queued) >= maxQueuedCount {
 			return ErrOverloaded
 		}
+		flow.UpdateMean(&queue.meanOverlap, float64(min(len(queue.queued)+len(queue.pending), 2)), 16)
 		queue.queued = append(queue.queued, proposal{command, done})
 		queue.queuedBytes += len(command)
 		isQueued = true
@@ -96,7 +98,7 @@ func (g *group) proposeQueued() {
 		}
 		delay := g.getTiming().MaxBatchDelay
 		if len(g.listUncommitted()) == 0 {
-			delay = min(delay, time.Duration((queue.meanCommandCount-1)*float64(delayPerCommand)))
+			delay = min(delay, time.Duration((queue.meanOverlap-freeOverlap)*float64(delayPerOverlap)))
 		}
 		if due := queue.lastEntry.Add(delay); g.store.now < due && queue.queuedBytes < maxEntryBytes {
 			g.advanceAt(due)
@@ -104,7 +106,6 @@ func (g *group) proposeQueued() {
 		}
 		data, proposals := queue.takeEntry()
 		queue.lastEntry = g.store.now
-		flow.UpdateMean(&queue.meanCommandCount, float64(len(proposals)), 4)
 		queue.pending = append(queue.pending, pendingEntry{g.log.getLast().index + 1, proposals})
 		g.store.metrics.commands.Add(float64(len(proposals)))
 		g.proposeEntry(data)

@@ -90,6 +90,9 @@ func (c *Cache[Record]) Find(hash uint64, key Key) *Entry[Record] {
 // Store caches the record that the leader returned for a validation. It retains neither encoded nor
 // the memory of the key's name.
 func (c *Cache[Record]) Store(validation *Validation[Record], encoded []byte, stamp Stamp, now clock.Instant) (*Entry[Record], error) {
+	if cached := validation.Cached; cached != nil && stamp == (Stamp{}) && bytes.Equal(cached.encoded, encoded) {
+		return cached, nil // A follower has no stamp to add.
+	}
 	entry := &Entry[Record]{Stamp: stamp, firstSeen: now, requiredReadCount: unchangedKeyReadCount}
 	entry.Lease.hash = validation.Hash
 	previous := validation.Cached

@@ -22,8 +22,10 @@ type Load struct {
 
 type loadMeter struct {
 	keyCount, scanCount atomic.Uint64
-	mutex               sync.Mutex
-	keys                [][]byte
+	// followerKeyCount is not sampled.
+	followerKeyCount atomic.Uint64
+	mutex            sync.Mutex
+	keys             [][]byte
 }
 
 // noteKey does reservoir sampling. At a high load, few calls take the mutex or run appendKey.
@@ -41,7 +43,9 @@ func (m *loadMeter) noteKey(appendKey func(buffer []byte) []byte) {
 	}
 }
 
-func (m *loadMeter) countAccesses() uint64 { return m.keyCount.Load() + m.scanCount.Load() }
+func (m *loadMeter) countAccesses() uint64 {
+	return m.keyCount.Load() + m.followerKeyCount.Load() + m.scanCount.Load()
+}
 
 // RecordKeyAccess adds a read that bypasses the Reader to the Load. appendKey appends its key of table 0 to
 // buffer, and runs only if the key is sampled.
@@ -52,7 +56,7 @@ func (r *Replica) TakeLoad() Load {
 	meter := &r.load
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	load := Load{KeyCount: meter.keyCount.Swap(0), ScanCount: meter.scanCount.Swap(0), Keys: meter.keys}
+	load := Load{KeyCount: meter.keyCount.Swap(0) + meter.followerKeyCount.Swap(0), ScanCount: meter.scanCount.Swap(0), Keys: meter.keys}
 	meter.keys = nil
 	slices.SortFunc(load.Keys, bytes.Compare)
 	return load

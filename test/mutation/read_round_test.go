@@ -12,5 +12,14 @@ func TestQuorumReadRules(t *testing.T) {
 		{failpoint: "confirm-former-leader", directory: "internal/journal", run: "Q1FollowerConfirmsOnly"},
 		{failpoint: "read-round-hides-boot-ids", directory: "internal/journal", run: "I3FollowerConfirmsNoReadRound"},
 		{failpoint: "keep-responses-of-earlier-boot", directory: "internal/journal", run: "I3ReadRoundIsNotConfirmed"},
+		{failpoint: "reuse-read-index", directory: "internal/journal", run: "Q2FollowerReadsEach"},
+		{failpoint: "read-before-index-is-received", directory: "internal/journal", run: "Q2FollowerThatLacks"},
+		{failpoint: "read-index-omits-batch", directory: "internal/journal", run: "Q2IndexCovers"},
+		{failpoint: "read-index-without-round", directory: "internal/journal", run: "Q2LeaderInAMinority"},
+		{failpoint: "read-at-index-of-former-term", directory: "internal/journal", run: "Q3IndexEnds"},
+		{failpoint: "keep-records-of-closed-shard", directory: "internal/metadata/server"},
+		{failpoint: "cache-record-during-write", directory: "internal/metadata/server"},
+		{failpoint: "keep-record-until-committed", directory: "internal/metadata/server"},
+		{failpoint: "cache-overwritten-record", directory: "internal/metadata/server"},
 	})
 }

@@ -33,8 +33,15 @@ func (f *lookupFixture) listKeys() ([]metadata.ListEntry, error) {
 	return page.Entries, nil
 }
 
+// runInFollowerModes runs test with followers that read under leases, and with followers that read by index.
+func runInFollowerModes(t *testing.T, test func(f *lookupFixture)) {
+	for _, mode := range []coherence.Mode{coherence.ModeValidate, coherence.ModeQuorum} {
+		t.Run(mode.String(), func(t *testing.T) { runWithManifest(t, mode, test) })
+	}
+}
+
 func TestFollowerAnswersGetAndListWithEachNewVersion(t *testing.T) {
-	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
+	runInFollowerModes(t, func(f *lookupFixture) {
 		f.waitForRoster()
 		f.Network.Partition([]string{f.reader.Name}, []string{"b3"})
 		for range 10 {
@@ -51,7 +58,7 @@ func TestFollowerAnswersGetAndListWithEachNewVersion(t *testing.T) {
 }
 
 func TestFollowerGivesNoAnswerFromADeletedBucket(t *testing.T) {
-	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
+	runInFollowerModes(t, func(f *lookupFixture) {
 		require.NoError(f.t, f.writer.DeleteObject(f.t.Context(), bucketName, manifestKey, nil))
 		f.waitForRoster()
 		require.NoError(f.t, f.writer.DeleteBucket(f.t.Context(), bucketName))
@@ -60,7 +67,7 @@ func TestFollowerGivesNoAnswerFromADeletedBucket(t *testing.T) {
 }
 
 func TestFollowerWithAStoppedClockGivesNoStaleAnswer(t *testing.T) {
-	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
+	runInFollowerModes(t, func(f *lookupFixture) {
 		f.waitForRoster()
 		f.stopClocks(map[string]*clock.Simulated{"a1": f.Nodes[0].Clock})
 		require.NoError(f.t, f.read(f.reader))
@@ -71,13 +78,13 @@ func TestFollowerWithAStoppedClockGivesNoStaleAnswer(t *testing.T) {
 }
 
 func TestReadsLeaveAPausedFollower(t *testing.T) {
-	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
+	runInFollowerModes(t, func(f *lookupFixture) {
 		f.waitForRoster()
 		f.Network.SetPaused("a1", true)
 		start := time.Now()
 		for range 100 {
 			require.NoError(f.t, f.read(f.reader))
 		}
-		require.Less(f.t, time.Since(start), 500*time.Millisecond)
+		require.Less(f.t, time.Since(start), 150*time.Millisecond)
 	})
 }

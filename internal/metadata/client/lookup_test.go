@@ -29,7 +29,7 @@ func TestLookupCostsWhatItsModeStates(t *testing.T) {
 			start := time.Now()
 			require.NoError(f.t, f.read(f.reader))
 			require.Equal(f.t, expectedRoundTrips*2*oneWayDelay, time.Since(start), mode)
-			require.Equal(f.t, 1, f.getCount("storage_reads"), mode)
+			require.Zero(f.t, f.getCount("storage_reads"), mode)
 		})
 	}
 }
@@ -279,13 +279,20 @@ func TestQuorumReadsOfAHotKeyDoNotGrowWithReaders(t *testing.T) {
 	}
 }
 
-func TestLookupsOfSeveralGatewaysShareOneStorageReadPerVersion(t *testing.T) {
+func TestLookupsOfSeveralGatewaysShareOneStorageReadAndNewVersionsNeedNone(t *testing.T) {
 	runWithManifest(t, coherence.ModeLease, func(f *lookupFixture) {
-		for versionCount := 1; versionCount <= 3; versionCount++ {
+		// The new leader has applied the first version as a follower, and so has not cached it.
+		time.Sleep(time.Second)
+		if leader, _ := f.findLeader(); leader.Name == "b3" {
+			f.moveLeader("b2")
+		} else {
+			f.moveLeader("b3")
+		}
+		for range 3 {
 			for _, gateway := range []*metadatatest.Gateway{f.reader, f.writer, f.AddGateway()} {
 				require.NoError(f.t, f.read(gateway))
 			}
-			require.Equal(f.t, versionCount, f.getCount("storage_reads"))
+			require.Equal(f.t, 1, f.getCount("storage_reads"))
 			f.overwrite()
 		}
 	})

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -28,7 +29,6 @@ const maxReleaseWait = 50 * time.Millisecond
 type lookupServer struct {
 	server        *Server
 	grantsLeases  bool
-	records       recordTable
 	blocks        atomic.Pointer[BlockSource]
 	blockingSlots *semaphore.Weighted
 	ctx           context.Context
@@ -46,13 +46,15 @@ type lookup struct {
 	// term is nil on a follower.
 	term        *leaderTerm
 	validations []coherence.ValidationItem
-	// stamp was taken before the request's first read from records or from storage.
+	// stamp was taken before the request's first read from the record cache or from storage.
 	stamp       coherence.Stamp
 	results     []metadata.LookupResult
 	leaseExpiry clock.Instant
 	mode        journal.ReadMode
 	proof       metadata.LeaseProof
 	reply       func(*metadata.LookupResponse, error)
+	// mayBlock is false on a connection's reader, where a read from storage gives ErrWouldBlock.
+	mayBlock bool
 	// In serveByQuorum, each of two steps sets its error and then decrements pendingStepCount.
 	proofError, readError error
 	pendingStepCount      atomic.Int32
@@ -94,7 +96,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, rep
 	}
 	call.prepareItems()
 	if call.term = s.server.gate.findTerm(call.shard.replica); call.term == nil {
-		call.finishBlocking(call.readAsFollower)
+		call.serveAsFollower()
 		return
 	}
 	if len(request.Items) > 0 {
@@ -108,16 +110,21 @@ func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, rep
 		call.mode = journal.ReadRenewal // The gateway bounds its session lease by the leader lease of this round (I6).
 	}
 	err := journal.ErrWouldBlock
-	if call.validate() && call.mode == journal.ReadLease {
+	if call.validate(); call.mode == journal.ReadLease {
 		err = call.shard.replica.TryRead(call.read)
 	}
+	call.finishAttempt(err, call.readBlocking)
+}
+
+// finishAttempt takes the result of a proven read from memory. If that lacks a record or a block, it continues with read.
+func (l *lookup) finishAttempt(err error, read func() error) {
 	switch {
 	case errors.Is(err, journal.ErrWouldBlock):
-		call.finishBlocking(call.readBlocking)
-	case err == nil && len(call.attachCachedBlocks()) > 0:
-		call.finishBlocking(call.readBlocking)
+		l.finishBlocking(read)
+	case err == nil && len(l.attachCachedBlocks()) > 0:
+		l.finishBlocking(func() error { return nil })
 	default:
-		reply(call.finish(err))
+		l.reply(l.finish(err))
 	}
 }
 
@@ -129,6 +136,7 @@ func (l *lookup) finishBlocking(read func() error) {
 	}
 	go func() {
 		defer l.blockingSlots.Release(1)
+		l.mayBlock = true
 		response, err := l.finish(read())
 		if len(response.GetResults()) > 0 {
 			l.runFetches(l.attachCachedBlocks())
@@ -137,16 +145,25 @@ func (l *lookup) finishBlocking(read func() error) {
 	}()
 }
 
-func (l *lookup) readAsFollower() error {
+func (l *lookup) serveAsFollower() {
 	if !l.request.AllowsFollower {
-		return &journal.NotLeaderError{}
+		l.reply(l.finish(&journal.NotLeaderError{}))
+		return
 	}
-	hashes := make([]uint64, len(l.validations))
+	replica, hashes := l.shard.replica, make([]uint64, len(l.validations))
 	for index := range hashes {
 		hashes[index] = l.validations[index].Hash
 	}
 	l.followerKeyCount.Add(float64(len(hashes)))
-	return l.shard.replica.ReadAsFollower(hashes, maxReleaseWait, l.read)
+	if l.mode == journal.ReadLease {
+		l.finishBlocking(func() error { return replica.ReadAsFollower(hashes, maxReleaseWait, l.read) })
+		return
+	}
+	replica.RequestReadIndex(hashes, func(index journal.ReadIndex) {
+		l.finishAttempt(replica.ReadAtIndex(index, hashes, 0, l.read), func() error {
+			return replica.ReadAtIndex(index, hashes, maxReleaseWait, l.read)
+		})
+	})
 }
 
 func (l *lookup) prepareItems() {
@@ -161,31 +178,22 @@ func (l *lookup) prepareItems() {
 	}
 }
 
-// validate reports whether the request needs no read from storage.
-func (l *lookup) validate() bool {
-	if l.term.Validate(l.validations) {
-		return true
+// validate marks the items whose stamps are current.
+func (l *lookup) validate() {
+	if !l.term.Validate(l.validations) {
+		l.stamp = l.term.GetStamp()
 	}
-	l.stamp = l.term.GetStamp()
-	areAllCurrent := true
 	for index := range l.validations {
-		if !l.validations[index].IsCurrent && !l.readRecordTable(index) {
-			areAllCurrent = false
+		if l.validations[index].IsCurrent {
+			l.recordKeyAccess(l.request.Items[index])
 		}
 	}
-	return areAllCurrent
 }
 
-// readRecordTable reports whether it could answer the item at index. The record is confirmed after
-// l.stamp was taken, so that stamp is valid for it too.
-func (l *lookup) readRecordTable(index int) bool {
-	validation := &l.validations[index]
-	found := l.records.find(validation.Hash, l.request.Items[index])
-	if found == nil || !l.term.Validate([]coherence.ValidationItem{{Hash: validation.Hash, Stamp: found.stamp}}) {
-		return false
+func (l *lookup) recordKeyAccess(item *metadata.LookupItem) {
+	if l.term != nil {
+		l.shard.replica.RecordKeyAccess(func(buffer []byte) []byte { return keys.AppendObject(buffer, item.BucketId, item.Key) })
 	}
-	validation.IsCurrent, validation.Stamp, l.results[index].Record = true, l.stamp, found.record
-	return true
 }
 
 func (l *lookup) readBlocking() error {
@@ -200,14 +208,16 @@ func (l *lookup) readBlocking() error {
 	return l.shard.replica.Read(ctx, l.mode, l.read)
 }
 
-// read fetches the records whose cached copies are not known to be current.
+// read fetches the records whose cached copies are not known to be current. After ErrWouldBlock, the next call
+// continues with the same item.
 func (l *lookup) read(view journal.ReadView) error {
 	if l.term != nil && view.Term != l.term.Term() {
 		return &journal.NotLeaderError{}
 	}
 	l.leaseExpiry = view.LeaseExpiry
 	describeLease(&l.proof, l.shard, view)
-	var key []byte
+	var buffer [256]byte
+	key := buffer[:0]
 	for index, item := range l.request.Items {
 		// A current stamp also shows that the key is in the range, because a split ends all stamps.
 		// And a bucket that has an object exists, so its ID is the current one (I13).
@@ -217,8 +227,7 @@ func (l *lookup) read(view journal.ReadView) error {
 		if key = keys.AppendObject(key[:0], item.BucketId, item.Key); !view.Shard().Contains(key) {
 			return &journal.NotLeaderError{}
 		}
-		l.storageReadCount.Inc()
-		record, isFound, err := view.Get(metadata.MainTable, key)
+		record, isFound, err := l.readRecord(view, item, rowID{l.validations[index].Hash, l.shard.cacheOwner, key})
 		if err != nil {
 			return err
 		}
@@ -231,10 +240,23 @@ func (l *lookup) read(view journal.ReadView) error {
 			status = metadata.Status_STATUS_BUCKET_CLOSED
 		}
 		l.results[index].Status, l.results[index].Record = status, record
-		l.validations[index].Stamp = l.stamp
+		l.validations[index].Stamp, l.validations[index].IsCurrent = l.stamp, true
 		l.validations[index].IsLeaseRequested = item.NeedsLease && isFound
 	}
 	return nil
+}
+
+func (l *lookup) readRecord(view journal.ReadView, item *metadata.LookupItem, id rowID) (record []byte, isFound bool, err error) {
+	if row := l.server.records.find(id); row != nil {
+		l.recordKeyAccess(item)
+		return row.getRecord(), row.isFound, nil
+	}
+	if !l.mayBlock {
+		return nil, false, journal.ErrWouldBlock
+	}
+	l.storageReadCount.Inc()
+	key := bytes.Clone(id.key) // Passing id.key to an interface would move the caller's buffer to the heap.
+	return l.server.records.fill(id, func() ([]byte, bool, error) { return view.Get(metadata.MainTable, key) })
 }
 
 // finish builds the reply from the outcome of the proven read.
@@ -250,18 +272,11 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 		l.proof.ViewLeaseId = l.term.admitClaim(l.request.View)
 		response.Session = l.renewSession()
 	}
-	for index, item := range l.request.Items {
+	for index := range l.results {
 		result := &l.results[index]
 		response.Results[index] = result
 		if result.IsLeased = l.validations[index].IsLeased; result.IsLeased {
 			l.grantCount.Inc()
-		}
-		if l.term != nil && l.validations[index].IsCurrent {
-			l.shard.replica.RecordKeyAccess(func(buffer []byte) []byte { return keys.AppendObject(buffer, item.BucketId, item.Key) })
-		}
-		// Only here is a read from storage known to be proven.
-		if validation := &l.validations[index]; l.term != nil && !validation.IsCurrent && len(result.Record) > 0 {
-			l.records.add(validation.Hash, item, result.Record, l.stamp)
 		}
 	}
 	return response, nil

@@ -22,10 +22,8 @@ func (l *lookup) serveByQuorum() {
 			l.finishStep()
 		})
 	}
-	l.readError = journal.ErrWouldBlock
-	if l.validate() {
-		l.readError = replica.TryReadUnconfirmed(term, l.read)
-	}
+	l.validate()
+	l.readError = replica.TryReadUnconfirmed(term, l.read)
 	var fetches []func(context.Context)
 	if l.readError == nil {
 		fetches = l.attachCachedBlocks()
@@ -39,7 +37,7 @@ func (l *lookup) serveByQuorum() {
 	default:
 		go func() {
 			defer l.blockingSlots.Release(1)
-			if l.readError != nil {
+			if l.mayBlock = true; l.readError != nil {
 				if l.readError = l.readUnconfirmed(); l.readError == nil {
 					fetches = l.attachCachedBlocks()
 				}

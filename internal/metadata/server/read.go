@@ -8,12 +8,8 @@ import (
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// countSharedRead creates the demand for a roster, unless no read may rely on a lease.
-func (s *Server) countSharedRead(shard *localShard) {
-	if s.readMode == journal.ReadLease {
-		shard.replica.CountSharedRead()
-	}
-}
+// countSharedRead creates the demand for a roster, with leases only if reads may rely on them.
+func (s *Server) countSharedRead(shard *localShard) { shard.replica.CountSharedRead(s.readMode) }
 
 func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
 	if needsQuorum {
@@ -44,7 +40,7 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.Re
 		}
 		isShared := request.Query == metadata.Query_QUERY_OBJECT_PAGE
 		if isShared && request.AllowsFollower && shard.replica.LeaderTerm() == 0 {
-			err = shard.replica.ReadAsFollower([]uint64{journal.AllKeys}, maxReleaseWait, read)
+			err = scanAsFollower(shard.replica, s.getReadMode(request.NeedsQuorum), read)
 		} else if err = s.readAsLeader(ctx, shard, request, proof, read); isShared && err == nil {
 			s.countSharedRead(shard)
 		}
@@ -75,4 +71,14 @@ func (s *Server) readAsLeader(ctx context.Context, shard *localShard, request *m
 		err = &journal.NotLeaderError{} // The round may have confirmed a later term.
 	}
 	return err
+}
+
+func scanAsFollower(replica *journal.Replica, mode journal.ReadMode, read func(journal.ReadView) error) error {
+	keyHashes := []uint64{journal.AllKeys}
+	if mode == journal.ReadLease {
+		return replica.ReadAsFollower(keyHashes, maxReleaseWait, read)
+	}
+	indexes := make(chan journal.ReadIndex, 1)
+	replica.RequestReadIndex(keyHashes, func(index journal.ReadIndex) { indexes <- index })
+	return replica.ReadAtIndex(<-indexes, keyHashes, maxReleaseWait, read)
 }

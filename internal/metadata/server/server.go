@@ -38,6 +38,7 @@ type Server struct {
 	lookups     *lookupServer
 	gate        *writeGate
 	views       *viewService
+	records     recordCache
 	store       atomic.Pointer[journal.Store]
 
 	// shardsMutex serializes changes of shards, an immutable list in the order of the keys.

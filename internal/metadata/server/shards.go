@@ -18,6 +18,9 @@ type localShard struct {
 	*state.Machine
 	server  *Server
 	replica *journal.Replica
+	// cacheOwner is the rowID.owner of its rows.
+	cacheOwner uint64
+	batch      recordingBatch
 }
 
 // OpenShard implements journal.Application.
@@ -26,7 +29,7 @@ func (s *Server) OpenShard(replica *journal.Replica, reader journal.Reader) (jou
 	if err != nil {
 		return nil, fmt.Errorf("load the state of shard %d: %w", reader.Shard().Id, err)
 	}
-	shard := &localShard{Machine: machine, server: s, replica: replica}
+	shard := &localShard{Machine: machine, server: s, replica: replica, cacheOwner: s.records.lastOwner.Add(1)}
 	s.replaceShards(func(other *localShard) bool { return !other.Span().Intersect(shard.Span()).IsEmpty() }, shard)
 	return shard, nil
 }
@@ -37,7 +40,10 @@ func (s *localShard) RevokeLeases(ctx context.Context) error {
 }
 
 // Close implements journal.StateMachine.
-func (s *localShard) Close() { s.server.removeShard(s) }
+func (s *localShard) Close() {
+	s.endWrites(false)
+	s.server.removeShard(s)
+}
 
 func (s *Server) removeShard(shard *localShard) {
 	s.replaceShards(func(other *localShard) bool { return other == shard }, nil)

@@ -39,6 +39,8 @@ type lookupBatcher struct {
 	retryDelay atomic.Int64
 	// avoidedUntil is a clock.Instant.
 	avoidedUntil atomic.Int64
+	// stalls is used only for a follower.
+	stalls stallDetector
 }
 
 func (b *lookupBatcher) isLeader() bool { return b == b.leaderBatcher }
@@ -49,9 +51,12 @@ func (b *lookupBatcher) avoid(now clock.Instant) {
 
 func (b *lookupBatcher) validate(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*metadata.Object, error) {
 	// Each read counts against the route's limit in an outage. Only its batch reports success.
+	var stalled <-chan struct{}
 	if b.isLeader() {
 		b.leader.Route.BeginCall()
 		defer b.leader.Route.EndCall(false)
+	} else {
+		stalled = b.stalls.getSignal()
 	}
 	batch, index, action := b.queue.Add(validation, now)
 	b.perform(action)
@@ -61,6 +66,9 @@ func (b *lookupBatcher) validate(ctx context.Context, validation recordValidatio
 	}
 	select {
 	case <-batch.Done:
+	case <-stalled:
+		b.avoid(b.prover.Now())
+		return nil, errLookupFailed
 	case <-b.leader.Replaced():
 		return nil, errLookupFailed
 	case <-ctx.Done():
@@ -93,14 +101,21 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 	if b.isLeader() {
 		timeout, address = routing.AttemptTimeout, b.leader.GetCallAddress()
 		route.BeginCall()
+	} else {
+		b.stalls.beginCall()
 	}
 	metadata.LookupMethod.Go(b.transport, address, request, timeout, func(response *metadata.LookupResponse, err error) {
 		now := b.prover.Now()
+		if !b.isLeader() {
+			b.stalls.endCall(now.Sub(batch.SendTime))
+		}
 		switch {
 		case err != nil:
 		case response.Hint != nil:
 			b.router.Observe(response.Hint)
 			err = metadata.ErrNotLeader
+		case !b.isLeader() && b.isRefusedLease(response.Proof):
+			err = errLeaseUnverified
 		case len(response.Results) != len(batch.Validations):
 			err = fmt.Errorf("reply has %d results for %d keys", len(response.Results), len(batch.Validations))
 		default:
@@ -140,7 +155,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	route := b.leader.Route
 	request := &metadata.LookupRequest{ShardId: route.Shard().Id, RouteKey: route.Span.Start, Items: make([]*metadata.LookupItem, len(batch.Validations))}
 	request.AllowsFollower = !b.isLeader()
-	request.NeedsQuorum = b.isLeader() && (batch.NeedsQuorum || b.prover.NeedsQuorum(b.node, batch.SendTime))
+	request.NeedsQuorum = !b.prover.AcceptsLeases() || b.isLeader() && (batch.NeedsQuorum || b.prover.NeedsQuorum(b.node, batch.SendTime))
 	if b.isLeader() {
 		request.View = b.buildClaim(batch.NeedsQuorum)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
@@ -60,7 +61,8 @@ type Reader struct {
 	blocks     *blockcache.Cache
 	// holders maps a topology.ShardID to its *coherence.Holder. Entries are never removed, because a
 	// Holder remembers which sessions have ended.
-	holders sync.Map
+	holders         sync.Map
+	followerLatency flow.MovingMean
 
 	hitCount, validationCount, bodyCount prometheus.Counter
 }

@@ -18,7 +18,7 @@ var errLeaseUnverified = errors.New("the lease of the answer could not be verifi
 type Prover interface {
 	// Now is the source of every Instant in this package.
 	Now() clock.Instant
-	// AcceptsLeases is false if only a leader's quorum read may answer.
+	// AcceptsLeases is false if only a quorum read may answer.
 	AcceptsLeases() bool
 	// NeedsQuorum reports whether a lease of node is refused, or could probably not be verified.
 	NeedsQuorum(node topology.NodeID, sendTime clock.Instant) bool

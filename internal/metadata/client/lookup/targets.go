@@ -56,14 +56,14 @@ func (r *Reader) findTargets(routingKey []byte) *readTargets {
 
 func (t *readTargets) getBatcherLocked(node topology.NodeID) *lookupBatcher {
 	if t.batchers[node] == nil {
-		t.batchers[node] = &lookupBatcher{readTargets: t, node: node}
+		t.batchers[node] = &lookupBatcher{readTargets: t, node: node, stalls: stallDetector{latency: &t.followerLatency}}
 	}
 	return t.batchers[node]
 }
 
 // observeRoster takes the roster in a reply.
 func (t *readTargets) observeRoster(nodes []topology.NodeID) {
-	if !t.prover.AcceptsLeases() || slices.Equal(nodes, t.roster.Load().nodes) {
+	if slices.Equal(nodes, t.roster.Load().nodes) {
 		return
 	}
 	t.mutex.Lock()
@@ -93,6 +93,12 @@ func (t *readTargets) chooseBatcher(hash uint64, now clock.Instant, prefersFollo
 	return best
 }
 
+// isRefusedLease reports whether a follower has answered under a lease although the gateway needs a quorum, as those
+// of protocol version 3 do.
+func (t *readTargets) isRefusedLease(proof *metadata.LeaseProof) bool {
+	return !t.prover.AcceptsLeases() && !proof.GetIsQuorum()
+}
+
 // readAtFollower returns nil if the leader must answer request.
 func (t *readTargets) readAtFollower(ctx context.Context, request *metadata.ReadRequest, read *arrival) *metadata.ReadResponse {
 	batcher := t.chooseBatcher(rand.Uint64(), read.time, false)
@@ -102,9 +108,9 @@ func (t *readTargets) readAtFollower(ctx context.Context, request *metadata.Read
 	ctx, cancel := context.WithTimeout(ctx, followerTimeout)
 	defer cancel()
 	t.prepareProof(read, batcher.node)
-	request.NeedsQuorum, request.AllowsFollower, request.View = false, true, nil
+	request.NeedsQuorum, request.AllowsFollower, request.View = !t.prover.AcceptsLeases(), true, nil
 	response, err := metadata.ReadMethod.Call(ctx, t.transport, t.view.GetAddress(batcher.node), request)
-	if request.AllowsFollower = false; err != nil || response.Status.NeedsOtherLeader() {
+	if request.AllowsFollower = false; err != nil || response.Status.NeedsOtherLeader() || t.isRefusedLease(response.Proof) {
 		t.router.Observe(response.GetHint())
 		batcher.avoid(t.prover.Now())
 		return nil

@@ -21,6 +21,9 @@ const (
 	minAccessCount = 4
 	// resumedTickCount is how long a leader that has resumed its heartbeats waits for the response of a silent follower.
 	resumedTickCount = 3
+	// activationTickCount is how long a quiescent follower waits for the leader's answer to a doubt. The request that
+	// has caused it may have waited for a gateway's probe, and before that for a disk on a failed node.
+	activationTickCount = 3
 )
 
 // quiescence is the part of leadership that decides whether to send heartbeats.
@@ -195,8 +198,8 @@ func (g *group) handleActivation(isUrgent bool) {
 	}
 	e := &g.election
 	if e.isUrgent = e.isUrgent || isUrgent; e.isQuiescent {
-		// The doubting voter may not reach the leader. A live one answers at once, so the timeout is shorter.
+		// The doubting voter may not reach the leader.
 		g.store.send(g.recovery.lastSender, &Message{ShardId: g.id, Kind: Kind_KIND_ACTIVATION})
-		g.setElectionTimeout(g.store.getElectionTimeout() - 2*g.getTiming().HeartbeatInterval)
+		g.setElectionTimeout(g.getTiming().getTicks(activationTickCount) + g.store.pacing.timeoutMargin)
 	}
 }

@@ -169,7 +169,7 @@ func TestFailoverTimes(t *testing.T) {
 		"killed and quiescent": {inject: kill, maxTime: 100 * time.Millisecond},
 		"killed with a lease":  {inject: kill, isActive: true, hasLease: true, minTime: leaseDuration - 100*time.Millisecond, maxTime: time.Second},
 		"silent":               {inject: isolate, isActive: true, maxTime: 800 * time.Millisecond},
-		"silent and quiescent": {inject: isolate, maxTime: 600 * time.Millisecond},
+		"silent and quiescent": {inject: isolate, maxTime: 400 * time.Millisecond},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {

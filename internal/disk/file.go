@@ -41,8 +41,17 @@ type File interface {
 	DropCache(offset, length int64)
 }
 
-// IsSameFile reports whether two results of Stat on one Disk describe the same file.
-func IsSameFile(first, second fs.FileInfo) bool {
+// FindSameFile returns the length of the file at path, if that is the open file that expected describes. Such a match
+// shows that the disk is still mounted, so it takes one system call where Stat takes two. After false, Stat reports the cause.
+func (d *Disk) FindSameFile(path string, expected fs.FileInfo) (length int64, isSame bool) {
+	actual, err := runWithResult(d, lookup|d.getExemption(path), func() (vfs.FileInfo, error) { return d.backend.Stat(path) })
+	if err != nil || !isSameFile(actual, expected) {
+		return 0, false
+	}
+	return actual.Size(), true
+}
+
+func isSameFile(first, second fs.FileInfo) bool {
 	firstStatus, isReal := first.Sys().(*syscall.Stat_t)
 	if secondStatus, _ := second.Sys().(*syscall.Stat_t); isReal && secondStatus != nil {
 		return firstStatus.Dev == secondStatus.Dev && firstStatus.Ino == secondStatus.Ino

@@ -2,8 +2,19 @@ package rpc
 
 import "sync"
 
-// maxIdleWorkers bounds the goroutines that wait for a request.
+// maxIdleWorkers bounds the goroutines that wait for a task.
 const maxIdleWorkers = 256
+
+// task is the work of one worker.
+type task interface{ run() }
+
+type taskFunction func()
+
+func (f taskFunction) run() { f() }
+
+// RunOnWorker is the go statement for the blocking part of an inline handler. A new goroutine would copy its stack
+// several times on the way to a disk. Close waits for work, unless that starts later.
+func (t *Transport) RunOnWorker(work func()) { t.workers.submit(taskFunction(work)) }
 
 // workerPool runs blocking handlers on reused goroutines, whose stacks have already grown.
 type workerPool struct {
@@ -12,30 +23,34 @@ type workerPool struct {
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// idle has the inbox of each waiting worker. The last is used first, because its stack is still in the CPU's cache.
-	idle     []chan *blockingRequest
+	idle     []chan task
 	isClosed bool
 }
 
-// submit never blocks. It must be called from a goroutine that belongs to p.goroutines.
-func (p *workerPool) submit(request *blockingRequest) {
+// submit never blocks.
+func (p *workerPool) submit(work task) {
 	p.mutex.Lock()
 	last := len(p.idle) - 1
 	if last < 0 {
+		p.startWorkerLocked(work)
 		p.mutex.Unlock()
-		p.startWorker(request)
 		return
 	}
 	inbox := p.idle[last]
 	p.idle = p.idle[:last]
 	p.mutex.Unlock()
-	inbox <- request
+	inbox <- work
 }
 
-func (p *workerPool) startWorker(request *blockingRequest) {
+func (p *workerPool) startWorkerLocked(work task) {
+	if _, isRequest := work.(*blockingRequest); p.isClosed && !isRequest {
+		go work.run() // Only a request comes from one of p.goroutines, which keeps their count above zero.
+		return
+	}
 	p.goroutines.Go(func() {
-		for inbox := make(chan *blockingRequest, 1); request != nil; request = <-inbox {
-			request.run()
-			if request = nil; !p.addIdle(inbox) {
+		for inbox := make(chan task, 1); work != nil; work = <-inbox {
+			work.run()
+			if work = nil; !p.addIdle(inbox) {
 				return
 			}
 		}
@@ -43,7 +58,7 @@ func (p *workerPool) startWorker(request *blockingRequest) {
 }
 
 // addIdle returns false if the worker is to exit.
-func (p *workerPool) addIdle(inbox chan *blockingRequest) bool {
+func (p *workerPool) addIdle(inbox chan task) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isClosed || len(p.idle) >= maxIdleWorkers {
@@ -53,7 +68,7 @@ func (p *workerPool) addIdle(inbox chan *blockingRequest) bool {
 	return true
 }
 
-// close ends each worker once it has no request.
+// close ends each worker once it has no task.
 func (p *workerPool) close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

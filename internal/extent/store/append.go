@@ -98,8 +98,7 @@ func (v *volume) appendBatch(class flow.Class, id extent.ID, offset int64, data 
 // checkAppend refuses a replica that has a fence or ends before offset. It returns the replica's open file, or nil.
 func (v *volume) checkAppend(id extent.ID, offset uint64) (*appendFile, error) {
 	if opened := v.appendFiles.take(id); opened != nil {
-		info, err := v.device.FS().Stat(opened.path)
-		if err == nil && disk.IsSameFile(info, opened.info) && uint64(info.Size()) >= offset {
+		if length, isSame := v.device.FindSameFile(opened.path, opened.info); isSame && uint64(length) >= offset {
 			return opened, nil
 		}
 		opened.close()

@@ -352,12 +352,12 @@ func (s *Store) serveRead(_ rpc.Peer, request *extent.ReadRequest, reply func(*e
 		reply(&extent.ReplicaResponse{Status: extent.Status_STATUS_DISK_FAILED}, nil)
 		return
 	}
-	go func() {
+	s.config.Transport.RunOnWorker(func() {
 		defer s.readers.Done()
 		if err := s.readFile(source, request, func(data []byte) { reply(&extent.ReplicaResponse{Data: data}, nil) }); err != nil {
 			reply(&extent.ReplicaResponse{Status: getStatus(err)}, nil)
 		}
-	}()
+	})
 }
 
 // beginRead returns nil if the node does not have the disk. Otherwise the caller must call s.readers.Done.

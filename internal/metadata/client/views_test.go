@@ -186,3 +186,11 @@ func TestV5RevocationFloorEndsEveryKeyLease(t *testing.T) {
 		require.EqualValues(f.t, 7, f.reader.View.GetRevocationFloor())
 	})
 }
+
+func TestGroupWithoutAReaderDelaysNoFailover(t *testing.T) {
+	runWithViews(t, func(f *lookupFixture) {
+		side := []string{"b1", "a2", "b3", "c4"}
+		f.Network.Partition(side, f.listHostsExcept(side...))
+		require.Less(f.t, f.overwrite(), 1200*time.Millisecond)
+	})
+}

@@ -110,6 +110,9 @@ type viewGrantor struct {
 	// admission may be nil.
 	admission   atomic.Pointer[admission]
 	maintenance sync.Once
+	// claimedGroups has the planned groups for which gateways have asked since the last update, as keys. A group that no
+	// gateway can use stays out of the log, where it could only delay a failover.
+	claimedGroups sync.Map
 }
 
 // admission has the sorted groups that get the lease ID (V3). They are logged for incarnation. It is immutable.
@@ -141,27 +144,30 @@ func (t *leaderTerm) admitClaim(claim *views.Claim) uint64 {
 			return t.leaseID
 		}
 	}
-	t.maintainGroups()
+	if _, isPlanned := slices.BinarySearch(t.gate.views.listPlannedGroups(), views.Group(claim.Group)); isPlanned {
+		t.claimedGroups.Store(views.Group(claim.Group), nil)
+		t.maintainGroups()
+	}
 	return 0
 }
 
-// maintainGroups keeps the logged groups equal to the planned ones, in the background, for the rest of the term. The
+// maintainGroups logs the claimed groups and removes those that are no longer planned, in the background, for the rest of the term. The
 // leader must have applied every earlier term.
 func (t *leaderTerm) maintainGroups() {
 	t.maintenance.Do(func() {
 		go func() {
-			for t.updateGroups() || clock.Sleep(t.ctx, groupCheckInterval) {
+			for isRunning := true; isRunning; isRunning = clock.Sleep(t.ctx, groupCheckInterval) {
+				t.updateGroups()
 			}
 		}()
 	})
 }
 
-// updateGroups reports whether it has changed the log.
-func (t *leaderTerm) updateGroups() bool {
+func (t *leaderTerm) updateGroups() {
 	service := t.gate.views
 	shard := service.server.findShardByID(t.shard)
 	if shard == nil || shard.replica.LeaderTerm() != t.Term() {
-		return false
+		return
 	}
 	// The list must not name a later incarnation than the one for which logged is complete.
 	incarnation := service.server.view.GetIncarnation()
@@ -171,13 +177,27 @@ func (t *leaderTerm) updateGroups() bool {
 	if failpoint.IsEnabled("remove-group-without-closure") {
 		obsolete = nil
 	}
-	next := views.MergeGroups(planned, service.closeViews(t.ctx, obsolete))
-	if slices.Equal(next, logged) {
-		return false
+	claimed, _ := views.PartitionGroups(t.takeClaimedGroups(), planned)
+	admitted = views.MergeGroups(admitted, claimed)
+	next := views.MergeGroups(admitted, service.closeViews(t.ctx, obsolete))
+	if !slices.Equal(next, logged) && t.logGroups(shard.replica, views.NewGroupList(t.shard, incarnation, next)) {
+		t.admission.Store(&admission{admitted, incarnation})
 	}
+}
+
+func (t *leaderTerm) takeClaimedGroups() (groups []views.Group) {
+	for group := range t.claimedGroups.Range {
+		groups = append(groups, group.(views.Group))
+		t.claimedGroups.Delete(group)
+	}
+	return groups
+}
+
+// logGroups reports whether list is applied. Otherwise it never will be, or the term has ended.
+func (t *leaderTerm) logGroups(replica *journal.Replica, list *views.GroupList) (isApplied bool) {
 	outcomes := make(chan error, 1)
-	batch := &metadata.CommandBatch{FormatVersion: metadata.FormatVersion, WitnessGroups: views.NewGroupList(t.shard, incarnation, next)}
-	shard.replica.Propose(t.Term(), metadata.EncodeMessage(batch), func(_ any, err error) { outcomes <- err })
+	command := metadata.EncodeMessage(&metadata.CommandBatch{FormatVersion: metadata.FormatVersion, WitnessGroups: list})
+	replica.Propose(t.Term(), command, func(_ any, err error) { outcomes <- err })
 	select {
 	case err := <-outcomes:
 		return err == nil

@@ -48,4 +48,16 @@ The log still needs the groups, because a successor's map may be older than a ga
 | Leaders logged every planned group. Three new nodes with a wrong address would have blocked every failover. | A test that adds such a node | Only groups that a gateway has used are logged. |
 | The first model had 30 million states in one scenario, and did not finish the other. | | Rounds are checked in a scenario of their own, and are one step elsewhere: 1.5 million states. |
 
-MEASUREMENTS
+## Measurements
+
+36 nodes on 24 cores, disks in memory, `mixed` with 200,000 objects and 2,304 connections. The variants were switched inside one cluster, in steps of about 2.5 s, so that they share
+its shards and caches. Three runs; no wrong answer. Commits `c7a48d7` and `50790f8` of the experiment are not on the main line.
+
+| variant | peak, thousands/s | calls per request there | at 30,000/s: GET p50; p99 in ms |
+|---|---|---|---|
+| Quorum reads with thrifty rounds (6 steps) | 72 (51 to 78) | 1.9 | 8.7; 35 (24 to 59) |
+| Views (6 steps) | 82 (73 to 88) | 1.4 | 4.9; 25 (19 to 30) |
+| Views with a round at most every 4 ms | 79 (75 to 82) | 1.4 | 5.6; 28 (20 to 33) |
+| Views, and leaders in other zones return the block | 85 (78 to 91) | 1.2 | 4.5; 26 (22 to 38) |
+| Views, and a lease at the first read of a key | 76 (75 to 81) | 1.4 | 4.0; 20 (20 to 30) |
+| No probes at all: unsafe, and the bound of any proof | 92 (78 to 107) | 1.3 | 1.5; 18 (13 to 18) |

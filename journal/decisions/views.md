@@ -51,7 +51,7 @@ The log still needs the groups, because a successor's map may be older than a ga
 ## Measurements
 
 36 nodes on 24 cores, disks in memory, `mixed` with 200,000 objects and 2,304 connections. The variants were switched inside one cluster, in steps of about 2.5 s, so that they share
-its shards and caches. Three runs; no wrong answer. Commits `c7a48d7` and `50790f8` of the experiment are not on the main line.
+its shards and caches. Three runs; no wrong answer. Later steps have warmer caches, and the steps with quorum reads came first.
 
 | variant | peak, thousands/s | calls per request there | at 30,000/s: GET p50; p99 in ms |
 |---|---|---|---|

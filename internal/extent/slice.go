@@ -17,11 +17,13 @@ const (
 	SliceOverhead = 2 * ChecksumSize
 	// maxUnslicedBlockSize is the longest block that costs about as much to send as a slice of it, and then serves other ranges too.
 	maxUnslicedBlockSize = 16 << 10
+	// minSliceSaving is the least ratio of a block to its slice. A whole block can arrive with its record, which saves a call.
+	minSliceSaving = 8
 )
 
 // IsReadAsSlice reports whether a range of length bytes, in a block of blockLength, is worth reading alone.
 func IsReadAsSlice(length, blockLength int64) bool {
-	return length > 0 && length <= MaxSliceSize && blockLength > maxUnslicedBlockSize
+	return length > 0 && length <= MaxSliceSize && blockLength > max(maxUnslicedBlockSize, minSliceSaving*length)
 }
 
 // getSliceMask binds a slice to its block and its position there.

@@ -21,6 +21,7 @@ two new fields and returns the block, so it needs no feature either. A damaged b
 
 The gateway caches the exact range, which serves footers. A block that has had 16 such misses is fetched whole, so a hot index becomes local, and the
 average stays below 4.5 KiB for each range even if the block is never read again. Blocks of up to 16 KiB are never sliced: in `mixed`, they come with the record and serve every range.
+Nor is a block of up to eight times the range. Without that rule, a footer of 4,000 B in a last block of 19 KB cost a second call, and a test of the delivery with the record failed.
 
 The same table of miss counts keeps a range of 256 KiB to 4 MiB out of the cache until its second miss. Cloning its blocks, with the page faults
 and collections that follow, was 7% of the CPU in `scan`, and most repeats arrive at another gateway.

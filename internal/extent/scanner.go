@@ -21,6 +21,8 @@ type Frame struct {
 	// Relocation is the segment in another extent through which a record references the same bytes, or nil.
 	// A liveness check sets it.
 	Relocation *Segment
+	// RowLocator names the row that has the reference, for a move. A liveness check sets it.
+	RowLocator []byte
 
 	payload []byte
 }

@@ -58,6 +58,10 @@ const (
 	Operation_OPERATION_SET_ATTRIBUTES Operation = 13
 	// value: Revocations, which the shard merges with its own.
 	Operation_OPERATION_RAISE_REVOCATION_FLOOR Operation = 15
+	// OPERATION_PUT_PART, with the segments stored in a row of their own.
+	Operation_OPERATION_PUT_LONG_PART Operation = 20
+	// OPERATION_MOVE_SEGMENTS for moves that each name a row. STATUS_CONFLICT means that a frame was not in its row.
+	Operation_OPERATION_MOVE_LOCATED_SEGMENTS Operation = 21
 )
 
 // Enum value maps for Operation.
@@ -78,6 +82,8 @@ var (
 		12: "OPERATION_DROP_LAYOUT",
 		13: "OPERATION_SET_ATTRIBUTES",
 		15: "OPERATION_RAISE_REVOCATION_FLOOR",
+		20: "OPERATION_PUT_LONG_PART",
+		21: "OPERATION_MOVE_LOCATED_SEGMENTS",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":            0,
@@ -95,6 +101,8 @@ var (
 		"OPERATION_DROP_LAYOUT":            12,
 		"OPERATION_SET_ATTRIBUTES":         13,
 		"OPERATION_RAISE_REVOCATION_FLOOR": 15,
+		"OPERATION_PUT_LONG_PART":          20,
+		"OPERATION_MOVE_LOCATED_SEGMENTS":  21,
 	}
 )
 
@@ -644,10 +652,12 @@ func (x *ActivityTime) GetEpoch() uint32 {
 
 // SegmentMove replaces the location of one frame, wherever the key's records reference it.
 type SegmentMove struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OldExtentId   uint64                 `protobuf:"fixed64,1,opt,name=old_extent_id,json=oldExtentId,proto3" json:"old_extent_id,omitempty"`
-	OldOffset     uint64                 `protobuf:"varint,2,opt,name=old_offset,json=oldOffset,proto3" json:"old_offset,omitempty"`
-	Segment       *extent.Segment        `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OldExtentId uint64                 `protobuf:"fixed64,1,opt,name=old_extent_id,json=oldExtentId,proto3" json:"old_extent_id,omitempty"`
+	OldOffset   uint64                 `protobuf:"varint,2,opt,name=old_offset,json=oldOffset,proto3" json:"old_offset,omitempty"`
+	Segment     *extent.Segment        `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	// A RowLocator, for OPERATION_MOVE_LOCATED_SEGMENTS.
+	Row           []byte `protobuf:"bytes,4,opt,name=row,proto3" json:"row,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +713,13 @@ func (x *SegmentMove) GetSegment() *extent.Segment {
 	return nil
 }
 
+func (x *SegmentMove) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
 var File_internal_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_command_proto_rawDesc = "" +
@@ -754,12 +771,13 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"accessKeys\"Q\n" +
 	"\fActivityTime\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"\x80\x01\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\"\x92\x01\n" +
 	"\vSegmentMove\x12\"\n" +
 	"\rold_extent_id\x18\x01 \x01(\x06R\voldExtentId\x12\x1d\n" +
 	"\n" +
 	"old_offset\x18\x02 \x01(\x04R\toldOffset\x12.\n" +
-	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment*\xb2\x03\n" +
+	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment\x12\x10\n" +
+	"\x03row\x18\x04 \x01(\fR\x03row*\xf4\x03\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPERATION_PUT_OBJECT\x10\x01\x12\x1b\n" +
@@ -776,7 +794,9 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x17OPERATION_MOVE_SEGMENTS\x10\v\x12\x19\n" +
 	"\x15OPERATION_DROP_LAYOUT\x10\f\x12\x1c\n" +
 	"\x18OPERATION_SET_ATTRIBUTES\x10\r\x12$\n" +
-	" OPERATION_RAISE_REVOCATION_FLOOR\x10\x0f*\xfd\x03\n" +
+	" OPERATION_RAISE_REVOCATION_FLOOR\x10\x0f\x12\x1b\n" +
+	"\x17OPERATION_PUT_LONG_PART\x10\x14\x12#\n" +
+	"\x1fOPERATION_MOVE_LOCATED_SEGMENTS\x10\x15*\xfd\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_WRONG_SHARD\x10\x01\x12\x1a\n" +

@@ -31,6 +31,8 @@ const (
 	MaxUploadIDSize = 64
 	// MaxInlineLayoutSize bounds the encoded parts in an object record, which a listing steps over.
 	MaxInlineLayoutSize = 1024
+	// MaxPartRowSize is the size above which an uploaded part keeps its segments in a row of their own.
+	MaxPartRowSize = 2048
 	// MaxBucketConfigurationSize bounds Bucket.configuration, which every gateway caches.
 	MaxBucketConfigurationSize = 64 << 10
 )
@@ -112,7 +114,7 @@ func DecodeNumbered(value []byte) (number uint64, payload []byte, err error) {
 func IsLayoutInline(parts []*Part) bool {
 	size := 0
 	for _, part := range parts {
-		if size += part.SizeVT(); size > MaxInlineLayoutSize {
+		if size += part.SizeVT(); size > MaxInlineLayoutSize || part.HasSegmentRow {
 			return false
 		}
 	}

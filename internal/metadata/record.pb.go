@@ -198,9 +198,13 @@ type Part struct {
 	Md5          []byte `protobuf:"bytes,7,opt,name=md5,proto3" json:"md5,omitempty"`
 	ModifiedTime int64  `protobuf:"varint,8,opt,name=modified_time,json=modifiedTime,proto3" json:"modified_time,omitempty"`
 	// As in Upload.
-	Epoch         uint32 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint32 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The segments are in a row of their own, whose key has the upload's ID and number.
+	HasSegmentRow bool `protobuf:"varint,11,opt,name=has_segment_row,json=hasSegmentRow,proto3" json:"has_segment_row,omitempty"`
+	// In every row of a layout in which any part has a segment row, the ID of their upload.
+	SegmentUploadId []byte `protobuf:"bytes,12,opt,name=segment_upload_id,json=segmentUploadId,proto3" json:"segment_upload_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Part) Reset() {
@@ -294,6 +298,20 @@ func (x *Part) GetEpoch() uint32 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *Part) GetHasSegmentRow() bool {
+	if x != nil {
+		return x.HasSegmentRow
+	}
+	return false
+}
+
+func (x *Part) GetSegmentUploadId() []byte {
+	if x != nil {
+		return x.SegmentUploadId
+	}
+	return nil
 }
 
 // Upload is a multipart upload in progress.
@@ -649,7 +667,7 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\x13external_part_count\x18\f \x01(\rR\x11externalPartCount\x12$\n" +
 	"\x0eis_date_shared\x18\r \x01(\bR\fisDateShared\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x0e \x01(\fR\trequestId\"\x80\x02\n" +
+	"request_id\x18\x0e \x01(\fR\trequestId\"\xd4\x02\n" +
 	"\x04Part\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -659,7 +677,9 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\bsegments\x18\x06 \x03(\v2\x14.tyto.extent.SegmentR\bsegments\x12\x10\n" +
 	"\x03md5\x18\a \x01(\fR\x03md5\x12#\n" +
 	"\rmodified_time\x18\b \x01(\x03R\fmodifiedTime\x12\x14\n" +
-	"\x05epoch\x18\t \x01(\rR\x05epoch\"\x9b\x01\n" +
+	"\x05epoch\x18\t \x01(\rR\x05epoch\x12&\n" +
+	"\x0fhas_segment_row\x18\v \x01(\bR\rhasSegmentRow\x12*\n" +
+	"\x11segment_upload_id\x18\f \x01(\fR\x0fsegmentUploadId\"\x9b\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fcreated_time\x18\x02 \x01(\x03R\vcreatedTime\x12\x18\n" +

@@ -659,8 +659,10 @@ type ReadResponse struct {
 	ExtentIds []uint64 `protobuf:"fixed64,13,rep,packed,name=extent_ids,json=extentIds,proto3" json:"extent_ids,omitempty"`
 	// By index in is_live, the referenced segment in another extent that has the bytes of the frame.
 	// Protocol version 2 omits it.
-	Relocations   map[uint32]*extent.Segment `protobuf:"bytes,14,rep,name=relocations,proto3" json:"relocations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Proof         *LeaseProof                `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
+	Relocations map[uint32]*extent.Segment `protobuf:"bytes,14,rep,name=relocations,proto3" json:"relocations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By index in is_live, the RowLocator of the row that references the frame or its relocation, unless that is the object's.
+	RowLocators   map[uint32][]byte `protobuf:"bytes,20,rep,name=row_locators,json=rowLocators,proto3" json:"row_locators,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Proof         *LeaseProof       `protobuf:"bytes,15,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +795,13 @@ func (x *ReadResponse) GetRelocations() map[uint32]*extent.Segment {
 	return nil
 }
 
+func (x *ReadResponse) GetRowLocators() map[uint32][]byte {
+	if x != nil {
+		return x.RowLocators
+	}
+	return nil
+}
+
 func (x *ReadResponse) GetProof() *LeaseProof {
 	if x != nil {
 		return x.Proof
@@ -905,7 +914,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x19\n" +
 	"\bwrite_id\x18\x03 \x01(\fR\awriteId\x12\x14\n" +
-	"\x05start\x18\x04 \x01(\x04R\x05start\"\xd5\x05\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\"\xe6\x06\n" +
 	"\fReadResponse\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tyto.metadata.StatusR\x06status\x12/\n" +
 	"\x04hint\x18\x02 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x12\x14\n" +
@@ -925,11 +934,15 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"time_floor\x18\f \x01(\x03R\ttimeFloor\x12\x1d\n" +
 	"\n" +
 	"extent_ids\x18\r \x03(\x06R\textentIds\x12N\n" +
-	"\vrelocations\x18\x0e \x03(\v2,.tyto.metadata.ReadResponse.RelocationsEntryR\vrelocations\x12/\n" +
+	"\vrelocations\x18\x0e \x03(\v2,.tyto.metadata.ReadResponse.RelocationsEntryR\vrelocations\x12O\n" +
+	"\frow_locators\x18\x14 \x03(\v2,.tyto.metadata.ReadResponse.RowLocatorsEntryR\vrowLocators\x12/\n" +
 	"\x05proof\x18\x0f \x01(\v2\x19.tyto.metadata.LeaseProofR\x05proof\x1aT\n" +
 	"\x10RelocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12*\n" +
-	"\x05value\x18\x02 \x01(\v2\x14.tyto.extent.SegmentR\x05value:\x028\x01\"2\n" +
+	"\x05value\x18\x02 \x01(\v2\x14.tyto.extent.SegmentR\x05value:\x028\x01\x1a>\n" +
+	"\x10RowLocatorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value*\x97\x03\n" +
@@ -966,7 +979,7 @@ func file_internal_metadata_service_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_service_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_metadata_service_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_metadata_service_proto_goTypes = []any{
 	(Query)(0),             // 0: tyto.metadata.Query
 	(*CommitRequest)(nil),  // 1: tyto.metadata.CommitRequest
@@ -977,36 +990,38 @@ var file_internal_metadata_service_proto_goTypes = []any{
 	(*ReadResponse)(nil),   // 6: tyto.metadata.ReadResponse
 	(*KeyValue)(nil),       // 7: tyto.metadata.KeyValue
 	nil,                    // 8: tyto.metadata.ReadResponse.RelocationsEntry
-	(Status)(0),            // 9: tyto.metadata.Status
-	(*routing.Hint)(nil),   // 10: tyto.metadata.routing.Hint
-	(*views.Claim)(nil),    // 11: tyto.views.Claim
-	(*Upload)(nil),         // 12: tyto.metadata.Upload
-	(*Part)(nil),           // 13: tyto.metadata.Part
-	(*Object)(nil),         // 14: tyto.metadata.Object
-	(*LeaseProof)(nil),     // 15: tyto.metadata.LeaseProof
-	(*extent.Segment)(nil), // 16: tyto.extent.Segment
+	nil,                    // 9: tyto.metadata.ReadResponse.RowLocatorsEntry
+	(Status)(0),            // 10: tyto.metadata.Status
+	(*routing.Hint)(nil),   // 11: tyto.metadata.routing.Hint
+	(*views.Claim)(nil),    // 12: tyto.views.Claim
+	(*Upload)(nil),         // 13: tyto.metadata.Upload
+	(*Part)(nil),           // 14: tyto.metadata.Part
+	(*Object)(nil),         // 15: tyto.metadata.Object
+	(*LeaseProof)(nil),     // 16: tyto.metadata.LeaseProof
+	(*extent.Segment)(nil), // 17: tyto.extent.Segment
 }
 var file_internal_metadata_service_proto_depIdxs = []int32{
-	9,  // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
-	10, // 1: tyto.metadata.CommitResponse.hint:type_name -> tyto.metadata.routing.Hint
+	10, // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
+	11, // 1: tyto.metadata.CommitResponse.hint:type_name -> tyto.metadata.routing.Hint
 	3,  // 2: tyto.metadata.CommitResponse.rebuilds:type_name -> tyto.metadata.ShardRebuilds
 	0,  // 3: tyto.metadata.ReadRequest.query:type_name -> tyto.metadata.Query
 	5,  // 4: tyto.metadata.ReadRequest.frames:type_name -> tyto.metadata.FrameQuery
-	11, // 5: tyto.metadata.ReadRequest.view:type_name -> tyto.views.Claim
-	9,  // 6: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
-	10, // 7: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
+	12, // 5: tyto.metadata.ReadRequest.view:type_name -> tyto.views.Claim
+	10, // 6: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
+	11, // 7: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
 	7,  // 8: tyto.metadata.ReadResponse.rows:type_name -> tyto.metadata.KeyValue
-	12, // 9: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
-	13, // 10: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
-	14, // 11: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
+	13, // 9: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
+	14, // 10: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
+	15, // 11: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
 	8,  // 12: tyto.metadata.ReadResponse.relocations:type_name -> tyto.metadata.ReadResponse.RelocationsEntry
-	15, // 13: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
-	16, // 14: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 13: tyto.metadata.ReadResponse.row_locators:type_name -> tyto.metadata.ReadResponse.RowLocatorsEntry
+	16, // 14: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
+	17, // 15: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_service_proto_init() }
@@ -1023,7 +1038,7 @@ func file_internal_metadata_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_service_proto_rawDesc), len(file_internal_metadata_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

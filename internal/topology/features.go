@@ -32,6 +32,8 @@ const (
 	FeatureAppendRelay
 	// FeatureQuiescence is the keepalives that replace the heartbeats of unused shards.
 	FeatureQuiescence
+	// FeatureLongLayouts is the segment rows of long parts, and moves that name their rows.
+	FeatureLongLayouts
 	featureCount
 )
 
@@ -41,6 +43,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureBucketConfiguration: 4,
 	FeatureRevocationFloor:     4,
 	FeatureViews:               4,
+	FeatureLongLayouts:         4,
 	FeatureAppendRelay:         4,
 	FeatureRequestIDs:          4,
 	FeatureReadRounds:          4,

@@ -215,7 +215,7 @@ func (c *Client) ReadParts(ctx context.Context, bucketName, key string, object *
 	return parts, nil
 }
 
-// ReadPartsByIndex is like ReadParts, for up to count whole parts from index first.
+// ReadPartsByIndex is like ReadParts, for up to count parts from index first. A part that HasSegmentRow comes without its segments.
 func (c *Client) ReadPartsByIndex(ctx context.Context, bucketName, key string, object *metadata.Object, first, count int) ([]*metadata.Part, error) {
 	end := min(first+count, len(object.Parts)+int(object.ExternalPartCount))
 	if object.ExternalPartCount == 0 {

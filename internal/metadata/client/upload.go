@@ -6,6 +6,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // CreateUpload starts a multipart upload of key. upload.Id must never have been used for that key.
@@ -23,6 +24,9 @@ func (c *Client) PutPart(ctx context.Context, bucket *metadata.Bucket, key strin
 	command.UploadId, command.PartNumber, command.ExtentIds = uploadID, part.Number, metadata.GetExtentIDs(part)
 	epoch := c.view.Snapshot().Epoch
 	command.Value = metadata.EncodeExtendedRecord(part, &metadata.Part{Epoch: epoch})
+	if len(command.Value) > metadata.MaxPartRowSize && c.view.Snapshot().Supports(topology.FeatureLongLayouts) {
+		command.Operation = metadata.Operation_OPERATION_PUT_LONG_PART
+	}
 	requireActiveEpoch(command, epoch)
 	_, err := c.commitInBucket(ctx, bucket, command)
 	return err

@@ -105,7 +105,9 @@ func TestUploadWithManyPartsIsReadInPages(t *testing.T) {
 		require.Len(t, byIndex, partCount-1)
 		for index, part := range expected[1:] {
 			part.Offset = uint64(index+1) * part.Size
-			require.True(t, part.EqualVT(byRange[index]) && part.EqualVT(byIndex[index]), "part %d", part.Number)
+			summary := part.CloneVT()
+			summary.Segments, summary.HasSegmentRow = nil, true
+			require.True(t, part.EqualVT(byRange[index]) && summary.EqualVT(byIndex[index]), "part %d", part.Number)
 		}
 		require.True(t, f.isPartLive("key", expected[partCount-1]))
 	})

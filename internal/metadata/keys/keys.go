@@ -145,6 +145,21 @@ func EncodePart(objectKey, uploadID []byte, number uint32) []byte {
 	return binary.BigEndian.AppendUint32(EncodePartPrefix(objectKey, uploadID), number)
 }
 
+// segmentRowFlag, in the length of an upload ID, separates an upload's segment rows from its parts.
+const segmentRowFlag = 0x80
+
+// EncodeSegmentRowPrefix returns the prefix of an upload's segment rows in the part table. uploadID must be shorter than 128 bytes.
+func EncodeSegmentRowPrefix(objectKey, uploadID []byte) []byte {
+	prefix := EncodePartPrefix(objectKey, uploadID)
+	prefix[len(prefix)-len(uploadID)-1] |= segmentRowFlag
+	return prefix
+}
+
+// EncodeSegmentRow returns the key of the row that has the segments of a long part.
+func EncodeSegmentRow(objectKey, uploadID []byte, number uint32) []byte {
+	return binary.BigEndian.AppendUint32(EncodeSegmentRowPrefix(objectKey, uploadID), number)
+}
+
 // EncodeLayout returns the key of a row of the layout table.
 func EncodeLayout(objectKey []byte, partIndex uint32) []byte {
 	return binary.BigEndian.AppendUint32(appendSeparator(objectKey, 4), partIndex)

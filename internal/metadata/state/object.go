@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"sort"
@@ -83,6 +84,9 @@ func writeLayout(batch journal.Batch, objectKey []byte, parts []*metadata.Part) 
 	if len(parts) == 0 {
 		return nil
 	}
+	if err := deleteLayoutSegmentRows(batch, objectKey); err != nil {
+		return err
+	}
 	for index, part := range parts {
 		if err := batch.Set(metadata.LayoutTable, keys.EncodeLayout(objectKey, uint32(index)), metadata.EncodeRecord(part)); err != nil {
 			return err
@@ -101,6 +105,9 @@ func getLayoutSpan(objectKey []byte, firstIndex uint32) keys.Span {
 
 func (*Machine) dropUnusedLayout(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {
 	object, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
+	if err == nil && object.GetExternalPartCount() == 0 {
+		err = deleteLayoutSegmentRows(batch, command.Key)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -119,16 +126,21 @@ func readObject(reader journal.Reader, request *metadata.ReadRequest) (*metadata
 	if err := metadata.DecodeRecord(value, object); err != nil || object.ExternalPartCount == 0 {
 		return &metadata.ReadResponse{Value: value}, err
 	}
-	response, err := readLayout(reader, &metadata.ReadRequest{Key: request.Key, WriteId: object.WriteId, Limit: min(request.Limit, object.ExternalPartCount)})
+	response, err := readLayoutPage(reader, &metadata.ReadRequest{Key: request.Key, WriteId: object.WriteId, Limit: min(request.Limit, object.ExternalPartCount)}, true)
 	if err == nil {
 		response.Value = value
 	}
 	return response, err
 }
 
-// readLayout checks the object's write ID after it has read the rows. The client saw that version
-// before it asked, and a version never returns, so the rows belong to it.
+// readLayout leaves out the segment rows if request selects parts by index.
 func readLayout(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	return readLayoutPage(reader, request, request.Length > 0)
+}
+
+// readLayoutPage checks the object's write ID after it has read the rows. The client saw that version
+// before it asked, and a version never returns, so the rows belong to it.
+func readLayoutPage(reader journal.Reader, request *metadata.ReadRequest, needsSegments bool) (*metadata.ReadResponse, error) {
 	firstIndex, err := findFirstPart(reader, request)
 	if err != nil {
 		return nil, err
@@ -139,10 +151,16 @@ func readLayout(reader journal.Reader, request *metadata.ReadRequest) (*metadata
 		if err := metadata.DecodeRecord(bytes.Clone(value), part); err != nil {
 			return err
 		}
-		if request.Length > 0 {
-			if part.Offset >= request.Offset+request.Length {
-				return errStopScan
+		if request.Length > 0 && part.Offset >= request.Offset+request.Length {
+			return errStopScan
+		}
+		if part.HasSegmentRow && needsSegments {
+			size, err := loadSegmentRow(reader, request.Key, part)
+			if pageSize += size; err != nil {
+				return err
 			}
+		}
+		if part.SegmentUploadId = nil; request.Length > 0 {
 			trimSegments(part, request.Offset, request.Length)
 		}
 		response.Parts = append(response.Parts, part)
@@ -151,14 +169,14 @@ func readLayout(reader journal.Reader, request *metadata.ReadRequest) (*metadata
 		}
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errSegmentRowAbsent) {
 		return nil, err
 	}
-	object, err := getRecord[metadata.Object](reader, metadata.MainTable, request.Key)
+	object, objectError := getRecord[metadata.Object](reader, metadata.MainTable, request.Key)
 	if object == nil || !bytes.Equal(object.WriteId, request.WriteId) {
-		return &metadata.ReadResponse{Status: metadata.Status_STATUS_OBJECT_REPLACED}, err
+		return &metadata.ReadResponse{Status: metadata.Status_STATUS_OBJECT_REPLACED}, objectError
 	}
-	return response, err
+	return response, errors.Join(err, objectError)
 }
 
 // findFirstPart bisects the first request.Limit layout rows for the one that holds request.Offset.

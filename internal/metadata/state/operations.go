@@ -70,6 +70,13 @@ var operations = [...]operation{
 
 	metadata.Operation_OPERATION_SWAP_ROW: {apply: (*Machine).swapVersionedRow, scope: scopeAnyKey, effect: affectsNoKey},
 
+	metadata.Operation_OPERATION_PUT_LONG_PART: {
+		apply: (*Machine).putLongPart, scope: scopeBucket, effect: affectsNoKey, minProtocolVersion: topology.FeatureLongLayouts.GetVersion(),
+	},
+	metadata.Operation_OPERATION_MOVE_LOCATED_SEGMENTS: {
+		apply: (*Machine).moveLocatedSegments, scope: scopeMaintenance, effect: affectsOwnKey, minProtocolVersion: topology.FeatureLongLayouts.GetVersion(),
+	},
+
 	metadata.Operation_OPERATION_RAISE_REVOCATION_FLOOR: {
 		apply: (*Machine).raiseRevocationFloor, scope: scopeAnyKey, effect: affectsAllKeys, allowsOneZone: true,
 		minProtocolVersion: topology.FeatureRevocationFloor.GetVersion(),

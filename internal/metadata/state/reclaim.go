@@ -2,8 +2,11 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -44,35 +47,77 @@ func readLiveness(reader journal.Reader, request *metadata.ReadRequest) (respons
 	}
 	defer func() { err = errors.Join(err, rows.close()) }()
 
-	response = &metadata.ReadResponse{Relocations: make(map[uint32]*extent.Segment)}
+	response = &metadata.ReadResponse{Relocations: make(map[uint32]*extent.Segment), RowLocators: make(map[uint32][]byte)}
 	span := routing.GetSpan(reader.Shard()).Intersect(request.GetSpan())
-	liveOffsets, otherSegments := make(map[uint64]bool), make(map[payloadID]*extent.Segment)
-	collectOffsets := func(part *metadata.Part) {
-		for _, segment := range part.Segments {
-			if segment.ExtentId == request.ExtentId {
-				liveOffsets[segment.Offset] = true
-			} else if len(request.Frames[0].WriteId) > 0 {
-				otherSegments[payloadID{string(part.WriteId), segment.Start}] = segment
-			}
+	for frames := request.Frames; len(frames) > 0 && span.Contains(frames[0].Key); {
+		count := 1
+		for count < len(frames) && bytes.Equal(frames[count].Key, frames[0].Key) {
+			count++
 		}
-	}
-	for index, frame := range request.Frames {
-		if !span.Contains(frame.Key) {
-			break
+		if err := appendLiveness(response, rows, request.ExtentId, frames[:count]); err != nil {
+			return nil, err
 		}
-		if index == 0 || !bytes.Equal(frame.Key, request.Frames[index-1].Key) {
-			clear(liveOffsets)
-			clear(otherSegments)
-			if err := rows.visitParts(frame.Key, collectOffsets); err != nil {
-				return nil, err
-			}
-		}
-		response.IsLive = append(response.IsLive, liveOffsets[frame.Offset])
-		if segment := otherSegments[payloadID{string(frame.WriteId), frame.Start}]; segment != nil {
-			response.Relocations[uint32(index)] = segment
-		}
+		frames = frames[count:]
 	}
 	return response, nil
+}
+
+// frameReference is a segment, and the row that has it.
+type frameReference struct {
+	segment *extent.Segment
+	row     metadata.RowLocator
+}
+
+// appendLiveness answers for frames of one key.
+func appendLiveness(response *metadata.ReadResponse, rows *referenceReader, extentID uint64, frames []*metadata.FrameQuery) error {
+	objectKey, writeIDs := frames[0].Key, make(map[string]bool)
+	for _, frame := range frames {
+		if len(frame.WriteId) > 0 {
+			writeIDs[string(frame.WriteId)] = true
+		}
+	}
+	liveOffsets, relocations := make(map[uint64]metadata.RowLocator), make(map[payloadID]frameReference)
+	// A segment's extent ID is a fixed64, so every row that references the extent contains these bytes.
+	encodedID := binary.LittleEndian.AppendUint64(nil, extentID)
+	err := rows.visitParts(objectKey, partVisitor{
+		mayMatter: func(value []byte) bool { return mayHaveWriteID(value, writeIDs) || bytes.Contains(value, encodedID) },
+		visit: func(table journal.Table, rowKey []byte, part *metadata.Part) {
+			row, isRequested := metadata.NewRowLocator(table, objectKey, rowKey), writeIDs[string(part.WriteId)]
+			for _, segment := range part.Segments {
+				if segment.ExtentId == extentID {
+					liveOffsets[segment.Offset] = row
+				} else if isRequested {
+					relocations[payloadID{string(part.WriteId), segment.Start}] = frameReference{segment, row}
+				}
+			}
+		},
+	})
+	for _, frame := range frames {
+		index := uint32(len(response.IsLive))
+		row, isLive := liveOffsets[frame.Offset]
+		response.IsLive = append(response.IsLive, isLive)
+		if relocation, found := relocations[payloadID{string(frame.WriteId), frame.Start}]; found {
+			if response.Relocations[index] = relocation.segment; !isLive {
+				row = relocation.row
+			}
+		}
+		if row != nil {
+			response.RowLocators[index] = row
+		}
+	}
+	return err
+}
+
+// mayHaveWriteID returns false only if the stored Part begins with its write ID, as an encoded one does, and that is not in writeIDs.
+func mayHaveWriteID(value []byte, writeIDs map[string]bool) bool {
+	const writeIDFieldNumber = 1
+	payload, err := metadata.StripFormatVersion(value)
+	number, kind, tagSize := protowire.ConsumeTag(payload)
+	if err != nil || tagSize < 0 || number != writeIDFieldNumber || kind != protowire.BytesType {
+		return true
+	}
+	writeID, size := protowire.ConsumeBytes(payload[tagSize:])
+	return size < 0 || writeIDs[string(writeID)]
 }
 
 // applyMoves returns the number of segments that it replaced.

@@ -120,27 +120,44 @@ func (r *referenceReader) findNextKey(position []byte) (objectKey []byte, err er
 	return bytes.Clone(objectKey), err
 }
 
-// visitParts visits every part that a row of objectKey references. Each is valid only during its visit.
-func (r *referenceReader) visitParts(objectKey []byte, visit func(*metadata.Part)) error {
-	var visitRow func([]byte, referenceRow) error
-	visitRow = func(_ []byte, row referenceRow) error {
+// partVisitor receives the parts that the rows of one key reference.
+type partVisitor struct {
+	// mayMatter, if not nil, returns false for the stored value of a Part that need not be decoded.
+	mayMatter func(value []byte) bool
+	// visit's arguments are valid only during the call.
+	visit func(table journal.Table, rowKey []byte, part *metadata.Part)
+}
+
+// visitParts visits every part that a row of objectKey references.
+func (r *referenceReader) visitParts(objectKey []byte, visitor partVisitor) error {
+	var visitRow func(*referenceTable, []byte, []byte) error
+	visitRow = func(table *referenceTable, rowKey, value []byte) error {
+		if !table.hasOneRowPerKey && visitor.mayMatter != nil && !visitor.mayMatter(value) {
+			return nil
+		}
+		row := table.newRow()
+		if err := metadata.DecodeRecord(value, row); err != nil {
+			return err
+		}
 		for _, part := range row.GetParts() {
-			visit(part)
+			visitor.visit(table.table, rowKey, part)
 		}
 		if row.GetExternalPartCount() == 0 {
 			return nil
 		}
-		return layoutReferences.scanRows(r.reader, getLayoutSpan(objectKey, 0), visitRow)
+		return scanRows(r.reader, layoutReferences.table, getLayoutSpan(objectKey, 0), func(key, value []byte) error {
+			return visitRow(&layoutReferences, key, value)
+		})
 	}
 	for index, iterator := range r.iterators {
 		table := &referenceTables[index]
 		span := table.getSpan(objectKey)
 		for isValid := iterator.SeekGE(span.Start); isValid && span.IsBeforeEnd(iterator.Key()); isValid = !table.hasOneRowPerKey && iterator.Next() {
-			row := table.newRow()
-			if err := decodeCurrentRow(iterator, row); err != nil {
-				return err
+			value, err := iterator.ValueAndErr()
+			if err == nil {
+				err = visitRow(table, iterator.Key(), value)
 			}
-			if err := visitRow(nil, row); err != nil {
+			if err != nil {
 				return err
 			}
 		}

@@ -31,12 +31,12 @@ func visitPageSegments(reader journal.Reader, request *metadata.ReadRequest, vis
 			return getResumeKey(reader, request, nil), nil
 		}
 		keyPartCount := 0
-		err = rows.visitParts(objectKey, func(part *metadata.Part) {
+		err = rows.visitParts(objectKey, partVisitor{visit: func(_ journal.Table, _ []byte, part *metadata.Part) {
 			keyPartCount++
 			for _, segment := range part.Segments {
 				visit(segment)
 			}
-		})
+		}})
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -26,7 +27,13 @@ func getPartSpan(command *metadata.Command) keys.Span {
 	return keys.GetPrefixSpan(keys.EncodePartPrefix(command.Key, command.UploadId))
 }
 
-func (s *Machine) deleteUpload(batch journal.Batch, command *metadata.Command) error {
+// deleteUpload keeps the segment rows of completedParts. A cached upload has none.
+func (s *Machine) deleteUpload(batch journal.Batch, command *metadata.Command, completedParts []*metadata.Part) error {
+	if s.uploads.find(command) == nil {
+		if err := deleteSegmentRows(batch, command.Key, command.UploadId, completedParts); err != nil {
+			return err
+		}
+	}
 	if err := s.uploads.deleteParts(batch, command); err != nil {
 		return err
 	}
@@ -77,11 +84,16 @@ func (s *Machine) completeUpload(batch journal.Batch, command *metadata.Command)
 		object.Parts = parts
 	} else {
 		object.ExternalPartCount = uint32(len(parts))
+		if slices.ContainsFunc(parts, (*metadata.Part).GetHasSegmentRow) {
+			for _, part := range parts {
+				part.SegmentUploadId = command.UploadId
+			}
+		}
 		if err := writeLayout(batch, command.Key, parts); err != nil {
 			return 0, err
 		}
 	}
-	if err := s.deleteUpload(batch, command); err != nil {
+	if err := s.deleteUpload(batch, command, parts); err != nil {
 		return 0, err
 	}
 	return s.storeVersion(batch, command, metadata.EncodeRecord(object))
@@ -113,7 +125,7 @@ func (s *Machine) abortUpload(batch journal.Batch, command *metadata.Command) (m
 	if isActive, err := isUploadActive(batch, command, upload); err != nil || isActive {
 		return metadata.Status_STATUS_CONFLICT, err
 	}
-	return metadata.Status_STATUS_OK, s.deleteUpload(batch, command)
+	return metadata.Status_STATUS_OK, s.deleteUpload(batch, command, nil)
 }
 
 // isUploadActive reports whether upload was created, or got a part, after command.IdleSince. It reads no part

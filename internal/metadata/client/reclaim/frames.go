@@ -2,9 +2,7 @@ package reclaim
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sort"
 
@@ -12,7 +10,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
-	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
@@ -52,12 +49,12 @@ func (r *Reclaimer) checkFrames(ctx context.Context, id extent.ID, frames []*ext
 		request := &metadata.ReadRequest{Query: metadata.Query_QUERY_LIVENESS, ExtentId: uint64(id), RequiresFence: requiresFence, Frames: queries[:count]}
 		queries = queries[count:]
 		group.Go(func() error {
-			return r.readLiveness(ctx, request, func(query *metadata.FrameQuery, isReferenced bool, relocation *extent.Segment) {
+			return r.readLiveness(ctx, request, func(query *metadata.FrameQuery, isReferenced bool, relocation *extent.Segment, row []byte) {
 				index := indexes[query]
 				if isReferenced || relocation.GetLength() != frames[index].Length {
 					relocation = nil
 				}
-				isLive[index], frames[index].Relocation = isReferenced, relocation
+				isLive[index], frames[index].Relocation, frames[index].RowLocator = isReferenced, relocation, row
 			})
 		})
 	}
@@ -67,7 +64,7 @@ func (r *Reclaimer) checkFrames(ctx context.Context, id extent.ID, frames []*ext
 	return isLive, nil
 }
 
-func (r *Reclaimer) readLiveness(ctx context.Context, request *metadata.ReadRequest, report func(*metadata.FrameQuery, bool, *extent.Segment)) error {
+func (r *Reclaimer) readLiveness(ctx context.Context, request *metadata.ReadRequest, report func(*metadata.FrameQuery, bool, *extent.Segment, []byte)) error {
 	for len(request.Frames) > 0 {
 		request.Key = request.Frames[0].Key
 		response, err := r.readWithFence(ctx, request, r.view.Snapshot().OldestActiveEpoch)
@@ -75,65 +72,9 @@ func (r *Reclaimer) readLiveness(ctx context.Context, request *metadata.ReadRequ
 			return err
 		}
 		for index, isReferenced := range response.IsLive {
-			report(request.Frames[0], isReferenced, response.Relocations[uint32(index)])
+			report(request.Frames[0], isReferenced, response.Relocations[uint32(index)], response.RowLocators[uint32(index)])
 			request.Frames = request.Frames[1:]
 		}
-	}
-	return nil
-}
-
-// MoveFrames makes every record that references frames[i] of extent id, or its Relocation, reference segments[i]. After
-// a nil result none of the frames is referenced. Each changed object gets a new revision.
-func (r *Reclaimer) MoveFrames(ctx context.Context, id extent.ID, frames []*extent.Frame, segments []*extent.Segment) error {
-	var commands []*metadata.Command
-	commandsByKey := make(map[string]*metadata.Command)
-	for index, frame := range frames {
-		key := getOwnerKey(frame)
-		command := commandsByKey[string(key)]
-		if command == nil {
-			command = &metadata.Command{Operation: metadata.Operation_OPERATION_MOVE_SEGMENTS, Key: key}
-			commandsByKey[string(key)], commands = command, append(commands, command)
-		}
-		move := &metadata.SegmentMove{OldExtentId: uint64(id), OldOffset: frame.Offset, Segment: segments[index]}
-		if frame.Relocation != nil {
-			move.OldExtentId, move.OldOffset = frame.Relocation.ExtentId, frame.Relocation.Offset
-		}
-		command.Moves = append(command.Moves, move)
-		command.ExtentIds = append(command.ExtentIds, segments[index].ExtentId)
-	}
-	for index, err := range r.shards.CommitAll(ctx, commands) {
-		if errors.Is(err, metadata.ErrConflict) {
-			err = r.moveInEachUpload(ctx, commands[index])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// moveInEachUpload finishes a move in a key whose uploads have too many parts for one command.
-func (r *Reclaimer) moveInEachUpload(ctx context.Context, move *metadata.Command) error {
-	err := r.shards.ReadPages(ctx, table.NewPageRequest(metadata.UploadTable, keys.GetRowSpan(move.Key)), func(response *metadata.ReadResponse) error {
-		for rows := range slices.Chunk(response.Rows, maxUploadsPerEntry) {
-			var commands []*metadata.Command
-			for _, row := range rows {
-				command := move.CloneVT()
-				command.UploadId = bytes.TrimPrefix(row.Key, keys.EncodeUpload(move.Key, nil))
-				commands = append(commands, command)
-			}
-			if err := cmp.Or(r.shards.CommitAll(ctx, commands)...); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	// An upload that was completed before the listing has passed its frames to the object.
-	if err := r.shards.Commit(ctx, move); !errors.Is(err, metadata.ErrConflict) {
-		return err
 	}
 	return nil
 }

@@ -41,6 +41,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Returning a journal store to the journal disk](decisions/journal-store-return.md)
 - [Large objects: memory, copies and the disk queue](decisions/large-objects.md)
 - [A disk with sectors above 4 KiB is refused](decisions/large-sectors.md)
+- [Keys with very many segments](decisions/largest-objects.md)
 - [Replicas that return after a seal](decisions/late-replicas.md)
 - [A row selects its layout](decisions/layout-interface.md)
 - [Leaving a silent leader](decisions/leader-discovery.md)

@@ -112,6 +112,7 @@ func (s *Store) addGroup(state *ShardState, log *shardLog) *group {
 	g.recovery.isRolledBack = log.isRolledBack || s.marker.marks[g.id].GetIsRolledBack()
 	g.divergence.wasReportedBeforeStart = log.isDiverged
 	g.supersededRebuildsHash = log.supersededRebuildsHash
+	g.adoptEarlyReports()
 	s.groups[g.id] = g
 	return g
 }

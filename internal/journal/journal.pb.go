@@ -812,7 +812,10 @@ type Message struct {
 	// In an append: the history ID of the entry at log_term and index, or 0.
 	HistoryId uint64 `protobuf:"fixed64,40,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// In a heartbeat or an append: the leader derives no lease from the response, so no successor waits for one (I4).
-	IsLeaseless   bool `protobuf:"varint,50,opt,name=is_leaseless,json=isLeaseless,proto3" json:"is_leaseless,omitempty"`
+	IsLeaseless bool `protobuf:"varint,50,opt,name=is_leaseless,json=isLeaseless,proto3" json:"is_leaseless,omitempty"`
+	// In a poll, unless 0: the boot ID and the nonce of a poll of each shard that starts inside the range of state.
+	EarlyBootId   uint64 `protobuf:"fixed64,51,opt,name=early_boot_id,json=earlyBootId,proto3" json:"early_boot_id,omitempty"`
+	EarlyNonce    int64  `protobuf:"varint,52,opt,name=early_nonce,json=earlyNonce,proto3" json:"early_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1107,20 @@ func (x *Message) GetIsLeaseless() bool {
 		return x.IsLeaseless
 	}
 	return false
+}
+
+func (x *Message) GetEarlyBootId() uint64 {
+	if x != nil {
+		return x.EarlyBootId
+	}
+	return 0
+}
+
+func (x *Message) GetEarlyNonce() int64 {
+	if x != nil {
+		return x.EarlyNonce
+	}
+	return 0
 }
 
 // Marker is a store's record of its promises in the machine's memory.
@@ -1897,7 +1914,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\x89\v\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xce\v\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1942,7 +1959,10 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x0eis_rolled_back\x18' \x01(\bR\fisRolledBack\x12\x1d\n" +
 	"\n" +
 	"history_id\x18( \x01(\x06R\thistoryId\x12!\n" +
-	"\fis_leaseless\x182 \x01(\bR\visLeaseless\x1a:\n" +
+	"\fis_leaseless\x182 \x01(\bR\visLeaseless\x12\"\n" +
+	"\rearly_boot_id\x183 \x01(\x06R\vearlyBootId\x12\x1f\n" +
+	"\vearly_nonce\x184 \x01(\x03R\n" +
+	"earlyNonce\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfe\x01\n" +

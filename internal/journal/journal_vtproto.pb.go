@@ -282,6 +282,8 @@ func (m *Message) CloneVT() *Message {
 	r.IsRolledBack = m.IsRolledBack
 	r.HistoryId = m.HistoryId
 	r.IsLeaseless = m.IsLeaseless
+	r.EarlyBootId = m.EarlyBootId
+	r.EarlyNonce = m.EarlyNonce
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*Entry, len(rhs))
 		for k, v := range rhs {
@@ -1032,6 +1034,12 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.IsLeaseless != that.IsLeaseless {
+		return false
+	}
+	if this.EarlyBootId != that.EarlyBootId {
+		return false
+	}
+	if this.EarlyNonce != that.EarlyNonce {
 		return false
 	}
 	if this.AreLeasesRevoked != that.AreLeasesRevoked {
@@ -1999,6 +2007,21 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.EarlyNonce != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlyNonce))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.EarlyBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EarlyBootId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.IsLeaseless {
 		i--
@@ -3356,6 +3379,12 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.IsLeaseless {
 		n += 3
+	}
+	if m.EarlyBootId != 0 {
+		n += 10
+	}
+	if m.EarlyNonce != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlyNonce))
 	}
 	if m.AreLeasesRevoked {
 		n += 3
@@ -5831,6 +5860,35 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaseless = bool(v != 0)
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyBootId", wireType)
+			}
+			m.EarlyBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlyBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyNonce", wireType)
+			}
+			m.EarlyNonce = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlyNonce |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)
@@ -9728,6 +9786,35 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLeaseless = bool(v != 0)
+		case 51:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyBootId", wireType)
+			}
+			m.EarlyBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EarlyBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlyNonce", wireType)
+			}
+			m.EarlyNonce = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlyNonce |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)

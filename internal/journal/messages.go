@@ -103,6 +103,10 @@ func (s *Store) handleEnvelope(_ rpc.Peer, envelope *Envelope, _ func(*rpc.Empty
 				s.handlePing(envelope.FromStore, message)
 				continue
 			}
+			if s.keepEarlyReport(envelope.FromStore, message) {
+				continue
+			}
+			s.handleEarlyPoll(envelope.FromStore, message)
 			// KIND_MISSING ends the polls of a store that is not a member.
 			hasConflict := s.compareOverlappingShards(envelope.FromStore, message) && !message.State.isMember(s.ID())
 			group := s.groups[message.ShardId]

@@ -31,6 +31,8 @@ type recovery struct {
 	nonce int64
 	// evidence is what the floor is computed from.
 	evidence recoveryReports
+	// earlyReports are the answers to a poll from before the group existed, until they are handled.
+	earlyReports map[topology.StoreID]*Message
 	// lastPoll is when the replica last polled all voters, or 0.
 	lastPoll clock.Instant
 	// floor is at least as current as every committed entry that the replica may have acknowledged.
@@ -199,6 +201,7 @@ func (g *group) advanceRecovery() {
 	} else if g.recovery.isIntact && g.isSoleVoter() {
 		g.updateFloor() // No report would trigger it.
 	} else {
+		g.handleEarlyReports()
 		g.repeatPolls()
 	}
 }

@@ -110,6 +110,7 @@ func (g *group) repeatRecovery() {
 	// The other process may have had replicas of any shard that was split off since this store's start.
 	clear(g.store.ownedRanges)
 	clear(g.store.removedFloors)
+	g.store.earlyPolls = newEarlyPolls(g.store.config.Clock.Wall())
 	g.discardMarker()
 }
 

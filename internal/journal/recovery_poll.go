@@ -55,6 +55,7 @@ func (g *group) sendPoll(to topology.StoreID) {
 func (g *group) makePoll() *Message {
 	poll := g.describeReplica(Kind_KIND_POLL, g.recovery.nonce)
 	poll.IsRelayRequested = !g.isRestored() && g.store.now.Sub(g.store.getRecoveryStart()) > g.getTiming().RecoveryWait
+	g.extendPoll(poll)
 	return poll
 }
 

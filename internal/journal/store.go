@@ -80,6 +80,7 @@ type Store struct {
 	pacing     pacing
 	// unflushedBytes is the size of the entries since the last startEarlyFlush.
 	unflushedBytes     int
+	earlyPolls         earlyPolls
 	tickCount          int
 	lastTick           clock.Instant
 	isDiskStalled      bool
@@ -107,6 +108,7 @@ func Open(config Config) (*Store, error) {
 		logReadSlots:  make(chan struct{}, max(1, config.MaxOpenFiles/8)),
 		logQueue:      logQueue{location: &frameLocation{}, wake: make(chan struct{}, 1)},
 		latencyMeter:  newLatencyMeter(),
+		earlyPolls:    newEarlyPolls(config.Clock.Wall()),
 		keepalives:    make(map[topology.StoreID][]uint64),
 	}
 	s.snapshotLimiter, s.confirmer.store = newSnapshotLimiter(), s
@@ -377,6 +379,7 @@ func (s *Store) tick(isDiskStalled bool) {
 	s.measureLatencies()
 	s.pacing.updateMargin(time.Duration(s.latencyMeter.latencies.QueueingNanoseconds))
 	s.tickMarker()
+	s.expireEarlyReports()
 	s.discardContactsAfterPause(pause)
 	s.tickGroups(pause)
 	s.sendKeepalives()

@@ -13,6 +13,7 @@ func TestRecoveryRules(t *testing.T) {
 		{failpoint: "vote-below-floor", directory: "internal/journal", run: "TestI3ReplicaVotesOnlyFromTheFifthLowestReportUpwards"},
 		{failpoint: "campaign-below-floor", directory: "internal/journal", run: "TestI3ReplicaVotesOnlyFromTheFifthLowestReportUpwards"},
 		{failpoint: "commit-unverified-entries", directory: "internal/journal", run: "TestI3HeartbeatDoesNotCommitAnUnverifiedSuffix"},
+		{failpoint: "early-report-omits-log", directory: "internal/journal", run: "TestI3EarlyReportsGiveTheFloorOfAMissedSplit"},
 		{failpoint: "count-old-vote", directory: "internal/journal", run: "TestI3CandidateCountsNoOldVote"},
 		{failpoint: "count-old-acknowledgment", directory: "internal/journal", run: "TestI3LeaderCountsNoOldAcknowledgment"},
 	})

@@ -73,7 +73,10 @@ func TestWritesSucceedAfterARollbackOfManyEpochs(t *testing.T) {
 			configs = append(configs, config)
 		}
 		cluster.startNodes(configs)
-		cluster.waitUntilHealthy()
+		// The map now changes more often than repair scans it, so the status is healthy only by chance.
+		for _, running := range cluster.nodes {
+			cluster.waitUntil(running.CheckReady)
+		}
 		for cluster.getView("a1").Snapshot().Epoch < 80 {
 			time.Sleep(time.Second)
 		}

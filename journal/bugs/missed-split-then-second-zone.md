@@ -14,3 +14,15 @@ the parent's recovery until the new replicas exist. Polling for shards that have
 Nothing is safe once zone b has gone: a write to the new shard may have been on zones b and c only, before a rollback of zone c.
 
 **Test.** `TestMarkerLetsAZoneThatMissedSplitsReplaceAnother`.
+
+## Closing the window after a reboot
+
+A poll of a recovering replica without an intact marker now carries a second boot ID and nonce. Each receiver passes them to its replicas that
+start inside the sender's range, and the sender keeps their reports until it has a replica of that shard. That is an ordinary poll whose
+reports are delayed, so the rules of the floor are unchanged. Only shards that start strictly inside the range qualify: the sender may have a
+replica of any other, and a second boot ID would make that one recover again.
+
+Polling by the cluster map's directory was rejected, because a rebooted node may have no newer map while the root shard has no leader.
+Zone b must still be up when zone c first polls, as for the parent.
+
+**Tests.** `TestRebootedZoneServesAMissedSplitWithoutASecondZone`, and `TestI3EarlyReportsGiveTheFloorOfAMissedSplit` with its mutant.

@@ -330,6 +330,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [One silent DNS server kept a node from all its peers](bugs/silent-dns-server-fails-dials.md)
 - [At a high request rate, one shard without a majority blocked a node's other shards](bugs/silent-shard-fills-admission.md)
 - [A leader with a slow disk stopped its shard during a split or a merge](bugs/slow-leader-during-split.md)
+- [A leader with a round trip just over 700 ms kept its shard](bugs/slow-leader-never-hands-over.md)
 - [One slow upload kept other clients' dead bytes on disk for as long as it lasted](bugs/slow-upload-blocks-reclamation.md)
 - [A burst of listings that returned one key each got SlowDown](bugs/small-listings-refused.md)
 - [A shard with one voter elected no leader after that voter restarted](bugs/sole-voter-never-restarts.md)

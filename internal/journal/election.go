@@ -65,11 +65,14 @@ func (g *group) setCampaignDeadline(deadline clock.Instant) {
 	g.election.campaignDeadline, g.election.renewedAt, g.election.isQuiescent = deadline, g.store.now, false
 }
 
-// getRankDelay orders the voters differently for each shard, which spreads the leaders.
-func (g *group) getRankDelay() time.Duration {
+// getRank orders the voters differently for each shard, which spreads the leaders.
+func (g *group) getRank(voter topology.StoreID) uint64 {
 	voters := g.state.Shard.Voters
-	index := uint64(max(0, slices.Index(voters, g.store.ID())))
-	return time.Duration((index+g.id*4)%uint64(len(voters))) * g.getTiming().getStagger()
+	return (uint64(max(0, slices.Index(voters, voter))) + g.id*4) % uint64(len(voters))
+}
+
+func (g *group) getRankDelay() time.Duration {
+	return time.Duration(g.getRank(g.store.ID())) * g.getTiming().getStagger()
 }
 
 func (g *group) postponeElection() { g.setElectionTimeout(g.store.getElectionTimeout()) }

@@ -428,7 +428,9 @@ func (g *group) sendRaftMessage(message *raftpb.Message, cause *Message) {
 		g.boots.stampResponse(converted)
 		g.publishFollowedLeader(message.GetTo(), converted)
 	}
-	g.store.send(message.GetTo(), converted)
+	if !g.deferAppend(message.GetTo(), converted, cause) {
+		g.store.send(message.GetTo(), converted)
+	}
 }
 
 // handleStorageResponse delays a vote or an acknowledgment until the log is synced.

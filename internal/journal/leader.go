@@ -41,6 +41,7 @@ type leadership struct {
 	proposals  proposalQueue
 	roster     roster
 	quiescence quiescence
+	deferral   appendDeferral
 	// suspension is the transfer or split in progress, or nil.
 	suspension *suspension
 	// rangeChange is the last split, freeze or merge that this leader proposed, or nil.
@@ -69,6 +70,7 @@ type appendTime struct {
 
 type follower struct {
 	rosterMember
+	deferringFollower
 	acknowledgedRound clock.Instant
 	// liveUntil counts from the arrival of a response, so that a leader with slow links still has successors.
 	liveUntil clock.Instant
@@ -131,6 +133,7 @@ func (l *leadership) noteAppended(entries []*raftpb.Entry, now clock.Instant) {
 func (g *group) listUncommitted() []appendTime {
 	l := g.leadership
 	for len(l.uncommitted) > 0 && l.uncommitted[0].index <= g.log.commit {
+		l.deferral.recordCommitLatency(g.store.now.Sub(l.uncommitted[0].time))
 		l.uncommitted = l.uncommitted[1:]
 	}
 	return l.uncommitted
@@ -177,6 +180,7 @@ func (g *group) advanceLeader() {
 		g.sendRound()
 	}
 	g.publishLease()
+	g.hedgeLateCommit()
 	g.proposeQueued()
 	g.signalChange()
 }
@@ -199,6 +203,7 @@ func (g *group) tickLeader() {
 	}
 	g.removeAbandonedLearner()
 	g.raiseGeneration()
+	g.tickAppendDeferral()
 	g.tickRoster()
 	if g.tryQuiesce(areFollowersCurrent && !hasLostEntries && !g.store.isDiskStalled) {
 		return
@@ -360,6 +365,7 @@ func (g *group) announceResignation(successor topology.StoreID) {
 		HaveLeasesEnded:  now >= l.serveAfter && (isRevoked || now >= g.getLeasesEnd()),
 		AreLeasesRevoked: isRevoked || failpoint.IsEnabled("resignation-ends-views"),
 	}
+	g.sendDeferredAppends()
 	g.election.successor = successor
 	if message.IsSlow {
 		g.recordSlowHandover(0)

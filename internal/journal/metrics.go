@@ -9,6 +9,7 @@ type metrics struct {
 	commands, entries, messages, envelopes prometheus.Counter
 	logBytes, elections, snapshots         prometheus.Counter
 	splits, merges, waitingReads           prometheus.Counter
+	lateCommits                            prometheus.Counter
 	readProbes                             prometheus.Counter
 	keepalives                             prometheus.Counter
 	quiescentReplicas                      prometheus.Gauge
@@ -32,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.messages = newCounter("sent_messages", "Messages sent to other replicas.")
 	m.envelopes = newCounter("sent_envelopes", "Network messages that carried them.")
 	m.keepalives = newCounter("sent_keepalives", "Calls that replaced the heartbeats of quiescent shards.")
+	m.lateCommits = newCounter("late_commits", "Commits that were late, so that deferred appends were sent early.")
 	m.logBytes = newCounter("log_bytes", "Bytes written to the log, with padding.")
 	m.elections = newCounter("elections_won", "Terms in which a local replica became leader.")
 	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")

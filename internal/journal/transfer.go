@@ -31,6 +31,7 @@ func (r *Replica) suspend(ctx context.Context, check func() error) (term uint64,
 			return false, err
 		}
 		term, l.suspension = l.term, &suspension{}
+		g.sendDeferredAppends()
 		l.readEpoch++
 		g.publishLease()
 		if g.hasReadLease(0) {

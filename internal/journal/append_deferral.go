@@ -1,0 +1,165 @@
+package journal
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// A commit needs four of the eight followers. So a busy leader sends each entry at once only to immediateFollowerCount of
+// them. The others get the entries of a whole tick in one append, or at once if a commit is late. To Raft that is
+// a delay of the network, so safety does not depend on it (journal/decisions/small-writes.md).
+
+const (
+	// immediateFollowerCount leaves one spare, so that one slow follower delays no commit.
+	immediateFollowerCount = 5
+	// minBusyEntries is the number of commits in one tick from which a leader defers appends.
+	minBusyEntries = 4
+	// A commit is late after 5/4 of the mean commit latency, plus lateCommitMargin.
+	lateCommitMargin = time.Millisecond
+	// These bound a deferred append, far below the library's limits on what is in flight.
+	maxDeferredEntries = maxInflightCount / 4
+	maxDeferredBytes   = 256 << 10
+)
+
+// appendDeferral is the part of leadership that concerns deferred appends.
+type appendDeferral struct {
+	// isActive is true if some follower isDeferring.
+	isActive          bool
+	meanCommitLatency time.Duration
+	// hedgedIndex is the last entry that has been sent to every follower because a commit was late.
+	hedgedIndex uint64
+}
+
+// deferringFollower is the part of follower that concerns deferred appends.
+type deferringFollower struct {
+	isDeferring bool
+	// deferredAppend is the merged appends that have not been sent, or nil.
+	deferredAppend *Message
+	deferredBytes  int
+	// lastLateTime is when a late commit last waited for the follower.
+	lastLateTime clock.Instant
+}
+
+// tickAppendDeferral follows the update of recentCommit.
+func (g *group) tickAppendDeferral() {
+	l := g.leadership
+	if isBusy := l.recentCommit >= l.earlierCommit+minBusyEntries && l.earlierCommit >= l.firstIndex; isBusy || l.deferral.isActive {
+		g.sendDeferredAppends()
+		g.selectDeferringFollowers(isBusy)
+	}
+}
+
+// selectDeferringFollowers prefers those that were late most recently, and then those that would campaign last.
+func (g *group) selectDeferringFollowers(isBusy bool) {
+	l := g.leadership
+	var candidates []topology.StoreID
+	for store, progress := range g.getProgress() {
+		f := l.getFollower(store)
+		if f.isDeferring = false; isBusy && !g.state.isJoint() && !progress.IsLearner && progress.State == tracker.StateReplicate && g.isLive(f) && !f.isStalled {
+			candidates = append(candidates, store)
+		}
+	}
+	slices.SortFunc(candidates, func(first, second topology.StoreID) int {
+		return cmp.Or(cmp.Compare(l.getFollower(first).lastLateTime, l.getFollower(second).lastLateTime), cmp.Compare(g.getRank(first), g.getRank(second)))
+	})
+	l.deferral.isActive = len(candidates) > immediateFollowerCount
+	for _, store := range candidates[min(immediateFollowerCount, len(candidates)):] {
+		l.getFollower(store).isDeferring = true
+	}
+}
+
+// deferAppend reports whether it has taken message. Otherwise it has sent what was deferred for the store before.
+func (g *group) deferAppend(to topology.StoreID, message, cause *Message) bool {
+	l := g.leadership
+	if l == nil || !l.deferral.isActive {
+		return false
+	}
+	f := l.getFollower(to)
+	// Every write waits for the holders of read leases (I16), and a handover for its successor.
+	isUrgent := !f.isDeferring || !message.isRaft(raftpb.MsgApp) || cause.GetReject() || l.suspension != nil || g.store.now < f.leaseEnd ||
+		slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return !holdsCommands(entry.convertToRaft()) })
+	if earlier := f.deferredAppend; isUrgent || earlier != nil && earlier.Index+uint64(len(earlier.Entries)) != message.Index {
+		g.sendDeferredAppend(to, f)
+		return false
+	} else if earlier == nil {
+		f.deferredAppend = message
+	} else {
+		earlier.Entries, earlier.Commit = append(earlier.Entries, message.Entries...), message.Commit
+	}
+	for _, entry := range message.Entries {
+		f.deferredBytes += len(entry.Data)
+	}
+	if len(f.deferredAppend.Entries) >= maxDeferredEntries || f.deferredBytes >= maxDeferredBytes {
+		g.sendDeferredAppend(to, f)
+	}
+	if _, lateAt, found := g.findLateTime(); found {
+		g.advanceAt(max(lateAt, g.store.now))
+	}
+	return true
+}
+
+func (g *group) sendDeferredAppend(to topology.StoreID, f *follower) {
+	if f.deferredAppend != nil {
+		g.store.send(to, f.deferredAppend)
+		f.deferredAppend, f.deferredBytes = nil, 0
+	}
+}
+
+func (g *group) sendDeferredAppends() {
+	for _, voter := range g.state.Shard.Voters {
+		if f := g.leadership.followers[voter]; f != nil {
+			g.sendDeferredAppend(voter, f)
+		}
+	}
+}
+
+func (d *appendDeferral) recordCommitLatency(latency time.Duration) {
+	if d.meanCommitLatency == 0 {
+		d.meanCommitLatency = latency
+	}
+	flow.UpdateMean(&d.meanCommitLatency, min(latency, 2*d.getLateDelay()), 16)
+}
+
+func (d *appendDeferral) getLateDelay() time.Duration {
+	return d.meanCommitLatency*5/4 + lateCommitMargin
+}
+
+// findLateTime returns the oldest uncommitted entry that has not been hedged, and when it is late.
+func (g *group) findLateTime() (index uint64, lateAt clock.Instant, found bool) {
+	deferral := &g.leadership.deferral
+	for _, appended := range g.listUncommitted() {
+		if deferral.isActive && appended.index > deferral.hedgedIndex {
+			return appended.index, appended.time.Add(deferral.getLateDelay()), true
+		}
+	}
+	return 0, 0, false
+}
+
+// hedgeLateCommit sends the deferred appends if a commit is late, and replaces the followers that it waits for.
+func (g *group) hedgeLateCommit() {
+	l := g.leadership
+	index, lateAt, found := g.findLateTime()
+	if !found {
+		return
+	} else if g.store.now < lateAt {
+		g.advanceAt(lateAt)
+		return
+	}
+	for store, progress := range g.getProgress() {
+		if f := l.getFollower(store); !f.isDeferring && progress.Match < index {
+			f.lastLateTime = g.store.now
+		}
+	}
+	l.deferral.hedgedIndex = g.log.getLast().index
+	g.store.metrics.lateCommits.Inc()
+	g.sendDeferredAppends()
+	g.selectDeferringFollowers(true)
+}

@@ -1,0 +1,149 @@
+package journal_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/journal/journaltest"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+var commitModelDuration = flag.Duration("commit-model-duration", 0, "virtual time that each case of TestCommitLatencyModel measures; 0 skips it")
+
+// runWithCounters passes a function that returns the sum of tyto_journal_NAME_total over all nodes.
+func runWithCounters(t *testing.T, body func(t *testing.T, c *testCluster, sumCounter func(name string) float64)) {
+	var registries []*prometheus.Registry
+	runCluster(t, journaltest.Config{Configure: func(_ *node, config *journal.Config) {
+		registries = append(registries, prometheus.NewRegistry())
+		config.Registerer = registries[len(registries)-1]
+	}}, func(t *testing.T, c *testCluster) {
+		body(t, c, func(name string) (sum float64) {
+			for _, registry := range registries {
+				sum += sumCounters(t, registry)["tyto_journal_"+name+"_total"]
+			}
+			return sum
+		})
+	})
+}
+
+// proposeAtRate proposes at Poisson arrivals of rate per second, and returns the latencies in ascending order.
+func (c *testCluster) proposeAtRate(rate float64, duration time.Duration) (latencies []time.Duration) {
+	random, replica := rand.New(rand.NewPCG(1, 2)), c.getLeaderReplica(1)
+	var mutex sync.Mutex
+	var proposals sync.WaitGroup
+	for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(random.ExpFloat64() / rate * float64(time.Second))) {
+		proposals.Go(func() {
+			startedAt := time.Now()
+			_, err := propose(replica, fmt.Sprint("key=", startedAt.UnixNano()))
+			assert.NoError(c.test, err)
+			mutex.Lock()
+			defer mutex.Unlock()
+			latencies = append(latencies, time.Since(startedAt))
+		})
+	}
+	proposals.Wait()
+	slices.Sort(latencies)
+	return latencies
+}
+
+// listImmediateFollowers commits one entry, and returns the followers that have it 2 ms later.
+func (c *testCluster) listImmediateFollowers() []*node {
+	leader := c.WaitForLeader(1)
+	for {
+		c.put(1, "probe", "value")
+		time.Sleep(2 * time.Millisecond)
+		lastIndex := leader.Store.Replica(1).Status().LastIndex
+		followers := slices.DeleteFunc(c.listOthers(leader), func(follower *node) bool { return follower.Store.Replica(1).Status().LastIndex < lastIndex })
+		if len(followers) < len(c.Nodes)-1 { // Otherwise a tick has come between.
+			return followers
+		}
+	}
+}
+
+func TestBusyLeaderDefersAppendsToThreeFollowers(t *testing.T) {
+	runWithCounters(t, func(t *testing.T, c *testCluster, sumCounter func(string) float64) {
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 300 * time.Microsecond})
+		c.proposeAtRate(300, 300*time.Millisecond)
+		entryCount, envelopeCount := sumCounter("proposed_entries"), sumCounter("sent_envelopes")
+		c.proposeAtRate(300, time.Second)
+		require.Less(t, (sumCounter("sent_envelopes")-envelopeCount)/(sumCounter("proposed_entries")-entryCount), 13.0)
+		require.Len(t, c.listImmediateFollowers(), 5)
+
+		time.Sleep(101 * time.Millisecond)
+		expected := c.getLeaderReplica(1).Status().LastIndex
+		for _, voter := range c.Nodes {
+			require.Equal(t, expected, voter.Store.Replica(1).Status().LastIndex)
+		}
+	})
+}
+
+func TestLateCommitReplacesTheFollowersThatItWaitsFor(t *testing.T) {
+	runWithCounters(t, func(t *testing.T, c *testCluster, sumCounter func(string) float64) {
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 300 * time.Microsecond})
+		c.proposeAtRate(300, 300*time.Millisecond)
+		c.isolate(c.listImmediateFollowers()[:3]...)
+		require.Less(t, slices.Max(c.proposeAtRate(300, 500*time.Millisecond)), 10*time.Millisecond)
+		require.LessOrEqual(t, sumCounter("late_commits"), 1.0)
+	})
+}
+
+func TestTransferToAFollowerWithDeferredAppendsDoesNotWaitForATick(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: 300 * time.Microsecond})
+		c.proposeAtRate(300, 300*time.Millisecond)
+		leader := c.WaitForLeader(1)
+		successor := c.listOthers(append(c.listImmediateFollowers(), leader)...)[0]
+		startedAt := time.Now()
+		require.NoError(t, leader.Store.Replica(1).TransferLeadership(t.Context(), successor.StoreID))
+		require.Less(t, time.Since(startedAt), 2*time.Millisecond)
+		require.Equal(t, successor, c.WaitForLeader(1))
+	})
+}
+
+// TestCommitLatencyModel prints the figures of journal/decisions/small-writes.md. All its times are virtual.
+func TestCommitLatencyModel(t *testing.T) {
+	if *commitModelDuration == 0 {
+		t.Skip("needs -commit-model-duration")
+	}
+	networks := map[string]struct {
+		median time.Duration
+		sigma  float64
+	}{"local": {200 * time.Microsecond, 0.5}, "quiet": {1300 * time.Microsecond, 0.8}, "loaded": {2200 * time.Microsecond, 1.03}}
+	for name, network := range networks {
+		for _, rate := range []float64{80, 640} {
+			t.Run(fmt.Sprint(name, "/", rate), func(t *testing.T) {
+				runWithCounters(t, func(t *testing.T, c *testCluster, sumCounter func(string) float64) {
+					leader := c.WaitForLeader(1)
+					go func() {
+						for random := rand.New(rand.NewPCG(1, 1)); clock.Sleep(t.Context(), 10*time.Millisecond); {
+							for _, other := range c.Nodes {
+								for _, follower := range c.listOthers(other) {
+									delay := time.Duration(float64(network.median) * math.Exp(network.sigma*random.NormFloat64()))
+									c.Network.SetConditions(other.Name, follower.Name, rpc.Conditions{Delay: delay})
+								}
+							}
+						}
+					}()
+					c.proposeAtRate(rate, time.Second)
+					envelopeCount := sumCounter("sent_envelopes")
+					latencies := c.proposeAtRate(rate, *commitModelDuration)
+					require.Equal(t, leader, c.WaitForLeader(1))
+					t.Logf("%s %.0f/s: p50 %.1f ms, p99 %.1f ms, %.2f envelopes per write", name, rate, latencies[len(latencies)/2].Seconds()*1000,
+						latencies[len(latencies)*99/100].Seconds()*1000, (sumCounter("sent_envelopes")-envelopeCount)/float64(len(latencies)))
+				})
+			})
+		}
+	}
+}

@@ -15,7 +15,7 @@ func NewRowLocator(table journal.Table, objectKey, rowKey []byte) RowLocator {
 	if table == MainTable {
 		return nil
 	}
-	return append([]byte{byte(table)}, rowKey[len(objectKey):]...)
+	return append([]byte{table}, rowKey[len(objectKey):]...)
 }
 
 // IsValid reports whether the other methods may be called.
@@ -24,7 +24,7 @@ func (l RowLocator) IsValid() bool {
 }
 
 // GetTable returns the table of the row.
-func (l RowLocator) GetTable() journal.Table { return journal.Table(l[0]) }
+func (l RowLocator) GetTable() journal.Table { return l[0] }
 
 // GetKey returns the key of the row.
 func (l RowLocator) GetKey(objectKey []byte) []byte { return slices.Concat(objectKey, l[1:]) }

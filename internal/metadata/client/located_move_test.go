@@ -35,7 +35,7 @@ func TestLongPartHasASegmentRowOnlyIfEveryNodeKnowsThem(t *testing.T) {
 		f.createUpload("key", "id")
 		for _, version := range []uint32{topology.MinProtocolVersion, topology.ProtocolVersion} {
 			f.publishProtocolVersion(version)
-			require.NoError(t, f.AddGateway().Client.PutPart(f.ctx, f.bucket, "key", []byte("id"), makePart(1, 1, metadata.MaxPartRowSize/20)))
+			require.NoError(t, f.AddGateway().PutPart(f.ctx, f.bucket, "key", []byte("id"), makePart(1, 1, metadata.MaxPartRowSize/20)))
 			page, err := f.other.ListParts(f.ctx, bucketName, "key", []byte("id"), 0, 1)
 			require.NoError(t, err)
 			require.Equal(t, version == topology.ProtocolVersion, page.Parts[0].HasSegmentRow)

@@ -99,7 +99,7 @@ func TestLocatedMoveReadsOnlyItsRow(t *testing.T) {
 		s.sequence++
 		move.Sequence = s.sequence
 		s.requireStatus(metadata.Status_STATUS_CONFLICT, move)
-		for _, row := range [][]byte{nil, {byte(metadata.MainTable), 0}, {byte(metadata.PartTable), 'x'}} {
+		for _, row := range [][]byte{nil, {metadata.MainTable, 0}, {metadata.PartTable, 'x'}} {
 			s.sequence++
 			move.Sequence, move.Moves[0].Row = s.sequence, row
 			s.requireStatus(metadata.Status_STATUS_INVALID_REQUEST, move)

@@ -58,7 +58,7 @@ func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *
 		// It fails only for a connection that was never opened.
 		c.raw, _ = socket.SyscallConn()
 	}
-	progress := progressConn{transport, server.config.ProgressTimeout}
+	progress := progressConn{transport, c.raw, &server.config}
 	c.socket = socket{conn: transport, config: &server.config, writer: progress}
 	if server.config.TLS != nil {
 		c.socket.recordReader.Conn = progress

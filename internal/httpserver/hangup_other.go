@@ -9,3 +9,6 @@ const hangupEvent = unix.POLLHUP
 
 // isOutputAcknowledged is never reached, because hangupEvent is among failureEvents: a half-close counts as a close.
 func isOutputAcknowledged(uintptr) bool { return false }
+
+// isWindowClosed cannot tell a slow reader from a lost one.
+func isWindowClosed(uintptr) bool { return false }

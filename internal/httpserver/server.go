@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	defaultIdleTimeout     = 5 * time.Minute
-	defaultProgressTimeout = 30 * time.Second
-	acceptRetryInterval    = 100 * time.Millisecond
+	defaultIdleTimeout         = 5 * time.Minute
+	defaultProgressTimeout     = 30 * time.Second
+	defaultClosedWindowTimeout = 32 * defaultProgressTimeout
+	acceptRetryInterval        = 100 * time.Millisecond
 )
 
 // Config configures a Server.
@@ -39,6 +40,9 @@ type Config struct {
 	// ProgressTimeout is how long the server waits for a client to send 4 KiB of a request, or to accept
 	// 4 KiB of a response. A transfer has no total deadline. The default is 30 seconds.
 	ProgressTimeout time.Duration
+	// ClosedWindowTimeout replaces ProgressTimeout for a response while the client's TCP stack answers with a closed window. It
+	// reopens that only in steps of about 128 KiB, which hides the progress of a slow reader. The default is 16 minutes.
+	ClosedWindowTimeout time.Duration
 	// GetMaxConnections is the capacity of the server's descriptors.Pool. See Exchange.MarkAuthenticated.
 	GetMaxConnections func() int
 	Logger            *slog.Logger
@@ -63,6 +67,7 @@ type Server struct {
 // NewServer returns a server that is not yet listening.
 func NewServer(config Config) *Server {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
+	config.ClosedWindowTimeout = cmp.Or(config.ClosedWindowTimeout, defaultClosedWindowTimeout)
 	config.ProgressTimeout = cmp.Or(config.ProgressTimeout, defaultProgressTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	return &Server{config: config, pool: descriptors.NewPool(config.GetMaxConnections), connections: map[*connection]struct{}{}}

@@ -199,7 +199,7 @@ func TestFailedStreamAbortsTheConnection(t *testing.T) {
 
 func TestClientsWithoutProgressTimeOut(t *testing.T) {
 	streamResults := make(chan error, 1)
-	config := Config{ProgressTimeout: 500 * time.Millisecond, IdleTimeout: time.Second, Handler: func(e *Exchange) {
+	config := Config{ProgressTimeout: 500 * time.Millisecond, ClosedWindowTimeout: time.Second, IdleTimeout: time.Second, Handler: func(e *Exchange) {
 		if e.Path == "/download" {
 			streamResults <- e.RespondStream(http.StatusOK, 64<<20, strings.NewReader(strings.Repeat("x", 64<<20)))
 		} else {

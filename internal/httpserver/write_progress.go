@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
@@ -16,26 +17,41 @@ const probeTimeoutDivisor = 32
 // It lies beneath TLS, which cannot continue after a failed write.
 type progressConn struct {
 	net.Conn
-	timeout time.Duration
+	// raw is nil unless the connection is a socket.
+	raw    syscall.RawConn
+	config *Config
+}
+
+// isClientReadingSlowly also reports true for a client that is alive but does not read at all.
+func (c progressConn) isClientReadingSlowly() (isClosed bool) {
+	if c.raw != nil && !failpoint.IsEnabled("time-out-closed-window") {
+		_ = c.raw.Control(func(descriptor uintptr) { isClosed = isWindowClosed(descriptor) })
+	}
+	return isClosed
 }
 
 // Write tries once more after each timeout. The kernel wakes a blocked writer only when a third of the send
 // buffer is free, which can be megabytes, so only another attempt shows whether a slow client has read anything.
 func (c progressConn) Write(data []byte) (total int, err error) {
-	for {
+	for timeout, stalledTime := c.config.ProgressTimeout, time.Duration(0); ; {
 		count, err := c.Conn.Write(data[total:])
 		if total += count; !errors.Is(err, os.ErrDeadlineExceeded) || failpoint.IsEnabled("time-out-slow-reader") {
 			return total, err
 		}
-		if err := c.SetWriteDeadline(time.Now().Add(c.timeout / probeTimeoutDivisor)); err != nil {
+		if err := c.SetWriteDeadline(time.Now().Add(timeout / probeTimeoutDivisor)); err != nil {
 			return total, err
 		}
 		probeCount, err := c.Conn.Write(data[total:])
-		if total += probeCount; err != nil && (!errors.Is(err, os.ErrDeadlineExceeded) || count+probeCount < progressSize) {
+		if total += probeCount; err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return total, err
+		}
+		if stalledTime += timeout; err == nil || count+probeCount >= progressSize {
+			stalledTime = 0
+		} else if stalledTime >= c.config.ClosedWindowTimeout || !c.isClientReadingSlowly() {
 			return total, err
 		}
 		// The caller may write further TLS records under this deadline.
-		if err := c.SetWriteDeadline(time.Now().Add(c.timeout)); err != nil || total == len(data) {
+		if err := c.SetWriteDeadline(time.Now().Add(timeout)); err != nil || total == len(data) {
 			return total, err
 		}
 	}

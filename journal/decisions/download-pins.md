@@ -39,6 +39,10 @@ loopback, a client that read 20 KiB/s of an unchanged object of 24 MiB was cut o
 server now tries the write once more, and continues if the socket has taken 4 KiB, as for uploads. The same client then finished.
 `TCP_NOTSENT_LOWAT` or a small send buffer would also wake the writer, but would affect fast transfers too; neither was measured.
 
+That still cut off clients that read 0.5 to 2 KiB/s. Their kernel reopens its window only after about 128 KiB have been read, so the server sees no byte for minutes.
+No signal tells such a client from one that has stopped reading. A longer timeout for all would let the downloads of lost machines hold the read budget as long.
+`TCP_INFO` does tell those apart: a lost peer has repeated retransmissions or unanswered window probes. So only a live peer with a closed window gets 32 timeouts, which is one step at the minimum rate.
+
 Tests: `TestDownloadOutlastsItsBucketTheTableLeaderAndItsDisks`, `TestBodyOfSeveralWindowsNeedsNoLayoutRowsAfterItBegins`,
 `TestBodyResumesAfterAnOutage`, `TestWriteTimesOutOnlyWithoutProgress`.
 The first of these failed with `-race -cpu 1`. It expected the first extent to be freed after the first segment, but one

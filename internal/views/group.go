@@ -127,15 +127,12 @@ func (z *zoneNodes) takeSmallGroup() []Group {
 	return []Group{NewGroup(witnesses[:smallGroupSize]...)}
 }
 
-// chooseGroup returns the group that has self, or else any, or "" if there is none.
-func chooseGroup(groups []Group, self topology.NodeID) Group {
+// findOwnGroup returns the index of the group that has self, or else any index.
+func findOwnGroup(groups []Group, self topology.NodeID) int {
 	if index := slices.IndexFunc(groups, func(g Group) bool { return slices.Contains(g.ListWitnesses(), self) }); index >= 0 {
-		return groups[index]
+		return index
 	}
-	if len(groups) == 0 {
-		return ""
-	}
-	return groups[int(self)%len(groups)]
+	return int(self) % max(1, len(groups))
 }
 
 // Planner derives the current groups from the cluster map. It is safe for concurrent use.
@@ -145,15 +142,15 @@ type Planner struct {
 	mutex    sync.Mutex // Guards the fields below.
 	deadline time.Time
 	groups   []Group
-	ownGroup Group
+	ownIndex int
 }
 
 // NewPlanner returns the planner of the local node of cluster.
 func NewPlanner(cluster *topology.View) *Planner { return &Planner{cluster: cluster} }
 
-// GetGroups returns the sorted groups, which must not be modified, and the one that this node's gateway uses. There is
-// none until every node supports views.
-func (p *Planner) GetGroups() (groups []Group, ownGroup Group) {
+// GetGroups returns the sorted groups, which must not be modified, and the index of the one that this node's gateway prefers.
+// There is none until every node supports views.
+func (p *Planner) GetGroups() (groups []Group, ownIndex int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now := time.Now(); !now.Before(p.deadline) {
@@ -161,7 +158,7 @@ func (p *Planner) GetGroups() (groups []Group, ownGroup Group) {
 		if snapshot := p.cluster.Snapshot(); snapshot.Supports(topology.FeatureViews) {
 			p.groups = listGroups(snapshot.Nodes, func(id topology.NodeID) bool { return p.cluster.GetDowntime(id) > 0 })
 		}
-		p.ownGroup = chooseGroup(p.groups, p.cluster.SelfID())
+		p.ownIndex = findOwnGroup(p.groups, p.cluster.SelfID())
 	}
-	return p.groups, p.ownGroup
+	return p.groups, p.ownIndex
 }

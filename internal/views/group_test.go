@@ -51,16 +51,15 @@ func TestFailureDissolvesOnlyItsOwnGroup(t *testing.T) {
 	after := listGroups(nodes, func(id topology.NodeID) bool { return id == 7 })
 	current, obsolete := PartitionGroups(before, after)
 	require.Equal(t, after, current)
-	require.Equal(t, []Group{chooseGroup(before, 7)}, obsolete)
+	require.Equal(t, []Group{before[findOwnGroup(before, 7)]}, obsolete)
 	require.Len(t, listGroups(nodes, func(id topology.NodeID) bool { return id%3 == 0 }), 6, "groups without a zone")
 }
 
 func TestNoGroupUntilEveryNodeSupportsViews(t *testing.T) {
 	clusterMap := newMap(12)
 	clusterMap.Nodes[11].ProtocolVersion = topology.FeatureViews.GetVersion() - 1
-	groups, ownGroup := NewPlanner(topology.NewView(1, clusterMap)).GetGroups()
+	groups, _ := NewPlanner(topology.NewView(1, clusterMap)).GetGroups()
 	require.Empty(t, groups)
-	require.Empty(t, ownGroup)
 }
 
 func TestGroupListCountsOnlyForItsShardAndIncarnation(t *testing.T) {

@@ -85,8 +85,9 @@ type Prover struct {
 	// usable is view, or nil from a late or failed round until the next successful one.
 	usable atomic.Pointer[View]
 
-	mutex sync.Mutex // Guards the fields below.
-	view  *View
+	mutex  sync.Mutex // Guards the fields below.
+	view   *View
+	choice groupChoice
 	// open is the Confirmation that new reads join, or nil.
 	open *Confirmation
 	// round is in flight, or nil.
@@ -182,7 +183,8 @@ func (p *Prover) advanceLocked() {
 
 func (p *Prover) sendRoundLocked() {
 	cluster := p.config.Cluster
-	_, group := p.planner.GetGroups()
+	groups, ownIndex := p.planner.GetGroups()
+	group := p.choice.chooseGroup(groups, ownIndex, cluster.SelfID(), time.Now())
 	witnesses := group.ListWitnesses()
 	current := &round{
 		next:         View{Group: group, incarnation: cluster.GetIncarnation(), states: make([]witnessState, len(witnesses))},
@@ -231,7 +233,9 @@ func (p *Prover) abandonReadsLocked() {
 }
 
 func (p *Prover) recordAnswerLocked(current *round, index int, reading *Reading, isValid bool) {
+	now := time.Now()
 	if isValid {
+		p.choice.recordRoundTrip(index, now.Sub(p.lastSendTime))
 		current.next.states[index] = witnessState{reading.ProcessId, reading.CloseCount}
 	} else {
 		current.hasFailed = true
@@ -240,11 +244,12 @@ func (p *Prover) recordAnswerLocked(current *round, index int, reading *Reading,
 	if current.pendingCount--; current.pendingCount > 0 {
 		return
 	}
+	p.choice.finishRound(current.hasFailed, now)
 	if p.round = nil; current.hasFailed {
 		return
 	}
 	// One stall of a witness must not hide the next ones.
-	flow.UpdateMean(&p.meanRoundTrip, min(time.Since(p.lastSendTime), 2*p.getLateDelayLocked()), 16)
+	flow.UpdateMean(&p.meanRoundTrip, min(now.Sub(p.lastSendTime), 2*p.getLateDelayLocked()), 16)
 	if next := &current.next; next.Group != p.view.Group || next.incarnation != p.view.incarnation || !slices.Equal(next.states, p.view.states) {
 		next.Number, next.encodedGroup = p.view.Number+1, []byte(next.Group)
 		p.view = next

@@ -57,7 +57,7 @@ func TestV1SilentWitnessConfirmsNothingAndKeepsTheView(t *testing.T) {
 		require.False(f, f.isViewConfirmed())
 		require.Less(f, time.Since(start), 15*oneWayDelay)
 		require.Nil(f, f.prover.GetView())
-		time.Sleep(2 * callTimeout)
+		time.Sleep(callTimeout / 2)
 		f.network.SetPaused("c3", false)
 		require.Same(f, f.view, f.waitForView())
 	})
@@ -74,5 +74,29 @@ func TestConcurrentReadsShareProbes(t *testing.T) {
 		}
 		reads.Wait()
 		require.InEpsilon(f, 2*float64(readCount*readInterval/maxRoundInterval), testutil.ToFloat64(f.prover.probeCount)-before, 0.1)
+	})
+}
+
+func TestGatewayLeavesTheGroupOfASlowOrUnreachableWitness(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"slow": 10 * oneWayDelay, "unreachable": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runWithWitnesses(t, func(f *fixture) {
+				f.network.SetConditions("c3", "a1", rpc.Conditions{Delay: delay})
+				for range 10 {
+					f.waitForView()
+				}
+				require.NotContains(f, f.waitForView().Group.ListWitnesses(), topology.NodeID(9))
+				require.Equal(f, f.view.Number+1, f.waitForView().Number)
+			})
+		})
+	}
+}
+
+func TestGatewayKeepsItsGroupWhileAllWitnessesAreSlow(t *testing.T) {
+	runWithWitnesses(t, func(f *fixture) {
+		f.network.SetDefaultConditions(rpc.Conditions{Delay: 10 * oneWayDelay})
+		for range 10 {
+			require.Same(f, f.view, f.waitForView())
+		}
 	})
 }

@@ -2,9 +2,9 @@ package coherence
 
 import (
 	"bytes"
-	"strings"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/maypok86/otter/v2"
 
@@ -40,6 +40,8 @@ type Entry[Record any] struct {
 	readCount         atomic.Uint32
 	requiredReadCount uint32
 	rapidChangeCount  uint32
+	// isEncodedOnly marks an entry without Record, which the cache never returns.
+	isEncodedOnly bool
 }
 
 // CountRead records one read of the entry.
@@ -61,6 +63,9 @@ func (e *Entry[Record]) IsHot(now clock.Instant) bool {
 
 // Cache holds a gateway's records. An entry proves nothing by being here, so entries may be stored in
 // any order and evicted at any time. It is safe for concurrent use.
+//
+// Most keys are read once, and decoded records would be most of the garbage collector's work. So the cache keeps
+// only the encoding until a key's second read (journal/measurements/cost-per-request.md).
 type Cache[Record any] struct {
 	entries *otter.Cache[uint64, *Entry[Record]]
 	decode  func(encoded []byte) (Record, error)
@@ -81,10 +86,27 @@ func NewCache[Record any](capacityBytes uint64, decode func(encoded []byte) (Rec
 
 // Find returns the entry of key, whose HashKey is hash, or nil.
 func (c *Cache[Record]) Find(hash uint64, key Key) *Entry[Record] {
-	if entry, isFound := c.entries.GetIfPresent(hash); isFound && entry.Key == key {
-		return entry
+	entry, isFound := c.entries.GetIfPresent(hash)
+	if !isFound || entry.Key != key {
+		return nil
 	}
-	return nil
+	if entry.isEncodedOnly {
+		var err error
+		entry = entry.copyFirstVersion()
+		if entry.Record, err = c.decode(entry.encoded); err != nil {
+			return nil // Store has decoded the same bytes.
+		}
+		c.entries.Set(hash, entry)
+	}
+	return entry
+}
+
+// copyFirstVersion copies an entry that has been read once, without its record and its lease.
+func (e *Entry[Record]) copyFirstVersion() *Entry[Record] {
+	copied := &Entry[Record]{Key: e.Key, Stamp: e.Stamp, encoded: e.encoded, firstSeen: e.firstSeen, requiredReadCount: e.requiredReadCount}
+	copied.Lease.hash = e.Lease.hash
+	copied.readCount.Store(1)
+	return copied
 }
 
 // Store caches the record that the leader returned for a validation. It retains neither encoded nor
@@ -102,8 +124,7 @@ func (c *Cache[Record]) Store(validation *Validation[Record], encoded []byte, st
 		entry.readCount.Store(previous.readCount.Load())
 	} else {
 		entry.Key = validation.Key
-		entry.Key.Name = strings.Clone(validation.Key.Name)
-		entry.encoded = bytes.Clone(encoded)
+		entry.Key.Name, entry.encoded = cloneTogether(validation.Key.Name, encoded)
 		var err error
 		if entry.Record, err = c.decode(entry.encoded); err != nil {
 			return nil, err
@@ -111,8 +132,20 @@ func (c *Cache[Record]) Store(validation *Validation[Record], encoded []byte, st
 		entry.readCount.Store(1)
 		entry.inheritRates(previous)
 	}
-	c.entries.Set(validation.Hash, entry)
+	stored := entry
+	if previous == nil {
+		stored = entry.copyFirstVersion()
+		stored.isEncodedOnly = true
+		entry.Lease.release() // A first read requests no lease, and no eviction would end one.
+	}
+	c.entries.Set(validation.Hash, stored)
 	return entry, nil
+}
+
+// cloneTogether copies name and encoded into one allocation, because a collection costs time for each.
+func cloneTogether(name string, encoded []byte) (string, []byte) {
+	buffer := append(append(make([]byte, 0, len(name)+len(encoded)), name...), encoded...)
+	return unsafe.String(unsafe.SliceData(buffer), len(name)), buffer[len(name):]
 }
 
 // inheritRates derives the read and write rates of the key from the version that e replaces.

@@ -18,11 +18,13 @@ func newStringCache() *Cache[string] {
 	return NewCache(1<<20, func(encoded []byte) (string, error) { return string(encoded), nil })
 }
 
+// storeVersion returns the entry that the next read finds.
 func storeVersion(t *testing.T, cache *Cache[string], version string, now clock.Instant) *Entry[string] {
 	validation := &Validation[string]{Key: manifestKey, Hash: manifestHash, Cached: cache.Find(manifestHash, manifestKey)}
-	entry, err := cache.Store(validation, []byte(version), Stamp{}, now)
+	stored, err := cache.Store(validation, []byte(version), Stamp{}, now)
 	require.NoError(t, err)
-	return entry
+	require.Equal(t, version, stored.Record)
+	return cache.Find(manifestHash, manifestKey)
 }
 
 func storeHotEntry(t *testing.T, cache *Cache[string], now clock.Instant) (entry *Entry[string]) {
@@ -76,15 +78,32 @@ func TestEntryThatLeavesTheCacheLosesItsLease(t *testing.T) {
 	require.Empty(t, gateway.session.leases)
 }
 
+func TestRecordIsRetainedFromItsSecondRead(t *testing.T) {
+	f, cache, expectedStamp := newFixture(t, DefaultLimits), newStringCache(), Stamp{Epoch: 3, Time: 4}
+	first, err := cache.Store(&Validation[string]{Key: manifestKey, Hash: manifestHash}, []byte("a"), expectedStamp, 1)
+	require.NoError(t, err)
+	resident, _ := cache.entries.GetIfPresent(manifestHash)
+	require.Empty(t, resident.Record)
+	grant := f.requestLease(f.addGateway(), manifestHash)
+	grant.lease = &first.Lease
+	require.False(t, f.isValid(grant.deliver()), "the first read's entry is not in the cache")
+
+	second := cache.Find(manifestHash, manifestKey)
+	require.Equal(t, "a", second.Record)
+	require.Equal(t, expectedStamp, second.Stamp)
+	require.Same(t, second, cache.Find(manifestHash, manifestKey))
+}
+
 func BenchmarkLeasedHit(b *testing.B) {
 	const keyCount = 50_000
 	cache := NewCache(1<<30, func(encoded []byte) (string, error) { return string(encoded), nil })
 	keys, leases := make([]Key, keyCount), make([]*Lease, keyCount)
 	for index := range keys {
 		keys[index] = Key{Name: fmt.Sprintf("table/date=2027-01-07/part-%08d.parquet", index)}
-		entry, err := cache.Store(&Validation[string]{Key: keys[index], Hash: HashKey(0, keys[index].Name)}, nil, Stamp{}, 0)
+		hash := HashKey(0, keys[index].Name)
+		_, err := cache.Store(&Validation[string]{Key: keys[index], Hash: hash}, nil, Stamp{}, 0)
 		require.NoError(b, err)
-		leases[index] = &entry.Lease
+		leases[index] = &cache.Find(hash, keys[index]).Lease
 	}
 	update := &SessionUpdate{GatewayId: 1, Term: 1, SessionId: 1, LeaseNanoseconds: int64(time.Hour)}
 	NewHolder(1).Renew(update, clock.System{}.Now(), math.MaxInt64, leases)

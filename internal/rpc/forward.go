@@ -12,7 +12,7 @@ import (
 const (
 	// A request of forwardMethodID is a little-endian method ID, the callee's address, forwardSeparator, and the payload.
 	forwardMethodID  MethodID = 0x0001
-	forwardSeparator          = 0
+	forwardSeparator byte     = 0
 	// forwardTimeout frees a forwarded call, which its caller cannot cancel.
 	forwardTimeout = 6 * time.Second
 )

@@ -34,6 +34,7 @@ func TestDeleteObjectsFailsIfOneOfItsShardsIsUnreachable(t *testing.T) {
 				target := cluster.listOtherNodes(lowerLeader, upperLeader, cluster.getControllerName())[0]
 				leader, _ := cluster.findLeader(unreachableKey)
 				require.NoError(t, leader.TransferLeadership(t.Context(), cluster.getView(target).Self().StoreId))
+				time.Sleep(100 * time.Millisecond) // The election follows the transfer.
 				deleteBoth := func() int {
 					const body = "<Delete><Object><Key>below</Key></Object><Object><Key>key</Key></Object></Delete>"
 					request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://host/bucket?delete", strings.NewReader(body))
@@ -52,7 +53,13 @@ func TestDeleteObjectsFailsIfOneOfItsShardsIsUnreachable(t *testing.T) {
 						}
 					}
 				}
-				cluster.network.Partition([]string{"g1"}, []string{target})
+				// The gateway reaches only two nodes, and neither can forward its calls to target.
+				reachable := []string{cluster.getControllerName(), lowerLeader}
+				if unreachableKey == "below" {
+					reachable[1] = upperLeader
+				}
+				cluster.network.Partition([]string{"g1"}, cluster.listOtherNodes(append(reachable, "g1")...))
+				cluster.network.Partition(reachable, []string{target})
 				require.Equal(t, http.StatusServiceUnavailable, deleteBoth())
 				requireRemainingKey(unreachableKey)
 				cluster.network.Heal()

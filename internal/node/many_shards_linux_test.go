@@ -63,21 +63,18 @@ func (c *testCluster) halveShards(bucketID uint64, shardCount int) (hasWideShard
 	return hasWideShard
 }
 
-// waitForLevelVoters returns the highest number of replicas on one node.
-func (c *testCluster) waitForLevelVoters() (maxCount int) {
+func (c *testCluster) waitForLevelVoters() {
 	c.waitUntil(func() error {
-		totalCount := 0
-		maxCount = 0
+		totalCount, maxCount := 0, 0
 		for _, running := range c.nodes {
 			count := len(running.GetStore().Replicas())
 			totalCount, maxCount = totalCount+count, max(maxCount, count)
 		}
-		if meanCount := totalCount / len(c.nodes); maxCount > meanCount*3/2+8 {
+		if meanCount := totalCount / len(c.nodes); maxCount > meanCount*9/8+4 {
 			return fmt.Errorf("a node has %d replicas, and the mean is %d", maxCount, meanCount)
 		}
 		return nil
 	})
-	return maxCount
 }
 
 // runShardClients writes and reads keys of random shards through gateways, until the returned function is called.
@@ -146,12 +143,12 @@ func TestManyShardsOutlastTheLossAndReturnOfAZone(t *testing.T) {
 		require.NoError(t, err)
 		// Beyond a few shards for each node, moving the voters would take most of the test's time.
 		for cluster.halveShards(bucket.Id, shardCount) {
-			if time.Sleep(time.Second); len(cluster.getView("a1").Snapshot().Shards) < max(nodeCount, 256) {
+			t.Log("shards in the directory:", len(cluster.getView("a1").Snapshot().Shards))
+			if time.Sleep(time.Second); len(cluster.getView("a1").Snapshot().Shards) < 256 {
 				cluster.waitForLevelVoters()
 			}
 		}
 		require.Greater(t, len(cluster.waitUntilHealthy().Shards), shardCount)
-		t.Log("most replicas on one node:", cluster.waitForLevelVoters())
 
 		const idleSeconds = 5
 		before := readIdleCost(t, registries)

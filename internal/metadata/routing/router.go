@@ -106,8 +106,20 @@ func (r *Router) loadDirectory() *routeTable {
 		table = r.table.Load()
 	}
 	if table.snapshot != snapshot {
+		var knownShards []*topology.Shard
+		if table.snapshot != nil {
+			knownShards = table.snapshot.Shards
+		}
 		table = &routeTable{snapshot, slices.Clone(table.routes)}
 		for _, shard := range snapshot.Shards {
+			// Consecutive maps share the descriptors that have not changed, and requests wait for this loop.
+			for len(knownShards) > 0 && knownShards[0] != shard && bytes.Compare(knownShards[0].StartKey, shard.StartKey) <= 0 {
+				knownShards = knownShards[1:]
+			}
+			if len(knownShards) > 0 && knownShards[0] == shard {
+				knownShards = knownShards[1:]
+				continue
+			}
 			first, end, replacements := r.addShardLocked(table.routes, shard)
 			table.routes = slices.Replace(table.routes, first, end, replacements...)
 		}

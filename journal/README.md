@@ -54,6 +54,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Partial partitions](decisions/partial-partitions.md)
 - [The identity of a peer](decisions/peer-identity.md)
 - [Checking the promises from outside](decisions/promise-test.md)
+- [Quiescent shards, election storms and failover](decisions/quiescence.md)
 - [Read paths for 120 nodes](decisions/read-designs.md)
 - [Moving existing extents to emptier disks](decisions/rebalancing.md)
 - [Fencing a shard before its rebuild](decisions/rebuild-fence.md)

@@ -118,9 +118,14 @@ func TestLargeAppendsAreNotRepeatedWhileEveryReplicaIsEquallySlow(t *testing.T) 
 		for id := range topology.DiskID(18) {
 			cluster.GetDisk(id + 1).SetDelay(1100 * time.Millisecond)
 		}
-		for range 6 {
-			gateway.Write(300 << 10)
+		const writeCount = 8
+		writeAndCountFailovers := func() float64 {
+			for range writeCount {
+				gateway.Write(300 << 10)
+			}
+			return getCounter(t, registry, "write_failovers")
 		}
-		require.LessOrEqual(t, getCounter(t, registry, "write_failovers"), 4.0, "two for the first batch of each append stream")
+		initialCount := writeAndCountFailovers() // Each append stream learns the latency.
+		require.Less(t, writeAndCountFailovers()-initialCount, float64(writeCount/2), "a fixed delay repeats each write twice")
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
-	"github.com/tyto-store/tyto/internal/variant"
 )
 
 // A commit needs four of the eight followers. So a busy leader sends each entry at once only to immediateFollowerCount of
@@ -61,7 +60,6 @@ func (g *group) tickAppendDeferral() {
 // selectDeferringFollowers prefers those that were late most recently, and then those that would campaign last.
 func (g *group) selectDeferringFollowers(isBusy bool) {
 	l := g.leadership
-	isBusy = isBusy && !variant.IsSelected("no-deferral")
 	var candidates []topology.StoreID
 	for store, progress := range g.getProgress() {
 		f := l.getFollower(store)

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
-	"github.com/tyto-store/tyto/internal/variant"
 )
 
 const (
@@ -82,7 +81,7 @@ func (p *hedgePolicy) getLateDelay(r *responses, earlierCount int, isAwaited boo
 }
 
 func (p *hedgePolicy) canHedge(byteCount int) bool {
-	return p.profile.hedgesEarly && !variant.IsSelected("no-hedge") && p.sampleCount == minHedgeSamples && byteCount <= p.creditBytes
+	return p.profile.hedgesEarly && p.sampleCount == minHedgeSamples && byteCount <= p.creditBytes
 }
 
 // getCheckDelay returns a lower bound on getLateDelay and getHedgeDelay.

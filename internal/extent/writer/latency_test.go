@@ -156,9 +156,6 @@ func measureLatency(t *testing.T, cluster *extenttest.Cluster, gateway *extentte
 	}
 	go network.varyDelays(t.Context(), cluster, stalled)
 	countAppends := func() float64 {
-		if count := getCounter(t, registry, "replica_appends"); count > 0 {
-			return count / 4
-		}
 		return getCounter(t, registry, "written_batches") + getCounter(t, registry, "write_failovers")
 	}
 	earlierAppends, earlierDuplicates := countAppends(), getCounter(t, registry, "duplicate_frames")

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/flow"
-	"github.com/tyto-store/tyto/internal/variant"
 )
 
 var errWriterClosed = fmt.Errorf("writer is closed: %w", extent.ErrUnavailable)
@@ -92,10 +91,7 @@ func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) 
 	}
 	q.requests, q.queuedBytes = append(q.requests, request), q.queuedBytes+request.getFrameSize()
 	now, linger := time.Now(), maxLinger
-	if variant.IsSelected("short-linger") {
-		linger = 3 * time.Millisecond
-	}
-	if variant.IsSelected("no-linger") || q.queuedBytes >= lingerBytes || len(q.requests) >= q.concurrency.getBatchTarget() {
+	if q.queuedBytes >= lingerBytes || len(q.requests) >= q.concurrency.getBatchTarget() {
 		linger = 0
 	}
 	if len(q.requests) == 1 || linger == 0 && now.Before(q.dueAt) {

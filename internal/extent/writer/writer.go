@@ -24,7 +24,6 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
-	"github.com/tyto-store/tyto/internal/variant"
 )
 
 const (
@@ -71,8 +70,8 @@ type Writer struct {
 	allocator *allocator
 	metrics   writerMetrics
 
-	smallQueue, twoZoneQueue, bulkQueue, backgroundQueue *appendQueue
-	smallBudget, bulkBudget, slowBudget                  *semaphore.Weighted
+	smallQueue, bulkQueue, backgroundQueue *appendQueue
+	smallBudget, bulkBudget, slowBudget    *semaphore.Weighted
 
 	// relocationSlot admits one call of relocateRequests.
 	relocationSlot *semaphore.Weighted
@@ -94,7 +93,7 @@ type writerMetrics struct {
 	asyncReplicaLag                                           prometheus.Histogram
 	batches, frames, bytes, failovers, abandonedAsyncReplicas prometheus.Counter
 	relayedBytes, bypassedRelays                              prometheus.Counter
-	hedges, duplicateFrames, replicaAppends                   prometheus.Counter
+	hedges, duplicateFrames                                   prometheus.Counter
 }
 
 // New starts a writer, which allocates its standby extents in the background.
@@ -106,7 +105,6 @@ func New(config Config) *Writer {
 		config:          config,
 		client:          extent.NewClient(config.Transport, config.View),
 		smallQueue:      newAppendQueue(),
-		twoZoneQueue:    newAppendQueue(),
 		bulkQueue:       newAppendQueue(),
 		backgroundQueue: newAppendQueue(),
 		smallBudget:     semaphore.NewWeighted(smallBudgetBytes),
@@ -120,7 +118,6 @@ func New(config Config) *Writer {
 			failovers:              extent.NewCounter(config.Registerer, "write_failovers", "Appends that were repeated on a standby extent."),
 			relayedBytes:           extent.NewCounter(config.Registerer, "relayed_bytes", "Bytes of appends that a node of another zone was asked to pass on."),
 			bypassedRelays:         extent.NewCounter(config.Registerer, "bypassed_relays", "Appends that were sent directly after their relay had failed or was late."),
-			replicaAppends:         extent.NewCounter(config.Registerer, "replica_appends", "Appends to single disks."),
 			hedges:                 extent.NewCounter(config.Registerer, "hedged_appends", "Appends that were among the slowest, and went to a second extent too."),
 			duplicateFrames:        extent.NewCounter(config.Registerer, "duplicate_frames", "Written frames that no write needed any more."),
 			abandonedAsyncReplicas: extent.NewCounter(config.Registerer, "abandoned_fifth_copies", "Extents whose fifth copy was left to repair."),
@@ -136,9 +133,7 @@ func New(config Config) *Writer {
 	w.health = health.NewTracker(w.client, config.View)
 	w.allocator = newAllocator(w)
 	w.workers.Go(w.allocator.run)
-	w.workers.Go(w.runTwoZoneStream)
 	w.workers.Go(newAppendStream(w, w.smallQueue, &smallProfile).run)
-	forwardMethod.Handle(config.Transport, w.serveForward)
 	w.workers.Go(newAppendStream(w, w.backgroundQueue, &backgroundProfile).run)
 	for range bulkStreamCount {
 		w.workers.Go(newAppendStream(w, w.bulkQueue, &bulkProfile).run)
@@ -253,13 +248,6 @@ func (w *Writer) WriteBytes(ctx context.Context, owner extent.Owner, data []byte
 	if len(data) == 0 {
 		return &Written{}, nil
 	}
-	if written := w.forwardBody(ctx, &owner, data); written != nil {
-		return written, nil
-	}
-	return w.appendSmallBody(ctx, owner, data)
-}
-
-func (w *Writer) appendSmallBody(ctx context.Context, owner extent.Owner, data []byte) (*Written, error) {
 	if err := acquireBudget(ctx, w.smallBudget, len(data), smallBudgetTimeout); err != nil {
 		return nil, err
 	}
@@ -268,17 +256,13 @@ func (w *Writer) appendSmallBody(ctx context.Context, owner extent.Owner, data [
 	for block := range slices.Chunk(data, extent.BlockSize) {
 		blocks = append(blocks, bytes.Clone(block))
 	}
-	queue := w.smallQueue
-	if variant.IsSelected("any-two-zones") {
-		queue = w.twoZoneQueue
-	}
-	queue.beginWrite()
-	written, err := collect(ctx, []*appendRequest{queue.submit(owner, 0, blocks)})
+	w.smallQueue.beginWrite()
+	written, err := collect(ctx, []*appendRequest{w.smallQueue.submit(owner, 0, blocks)})
 	if err != nil {
-		queue.endWrite()
+		w.smallQueue.endWrite()
 		return nil, err
 	}
-	written.queue = queue
+	written.queue = w.smallQueue
 	for index, block := range blocks {
 		w.config.Cache.Put(owner.WriteID, int64(index), block)
 	}

@@ -38,6 +38,8 @@ type FragmentReader struct {
 	IsSlow func(topology.DiskID) bool
 	// OnResult, if not nil, receives the outcome for the disk that has the range. isLate means that a decode was faster.
 	OnResult func(disk topology.DiskID, isLate bool, err error)
+	// OnBuffer, if not nil, receives memory that a result may alias, to release when it no longer needs that.
+	OnBuffer func(rpc.ResponseBuffer)
 	// zeroesLostSectors replaces the sectors that no fragments supply by zeros, which fail the checksums of their frames (I11).
 	zeroesLostSectors bool
 	// onReceive, if not nil, is called for each response with content.
@@ -173,6 +175,7 @@ type fragmentFetch struct {
 	inputTarget, activeInputCount int
 	contents                      [][]byte
 	inputIndexes                  []uint32
+	inputBuffers                  []rpc.ResponseBuffer
 	// answered counts the fragments whose files are absent, corrupt or received, and corruptCount the corrupt ones.
 	answered        []*Fragment
 	corruptCount    int
@@ -183,6 +186,7 @@ type fragmentFetch struct {
 type fragmentResult struct {
 	fragment *Fragment
 	content  []byte
+	buffer   rpc.ResponseBuffer
 	err      error
 }
 
@@ -195,6 +199,11 @@ func (r *FragmentReader) fetchContent(ctx context.Context, piece fragmentRange) 
 	delay := r.HedgeDelay
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
+	defer func() {
+		for index := range f.inputBuffers {
+			f.inputBuffers[index].Release()
+		}
+	}()
 	for {
 		if hasSent, err := f.sendRequests(ctx); err != nil {
 			return nil, err
@@ -253,11 +262,11 @@ func (f *fragmentFetch) sendRequest(ctx context.Context, fragment *Fragment) err
 		request.Slice = f.piece.slice
 	}
 	results, length, slice := f.results, f.piece.length, request.Slice
-	ReadFragmentMethod.WithClass(f.Class).Go(f.Client.transport, f.Client.FindAddress(fragment.Disk), request, BackgroundReadTimeout, func(response *FragmentResponse, err error) {
+	ReadFragmentMethod.WithClass(f.Class).GoWithBuffer(f.Client.transport, f.Client.FindAddress(fragment.Disk), request, BackgroundReadTimeout, func(response *FragmentResponse, buffer rpc.ResponseBuffer, err error) {
 		if slice != nil && len(response.GetData()) == int(slice.Length)+SliceOverhead {
 			length = len(response.Data)
 		}
-		results <- fragmentResult{fragment, response.GetData(), checkFragmentLength(fragment, response, length, CheckStatus(fragment.Disk, response.GetStatus(), err))}
+		results <- fragmentResult{fragment, response.GetData(), buffer, checkFragmentLength(fragment, response, length, CheckStatus(fragment.Disk, response.GetStatus(), err))}
 	})
 	return nil
 }
@@ -278,6 +287,9 @@ func (f *fragmentFetch) addResult(result fragmentResult) ([]byte, error) {
 	if result.fragment == f.pendingHolder {
 		f.reportHolder(false, result.err)
 		if f.pendingHolder, f.isHolderCorrupt = nil, f.isHolderCorrupt || isCorrupt; result.err == nil {
+			if f.OnBuffer != nil {
+				f.OnBuffer(result.buffer)
+			}
 			return result.content, nil
 		}
 		return nil, nil
@@ -287,7 +299,7 @@ func (f *fragmentFetch) addResult(result fragmentResult) ([]byte, error) {
 		return nil, nil
 	}
 	f.contents[result.fragment.Index], f.inputIndexes = result.content, append(f.inputIndexes, result.fragment.Index)
-	if len(f.inputIndexes) < int(f.Set.DataCount) {
+	if f.inputBuffers = append(f.inputBuffers, result.buffer); len(f.inputIndexes) < int(f.Set.DataCount) {
 		return nil, nil
 	}
 	f.reportHolder(true, nil)

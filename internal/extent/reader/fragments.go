@@ -28,12 +28,14 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 		class, meanLatency, margin = rpc.ClassBulk, &r.bulkLatency, bulkHedgeMargin
 	}
 	startedAt := time.Now()
+	var buffer rpc.ResponseBuffer
 	fragments := extent.FragmentReader{
 		Client: r.client, Set: encoding.Set, Fragments: encoding.Fragments, Class: class,
 		HedgeDelay: min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay),
 		IsSlow: func(disk topology.DiskID) bool {
 			return slices.Contains([]health.Condition{health.Slow, health.Down}, r.health.GetCondition(disk, startedAt))
 		},
+		OnBuffer: func(received rpc.ResponseBuffer) { buffer = received },
 		OnResult: func(disk topology.DiskID, isLate bool, err error) { r.recordFragmentResult(id, disk, isLate, err) },
 	}
 	var slice *extent.BlockSlice
@@ -47,6 +49,7 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 	if !r.verifyBlocks(blocks, readResult{data: data}, verified.blocks) {
 		return false, extent.ErrCorrupt
 	}
+	verified.buffer = buffer
 	latency := time.Since(startedAt)
 	meanLatency.AddSample(min(latency, fragments.HedgeDelay), 16)
 	if class == rpc.ClassData {

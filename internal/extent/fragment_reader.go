@@ -34,7 +34,7 @@ type FragmentReader struct {
 	Class     rpc.Class
 	// HedgeDelay is the time after which further fragments are requested. It doubles each time.
 	HedgeDelay time.Duration
-	// IsSlow, if not nil, reports the disks to ask last. A range of such a disk is also decoded at once.
+	// IsSlow, if not nil, reports the disks to ask last.
 	IsSlow func(topology.DiskID) bool
 	// OnResult, if not nil, receives the outcome for the disk that has the range. isLate means that a decode was faster.
 	OnResult func(disk topology.DiskID, isLate bool, err error)
@@ -118,16 +118,12 @@ func (r *FragmentReader) readContent(ctx context.Context, piece fragmentRange) (
 	return content, err
 }
 
-func (r *FragmentReader) isSlow(fragment *Fragment) bool {
-	return r.IsSlow != nil && r.IsSlow(fragment.Disk)
-}
-
 // rankFragments returns the fragments that pass keep: reachable before others, complete before incomplete, then fast before slow, then by distance.
 func (r *FragmentReader) rankFragments(keep func(*Fragment) bool) []*Fragment {
 	snapshot, self := r.Client.view.Snapshot(), r.Client.view.Self()
 	getRank := func(fragment *Fragment) int {
 		rank := GetDistance(snapshot, self, fragment.Disk)
-		if r.isSlow(fragment) {
+		if r.IsSlow != nil && r.IsSlow(fragment.Disk) {
 			rank += 4
 		}
 		if fragment.IsIncomplete {
@@ -193,7 +189,7 @@ type fragmentResult struct {
 func (r *FragmentReader) fetchContent(ctx context.Context, piece fragmentRange) ([]byte, error) {
 	f := &fragmentFetch{FragmentReader: r, piece: piece, results: make(chan fragmentResult, len(r.Fragments))}
 	f.holders = r.rankFragments(func(fragment *Fragment) bool { return fragment.Index == piece.index })
-	if len(f.holders) > 0 && r.isSlow(f.holders[0]) {
+	if len(f.holders) > 0 && !r.Client.IsReachable(f.holders[0].Disk) {
 		f.requestMoreInputs()
 	}
 	delay := r.HedgeDelay

@@ -12,8 +12,12 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// maxCachedEncodings keeps the cache near 50 MB with the widest code.
-const maxCachedEncodings = 32 << 10
+const (
+	// maxCachedEncodings keeps the cache near 50 MB with the widest code.
+	maxCachedEncodings = 32 << 10
+	// decodeDelayFactor postpones a decode beyond the hedge of a replica, because it reads up to twelve fragments.
+	decodeDelayFactor = 2
+)
 
 // readFragments fills verified from the fragments of an extent. Without isRead, a nil error means that the extent
 // is not known to be encoded.
@@ -27,11 +31,11 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 	if blocks.count > extent.MaxSmallSize/extent.BlockSize {
 		class, meanLatency, margin = rpc.ClassBulk, &r.bulkLatency, bulkHedgeMargin
 	}
-	startedAt := time.Now()
+	startedAt, hedgeDelay := time.Now(), min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay)
 	var buffer rpc.ResponseBuffer
 	fragments := extent.FragmentReader{
 		Client: r.client, Set: encoding.Set, Fragments: encoding.Fragments, Class: class,
-		HedgeDelay: min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay),
+		HedgeDelay: decodeDelayFactor * hedgeDelay,
 		IsSlow: func(disk topology.DiskID) bool {
 			return slices.Contains([]health.Condition{health.Slow, health.Down}, r.health.GetCondition(disk, startedAt))
 		},
@@ -51,7 +55,7 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 	}
 	verified.buffer = buffer
 	latency := time.Since(startedAt)
-	meanLatency.AddSample(min(latency, fragments.HedgeDelay), 16)
+	meanLatency.AddSample(min(latency, hedgeDelay), 16)
 	if class == rpc.ClassData {
 		r.config.Throttle.Observe(flow.SignalFetch, latency)
 	}

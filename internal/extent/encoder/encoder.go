@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -80,8 +81,7 @@ func (e *Encoder) Encode(ctx context.Context, id extent.ID) error {
 		})...)
 	}
 	if err != nil && !failpoint.IsEnabled("switch-layout-after-failure") {
-		// The orphan checks remove the files, and a later attempt replaces this one if the row stays as it is.
-		_ = e.updateAttempt(ctx, encoding.Set, func(row *extent.Row) { row.Encoding = nil })
+		e.abandonAttempt(ctx, encoding)
 		return err
 	}
 	e.reportStep(StepFinished, encoding)
@@ -89,6 +89,15 @@ func (e *Encoder) Encode(ctx context.Context, id extent.ID) error {
 		e.reportStep(StepSwitched, encoding)
 	}
 	return err
+}
+
+// abandonAttempt removes encoding from its row, and its partial files. After an error a later attempt replaces it, and the
+// orphan checks remove the files.
+func (e *Encoder) abandonAttempt(ctx context.Context, encoding *extent.Encoding) {
+	_ = e.updateAttempt(ctx, encoding.Set, func(row *extent.Row) { row.Encoding = nil })
+	extent.ForEachFragment(encoding.Fragments, func(_ int, fragment *extent.Fragment) error {
+		return e.Client.DeleteFragmentFile(ctx, fragment.Disk, &extent.FragmentFile{Set: encoding.Set, Index: fragment.Index, IsPartial: true})
+	})
 }
 
 func (e *Encoder) reportStep(step Step, encoding *extent.Encoding) {
@@ -108,11 +117,15 @@ func (e *Encoder) planEncoding(row *extent.Row) *extent.Encoding {
 		return nil
 	}
 	set := extent.NewFragmentSet(row, fragmentsPerZone)
-	fragments := set.ChooseFragments(snapshot, nil, nil, func(_ *topology.Node, disk *topology.Disk) int {
-		if disk.State == topology.DiskState_DISK_STATE_FULL || !e.Client.IsReachable(disk.Id) {
+	fragments := set.ChooseFragments(snapshot, nil, nil, func(_ *topology.Node, entry *topology.Disk) int {
+		switch isFull := entry.State == topology.DiskState_DISK_STATE_FULL; {
+		case !e.Client.IsReachable(entry.Id), isFull && entry.AvailableBytes <= disk.GetCompactionReserve(entry.TotalBytes)+set.GetFileLength():
 			return -1
+		case isFull:
+			return 1
+		default:
+			return 0
 		}
-		return 0
 	})
 	if len(fragments) < set.GetFragmentCount() {
 		return nil

@@ -239,6 +239,30 @@ func TestI19ExtentThatCanGrowOrClusterThatCannotHoldItIsNotEncoded(t *testing.T)
 	})
 }
 
+func TestFullClusterEncodesWithinHalfOfItsReserve(t *testing.T) {
+	const diskSize, reserve = 50 << 20, 1 << 20
+	runWithClosedExtent(t, 100<<10, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node, object *extenttest.Object) {
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) {
+			for _, node := range snapshot.Nodes {
+				for _, disk := range node.Disks {
+					disk.State, disk.TotalBytes, disk.AvailableBytes = topology.DiskState_DISK_STATE_FULL, diskSize, reserve-1
+					cluster.GetDisk(disk.Id).SetUsage(diskSize, reserve-1)
+				}
+			}
+		})
+		// The map is outdated for these two.
+		cluster.GetDisk(1).SetUsage(diskSize, reserve/2)
+		cluster.GetDisk(2).SetUsage(diskSize, reserve/2)
+		require.True(t, extent.HasStatus(gateway.NewEncoder().Encode(t.Context(), object.GetExtent()), extent.Status_STATUS_DISK_FULL))
+		require.Zero(t, cluster.CountFragmentFiles())
+
+		cluster.UpdateMap(func(snapshot *topology.Snapshot) { snapshot.Nodes[0].Disks[0].AvailableBytes = reserve / 2 })
+		cluster.GetDisk(2).SetUsage(diskSize, reserve-1)
+		encodeAndDropReplicas(t, cluster, object.GetExtent())
+		gateway.RequireReadable(object)
+	})
+}
+
 func TestI12MoveIntoAnEncodedExtentNeedsItsFragments(t *testing.T) {
 	runWithClosedExtent(t, 5000, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node, object *extenttest.Object) {
 		encoding := encodeAndDropReplicas(t, cluster, object.GetExtent())

@@ -100,12 +100,15 @@ func (v *volume) readFragment(class flow.Class, file *extent.FragmentFile, offse
 	return err
 }
 
-// writeFragment stores content in the partial file. It does not use the disk's reserve.
-func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content []byte) error {
+// writeFragment stores content in the partial file. mayUseReserve admits the part of the disk's reserve that compaction does not need.
+func (v *volume) writeFragment(file *extent.FragmentFile, offset uint64, content []byte, mayUseReserve bool) error {
 	buffer := getAlignedBuffer(int(extent.GetSectorOffset(uint64(len(content)))))
 	defer putAlignedBuffer(buffer)
 	sectors := file.AppendSectors((*buffer)[:0], offset, content)
-	return v.space.runWrite(uint64(len(sectors)), false, func() error {
+	if usage, err := v.device.Usage(); err == nil && usage.AvailableBytes < disk.GetCompactionReserve(usage.TotalBytes)+uint64(len(sectors)) {
+		return fmt.Errorf("%w: write of %d bytes of a fragment with %d available", disk.ErrFull, len(sectors), usage.AvailableBytes)
+	}
+	return v.space.runWrite(uint64(len(sectors)), mayUseReserve, func() error {
 		if offset == 0 {
 			// The parent is named too, so that its own name is durable even if an earlier process created it.
 			if err := errors.Join(v.device.MakeDirectory(v.device.Join(FragmentDirectoryName)), v.device.MakeDirectory(getFragmentDirectory(v.device, file.Set.ExtentId))); err != nil {

@@ -156,6 +156,7 @@ func (s *fragmentServer) serveCombine(ctx context.Context, _ rpc.Peer, request *
 	return response, nil
 }
 
+// serveWrite may use the reserve, because an encoding frees more than it writes.
 func (s *fragmentServer) serveWrite(ctx context.Context, target *volume, request *extent.FragmentRequest, _ *extent.FragmentResponse) error {
 	if request.Offset%extent.SectorContentSize != 0 || len(request.Data)%extent.SectorContentSize != 0 {
 		return fmt.Errorf("offset %d and length %d must be multiples of %d", request.Offset, len(request.Data), extent.SectorContentSize)
@@ -163,7 +164,7 @@ func (s *fragmentServer) serveWrite(ctx context.Context, target *volume, request
 	if err := s.config.Throttle.Wait(ctx, flow.DirectionIn, len(request.Data)); err != nil {
 		return err
 	}
-	return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(request.File, request.Offset, request.Data) })
+	return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(request.File, request.Offset, request.Data, true) })
 }
 
 func (s *fragmentServer) serveFinish(ctx context.Context, target *volume, request *extent.FragmentRequest, _ *extent.FragmentResponse) error {
@@ -229,7 +230,7 @@ func (s *fragmentServer) rebuildPartialFile(ctx context.Context, target *volume,
 		if err != nil {
 			return err
 		}
-		return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(file, offset, content) })
+		return target.scheduler.Run(ctx, flow.ClassBackground, func() error { return target.writeFragment(file, offset, content, false) })
 	}
 	// One sector goes first and alone: it creates the directory, and finds the sources that fail.
 	if err := rebuildWindow(ctx, 0, extent.SectorContentSize); err != nil {

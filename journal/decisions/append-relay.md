@@ -30,6 +30,9 @@ directly. It no longer has the plaintext, because a hedge stamps the batch for a
 **The first timeout was wrong.** With a bypass after 150 ms, a paused relay delayed a write by 600 ms instead of 400, and `TestWritesContinueThroughFaults` failed.
 The bypassed disk's answer counts as a latency of 150 ms, and the append stream hedges at four times the latest latency. The minimum is now 80 ms.
 
+**The second timeout fed an overload.** Twice the latest latency is within the spread of a saturated cluster, and each bypass added a decryption and a transfer. The timeout now also
+waits for three times the relays' mean latency.
+
 ## Size
 
 A relay stores and forwards, so it adds one transfer inside a zone. It removes two of the gateway's four transfers, which share one link. It therefore
@@ -37,5 +40,13 @@ gains whenever the transfer time exceeds a hop's latency: from about 128 KiB at 
 
 ## Measurement
 
-Nine nodes on four cores, 1 MiB PUTs, closed loop: 2.09 cross-zone bytes per client byte with 36 connections, and 2.16 with 72, where overload caused some bypasses.
-The relay alone saves no CPU: the cluster still makes four transfers.
+Nine nodes, disks in memory, 1 MiB PUTs in a closed loop:
+
+| | cross-zone bytes per client byte | server CPU, ms per MB |
+|---|---|---|
+| Release 0.3, 24 cores, 288 connections, three runs | 4.00 to 4.05 | |
+| Relay, the same | 2.00 to 2.02 | |
+| Four cores, 144 connections, timeout without the mean, two runs | 2.49, 2.55 | 11.6, 13.2 |
+| The same with the mean, alternating | 1.99, 2.06 | 10.9, 10.6 |
+
+The relay alone saves no CPU: the cluster still makes four transfers. In `scan` on 24 cores, cross-zone bytes fell from 0.59 to 0.63 per client byte to 0.33 to 0.44.

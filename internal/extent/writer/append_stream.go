@@ -313,7 +313,11 @@ func (s *appendStream) abandonAttempts(isAbandoned func(*attempt) bool) {
 
 // startAttempt sends the batch to target.
 func (s *appendStream) startAttempt(target *openExtent) {
-	data := s.spareBuffer[:0]
+	size := 2 * extent.Alignment // The most padding.
+	for _, request := range s.batch {
+		size += request.getFrameSize()
+	}
+	data := slices.Grow(s.spareBuffer[:0], size)
 	for _, request := range s.batch {
 		data = extent.AppendFrame(data, &request.owner, request.start, request.blocks)
 	}
@@ -451,8 +455,8 @@ func (s *appendStream) acknowledgeAttempt(durable *attempt) {
 	metrics.batches.Inc()
 	metrics.frames.Add(float64(len(durable.requests)))
 	metrics.bytes.Add(float64(len(durable.data)))
-	target.asyncReplica.add(durable.data, s.profile)
 	s.spareBuffer = durable.data
+	target.asyncReplica.add(&s.spareBuffer, s.profile)
 	if isAwaited {
 		s.resetAttemptCount()
 	}

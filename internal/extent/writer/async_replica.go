@@ -39,8 +39,9 @@ type asyncReplica struct {
 
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// add queues a copy of batch. Only the append stream that owns the extent calls it.
-func (f *asyncReplica) add(batch []byte, profile *streamProfile) {
+// add queues *batch. It copies the bytes, or else exchanges *batch for a buffer of arbitrary content. Only the append stream
+// that owns the extent calls it.
+func (f *asyncReplica) add(batch *[]byte, profile *streamProfile) {
 	if !f.tryAdd(batch, profile, false) {
 		// A short back pressure costs less than repair, which reads the bytes again.
 		timer := time.NewTimer(profile.asyncReplicaTimeout)
@@ -56,7 +57,7 @@ func (f *asyncReplica) add(batch []byte, profile *streamProfile) {
 }
 
 // tryAdd returns false if the backlog is full, unless isLastTry makes it give up on the copy.
-func (f *asyncReplica) tryAdd(batch []byte, profile *streamProfile, isLastTry bool) bool {
+func (f *asyncReplica) tryAdd(batch *[]byte, profile *streamProfile, isLastTry bool) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isBroken {
@@ -66,11 +67,15 @@ func (f *asyncReplica) tryAdd(batch []byte, profile *streamProfile, isLastTry bo
 		f.pending = bufferPool.Get().(*[]byte)
 		*f.pending, f.pendingSince = (*f.pending)[:0], time.Now()
 	}
-	if len(*f.pending)+len(batch) > maxAsyncBacklog {
+	if len(*f.pending)+len(*batch) > maxAsyncBacklog {
 		f.isBroken = isLastTry
 		return isLastTry
 	}
-	*f.pending = append(*f.pending, batch...)
+	if len(*f.pending) == 0 && len(*batch) >= asyncBatchBytes {
+		*f.pending, *batch = *batch, *f.pending
+	} else {
+		*f.pending = append(*f.pending, *batch...)
+	}
 	if len(*f.pending) >= asyncBatchBytes {
 		flow.Notify(f.signal)
 	}

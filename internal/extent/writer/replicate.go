@@ -23,6 +23,8 @@ const (
 	// append stream hedges at four times its latency, so a longer minimum would delay the hedge.
 	minRelayTimeout    = 80 * time.Millisecond
 	relayTimeoutFactor = 2
+	// It also waits for meanRelayFactor times the mean latency of relays, because a bypass adds to an overload.
+	meanRelayFactor = 3
 )
 
 // sendAppend sends request to each of disks, and returns at once. It overwrites request.Disk, and retains neither
@@ -96,7 +98,11 @@ func (a *largeAppend) requestRelayResultLocked(request *extent.AppendRequest) {
 		func(response *extent.ReplicaResponse, err error) {
 			if err != nil {
 				go a.bypassRelay(disk)
-			} else if a.takeRelayedDisk(disk) {
+				return
+			}
+			// One stalled relay must not delay the bypass of the next.
+			a.writer.relayLatency.AddSample(min(time.Since(a.startedAt), minRelayTimeout+meanRelayFactor*a.writer.relayLatency.Get()), 8)
+			if a.takeRelayedDisk(disk) {
 				a.reportResult(disk, extent.CheckStatus(disk, response.Status, nil))
 			}
 		})
@@ -123,7 +129,7 @@ func (a *largeAppend) reportResult(disk topology.DiskID, err error) {
 	if len(a.relayed) == 0 {
 		return
 	}
-	delay := time.Until(a.startedAt.Add(max(minRelayTimeout, relayTimeoutFactor*time.Since(a.startedAt))))
+	delay := time.Until(a.startedAt.Add(max(minRelayTimeout, relayTimeoutFactor*time.Since(a.startedAt), meanRelayFactor*a.writer.relayLatency.Get())))
 	if a.timer == nil {
 		a.timer = time.AfterFunc(delay, func() { a.bypassRelay(0) })
 	} else {

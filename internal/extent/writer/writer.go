@@ -78,6 +78,8 @@ type Writer struct {
 
 	// currentExtents has as its keys each *openExtent that has acknowledged bytes and is not retired.
 	currentExtents sync.Map
+	// relayLatency is the time from a large append to the result of a disk that it was relayed to.
+	relayLatency flow.MovingMean
 	// rotationCount is the number of calls of RotateExtents.
 	rotationCount atomic.Uint64
 	// lastBulkAppend is when a batch of large bodies last became durable.

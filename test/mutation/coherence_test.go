@@ -14,7 +14,7 @@ func TestCoherenceRules(t *testing.T) {
 		{failpoint: "lease-during-write", directory: "internal/coherence"},
 		{failpoint: "renew-after-gap", directory: "internal/coherence"},
 		{failpoint: "accept-overtaken-grant", directory: "internal/coherence"},
-		{failpoint: "count-lease-from-reply", directory: "internal/metadata/client", run: "TestLookupAtAnUnreachableHolder"},
+		{failpoint: "count-lease-from-reply", directory: "internal/metadata/client", run: "I6DelayedRenewal", expected: "stale read"},
 	})
 }
 

@@ -145,6 +145,21 @@ func TestLookupAtAnUnreachableHolderIsFreshAndDelaysAWriteByOneLease(t *testing.
 	}
 }
 
+// No read runs during the write, because one that a voter forwards would replace the leased record.
+func TestI6DelayedRenewalCountsFromItsRequest(t *testing.T) {
+	runWithManifest(t, coherence.ModeLease, func(f *lookupFixture) {
+		leader := f.moveLeader("a1") // It is no witness of the reader's clock.
+		f.acquireLease(f.reader)
+		f.Network.SetConditions(leader.Name, f.reader.Name, rpc.Conditions{Delay: leaseDuration / 2})
+		for requestCount := f.getCount("requests"); f.getCount("requests") == requestCount; time.Sleep(10 * time.Millisecond) {
+			require.NoError(f.t, f.read(f.reader))
+		}
+		f.Network.SetConditions(leader.Name, f.reader.Name, rpc.Conditions{Delay: 2 * leaseDuration})
+		require.Greater(f.t, f.overwrite(), leaseDuration/2)
+		_ = f.read(f.reader)
+	})
+}
+
 func TestLookupFailsOverAndTheOldLeadersCacheEnds(t *testing.T) {
 	for mode, faults := range map[coherence.Mode][]string{
 		coherence.ModeLease:    {"killed", "paused", "partitioned"},

@@ -29,6 +29,11 @@ has completed or ended in between, the command reports a conflict, and the clien
 
 The check itself still passes over every row of the key, outside the apply. It decodes only those that contain the extent's ID as eight bytes, or that have a requested write ID.
 
+## The reference scan
+
+A page has 2 s, and ended only between keys, because a completion passes segments between a key's rows. So the scan could never have passed such an object.
+Segment rows take no part in that, and a page may now end after any of them.
+
 ## Measurements
 
 Nine voters in one process with disks in memory, one run, 10,000 synthetic parts of 1,280 segments:
@@ -45,8 +50,8 @@ With the 32 uploads on nine processes, the median PUT took 7 ms before compactio
 
 ## What remains
 
-- A page of the reference scan ends only between keys, and decodes every segment: about 10 s for such an object, by the listing's former cost. It runs after a seal, a
-  restart of all nodes and a forced recovery. It needs a position within a key.
+- Liveness, and the list of one key's extents that precedes a deletion after a loss, still pass over all rows of the key within 2 s or fail and are repeated. The latter
+  decodes them, so by the listing's former cost it fails from about 10 TB.
 - A GET of a whole object loads its layout before the first byte, one call for each 4 GiB. Ranges are not affected.
 - A ranged GET of an object whose layout exceeds 1 KiB, from about 100 MB on, reads its layout from the leader each time. A cache at the gateway would need a revision that
   changes with moves in layout rows, and would rarely hit with 120 gateways. The voter could instead send the range's segments with the record.

@@ -42,3 +42,14 @@ func TestLongPartHasASegmentRowOnlyIfEveryNodeKnowsThem(t *testing.T) {
 		}
 	})
 }
+
+func TestExtentsOfAKeyAreListedAcrossPages(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		// The first two segment rows fill a page.
+		f.createUpload("key", "id", makePart(1, 3, 17_000), makePart(2, 2, 17_000), makePart(3, 1, 100))
+		f.putObject("key2", makeObject("other", makePart(1, 4, 1)))
+		actual, err := f.other.ListExtentsOfKey(f.ctx, bucketID, "key")
+		require.NoError(t, err)
+		require.Equal(t, []uint64{1, 2, 3}, actual)
+	})
+}

@@ -160,6 +160,11 @@ func EncodeSegmentRow(objectKey, uploadID []byte, number uint32) []byte {
 	return binary.BigEndian.AppendUint32(EncodeSegmentRowPrefix(objectKey, uploadID), number)
 }
 
+// GetSegmentRowSpan returns the end of GetRowSpan, which in the part table has the segment rows of all uploads of the key.
+func GetSegmentRowSpan(objectKey []byte) Span {
+	return Span{Start: append(appendSeparator(objectKey, 1), segmentRowFlag), End: GetRowSpan(objectKey).End}
+}
+
 // EncodeLayout returns the key of a row of the layout table.
 func EncodeLayout(objectKey []byte, partIndex uint32) []byte {
 	return binary.BigEndian.AppendUint32(appendSeparator(objectKey, 4), partIndex)

@@ -124,6 +124,8 @@ func (r *referenceReader) findNextKey(position []byte) (objectKey []byte, err er
 type partVisitor struct {
 	// mayMatter, if not nil, returns false for the stored value of a Part that need not be decoded.
 	mayMatter func(value []byte) bool
+	// skipsSegmentRows leaves those to visitSegmentRows.
+	skipsSegmentRows bool
 	// visit's arguments are valid only during the call.
 	visit func(table journal.Table, rowKey []byte, part *metadata.Part)
 }
@@ -152,6 +154,9 @@ func (r *referenceReader) visitParts(objectKey []byte, visitor partVisitor) erro
 	for index, iterator := range r.iterators {
 		table := &referenceTables[index]
 		span := table.getSpan(objectKey)
+		if table.table == metadata.PartTable && visitor.skipsSegmentRows {
+			span.End = keys.GetSegmentRowSpan(objectKey).Start
+		}
 		for isValid := iterator.SeekGE(span.Start); isValid && span.IsBeforeEnd(iterator.Key()); isValid = !table.hasOneRowPerKey && iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			if err == nil {
@@ -167,6 +172,22 @@ func (r *referenceReader) visitParts(objectKey []byte, visitor partVisitor) erro
 		}
 	}
 	return nil
+}
+
+// visitSegmentRows passes the segment rows in span to visit until that returns false. It returns the key to continue from,
+// or span.End. No command passes segments to or from these rows, so they can be read apart from the key's others.
+func (r *referenceReader) visitSegmentRows(span keys.Span, visit func(*metadata.Part) bool) (resumeKey []byte, err error) {
+	iterator := r.iterators[slices.IndexFunc(referenceTables[:], func(t referenceTable) bool { return t.table == metadata.PartTable })]
+	for isValid := iterator.SeekGE(span.Start); isValid && span.IsBeforeEnd(iterator.Key()); isValid = iterator.Next() {
+		part := &metadata.Part{}
+		if err := decodeCurrentRow(iterator, part); err != nil {
+			return nil, err
+		}
+		if !visit(part) {
+			return keys.GetSuccessor(iterator.Key()), nil
+		}
+	}
+	return span.End, iterator.Error()
 }
 
 // maxMoveScanRows is the most parts that an upload can have. Changing it needs a new protocol version.

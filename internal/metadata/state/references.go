@@ -12,8 +12,11 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
-// visitPageSegments examines about request.Limit parts. A page ends only between two object keys, because a
-// completion moves segments between the rows of one key.
+// segmentsPerPart is how many segments of a segment row count as one part of a page.
+const segmentsPerPart = 8
+
+// visitPageSegments examines about request.Limit parts. A page ends only between two object keys or after a segment row,
+// because a completion moves segments between the other rows of one key.
 func visitPageSegments(reader journal.Reader, request *metadata.ReadRequest, visit func(*extent.Segment)) (resumeKey []byte, err error) {
 	rows, err := openReferenceReader(reader, request.Key)
 	if err != nil {
@@ -30,18 +33,26 @@ func visitPageSegments(reader journal.Reader, request *metadata.ReadRequest, vis
 		if objectKey == nil || !request.GetSpan().IsBeforeEnd(objectKey) {
 			return getResumeKey(reader, request, nil), nil
 		}
-		keyPartCount := 0
-		err = rows.visitParts(objectKey, partVisitor{visit: func(_ journal.Table, _ []byte, part *metadata.Part) {
-			keyPartCount++
+		previousCount, segmentRows := partCount, keys.GetSegmentRowSpan(objectKey)
+		visitPart := func(part *metadata.Part) bool {
 			for _, segment := range part.Segments {
 				visit(segment)
 			}
-		}})
+			partCount += 1 + len(part.Segments)/segmentsPerPart
+			return partCount < int(request.Limit)
+		}
+		if segmentRows.Contains(position) {
+			segmentRows.Start = position
+		} else {
+			err = rows.visitParts(objectKey, partVisitor{skipsSegmentRows: true, visit: func(_ journal.Table, _ []byte, part *metadata.Part) { visitPart(part) }})
+		}
+		if err == nil {
+			position, err = rows.visitSegmentRows(segmentRows, visitPart)
+		}
 		if err != nil {
 			return nil, err
 		}
-		partCount += max(1, keyPartCount)
-		position = keys.GetRowSpan(objectKey).End
+		partCount = max(partCount, previousCount+1)
 	}
 	return position, nil
 }

@@ -107,3 +107,21 @@ func TestLocatedMoveReadsOnlyItsRow(t *testing.T) {
 	}
 	s.requireReferencedExtents(3, 4, 9)
 }
+
+func TestReferencePageEndsAfterAnySegmentRow(t *testing.T) {
+	s := &uploadScript{memoryShard: newMemoryShard(t)}
+	s.createUpload("id")
+	parts := []*metadata.Part{s.putPart(metadata.Operation_OPERATION_PUT_PART, "id", 1, 1)}
+	for number := uint32(2); number <= 4; number++ {
+		parts = append(parts, s.putPart(metadata.Operation_OPERATION_PUT_LONG_PART, "id", number, extent.ID(number)))
+	}
+	s.requireStatus(metadata.Status_STATUS_OK, makePut(100, "later", "content", makeTestPart(5)))
+	var pages [][]uint64
+	for position := encodeTestKey(""); len(position) > 0; {
+		response := s.read(&metadata.ReadRequest{Query: metadata.Query_QUERY_REFERENCED_EXTENTS, Key: position, Limit: 1})
+		if pages, position = append(pages, response.ExtentIds), response.ResumeKey; len(pages) == 1 {
+			s.completeUpload("id", parts...)
+		}
+	}
+	require.Equal(t, [][]uint64{{1, 2}, {3}, {4}, {5}, nil}, pages)
+}

@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -26,11 +27,21 @@ func (r *Reclaimer) ListReferencedExtents(ctx context.Context, startKey []byte) 
 
 // ListExtentsOfKey returns the sorted IDs of the extents that the object and the uploaded parts of one key reference.
 func (r *Reclaimer) ListExtentsOfKey(ctx context.Context, bucketID uint64, key string) ([]uint64, error) {
+	var ids []uint64
 	objectKey := keys.EncodeObject(bucketID, key)
-	request := newReferenceRequest(metadata.Query_QUERY_REFERENCED_EXTENTS, objectKey)
-	request.EndKey = keys.GetRowSpan(objectKey).End
-	response, err := r.shards.Read(ctx, request)
-	return response.GetExtentIds(), err
+	for position := objectKey; ; {
+		request := newReferenceRequest(metadata.Query_QUERY_REFERENCED_EXTENTS, position)
+		request.EndKey = keys.GetRowSpan(objectKey).End
+		response, err := r.shards.Read(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, response.ExtentIds...)
+		if position = response.ResumeKey; !keys.GetSegmentRowSpan(objectKey).Contains(position) {
+			slices.Sort(ids)
+			return slices.Compact(ids), nil
+		}
+	}
 }
 
 // FenceAndFindReferences examines one page of all objects, layouts and uploaded parts, from startKey or, if that is

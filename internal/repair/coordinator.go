@@ -75,6 +75,9 @@ type runningTask struct {
 	moveNode topology.NodeID
 	// restoredBytes is the progress on the replica that the task is restoring.
 	restoredBytes uint64
+	// isCopying is set during that restore. The extent had copyCount intact copies before it.
+	isCopying bool
+	copyCount int
 }
 
 type failure struct {
@@ -153,7 +156,7 @@ func (c *coordinator) installScan(result *scan) {
 }
 
 func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
-	limit := min(tasksPerNode*len(c.config.View.Snapshot().Nodes), maxTasks)
+	limit := c.getTaskLimit()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	moveCounts, moveCount := make(map[topology.NodeID]int), 0
@@ -163,13 +166,20 @@ func (c *coordinator) startTasks(ctx context.Context, tasks *sync.WaitGroup) {
 			moveCount++
 		}
 	}
+	priority := rankCopies(c.running, c.failures, limit)
 	for ; len(c.queue) > 0; c.queue = c.queue[1:] {
 		next := c.queue[0]
+		if !priority.mayStart(next.copyCount) {
+			return
+		}
 		// Urgent extents have slots of their own, so they do not wait for long copies of safer ones.
 		if repairCount := len(c.running) - moveCount; repairCount >= limit && (next.copyCount >= minReachableCopies || repairCount >= 2*limit) {
 			return
 		}
-		c.startTaskLocked(ctx, tasks, next.id, runningTask{shard: next.shard}, func(ctx context.Context) error { return c.repairExtent(ctx, next.id) })
+		task := runningTask{shard: next.shard}
+		if c.startTaskLocked(ctx, tasks, next.id, task, func(ctx context.Context) error { return c.repairExtent(ctx, next.id) }) && next.copyCount > priority.urgentCopyCount {
+			priority.safer = append(priority.safer, task)
+		}
 	}
 	// No move starts while a repair runs.
 	for index := 0; index < len(c.moves) && len(c.running) == moveCount && moveCount < maxMoves; index++ {

@@ -169,7 +169,8 @@ func (c *coordinator) restoreReplica(ctx context.Context, plan *planner, row *ex
 		defer c.addTransfers(source.GetId(), -1)
 	}
 	restoredBytes := uint64(0)
-	defer c.setProgress(extent.ID(row.Id), 0)
+	c.beginCopy(extent.ID(row.Id), plan.countIntactCopies(row))
+	defer c.endCopy(extent.ID(row.Id))
 	_, err := c.client.Restore(ctx, request, func(step extent.RestoreStep) {
 		restoredBytes += step.VerifiedBytes
 		c.setProgress(extent.ID(row.Id), restoredBytes)

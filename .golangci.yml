@@ -34,6 +34,7 @@ linters:
             - github.com/tyto-store/tyto/internal/descriptors
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/rpc
         storage:
           list-mode: lax
@@ -155,6 +156,7 @@ linters:
             - github.com/tyto-store/tyto/internal/descriptors
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
+            - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/topology
             - github.com/tyto-store/tyto/internal/object
             - github.com/tyto-store/tyto/internal/sigv4

@@ -62,7 +62,7 @@ create_network() {
 # A queue holds 50 ms.
 limit_links() {
   ((link_mbit > 0)) || return 0
-  local queue=(root tbf rate "${link_mbit}mbit" burst "$((16 + link_mbit / 25))k" latency 50ms)
+  local queue=(root tbf rate "${link_mbit}mbit" burst "$((16 + link_mbit / 16))k" latency 50ms)
   for index in "${!names[@]}"; do
     tc -n "$switch" qdisc replace dev "port$index" "${queue[@]}"
     tc -n "$switch-${names[index]}" qdisc replace dev eth0 "${queue[@]}"

@@ -1,6 +1,9 @@
 package flow
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // journal/decisions/scheduler.md has the measurements behind these values.
 const (
@@ -11,6 +14,7 @@ const (
 	// The most that a window grows and shrinks in one round trip, as shares of its size.
 	windowGrowthGain = 0.25
 	windowShrinkGain = 0.4
+	maxTargetScale   = 4
 )
 
 // getWindowPeriod returns the index of the probe period that contains now, and the time since its start.
@@ -25,8 +29,9 @@ func getWindowPeriod(now time.Time) (period int64, phase time.Duration) {
 // jitter and the queue of other traffic. delayWindow does no I/O, and is not safe for concurrent use.
 type delayWindow struct {
 	bytes, minBytes, maxBytes float64
-	// increment is the growth in each round trip. Windows that see the same delay converge on sizes in that proportion.
-	increment float64
+	// Below referenceBytes the target rises as the size falls. Windows that share a queue therefore converge on sizes in
+	// proportion to this value, and one with a slightly lower target is not starved.
+	referenceBytes float64
 	// ambientFactor, which exceeds 1, gives the window its minimum share of a resource that others keep busy.
 	ambientFactor float64
 	ambientDelay  time.Duration
@@ -55,7 +60,8 @@ func (w *delayWindow) enterPeriod(period int64) (needsProbe bool) {
 }
 
 func (w *delayWindow) getTarget(allowance time.Duration) time.Duration {
-	return allowance + time.Duration(w.ambientFactor*float64(w.ambientDelay))
+	scale := min(max(math.Sqrt(math.Sqrt(w.referenceBytes/w.bytes)), 1), maxTargetScale)
+	return time.Duration(scale * (float64(allowance) + w.ambientFactor*float64(w.ambientDelay)))
 }
 
 func (w *delayWindow) addSample(sample delaySample) {
@@ -69,7 +75,7 @@ func (w *delayWindow) addSample(sample delaySample) {
 		gain = 1
 	}
 	// A size that is not reached must not grow, or it would admit a burst later.
-	if change := gain*headroom*w.bytes + w.increment; change < 0 || float64(3*sample.usedBytes) >= w.bytes {
+	if change := gain * headroom * w.bytes; change < 0 || float64(4*sample.usedBytes) >= w.bytes {
 		w.bytes += change * min(float64(sample.byteCount)/w.bytes, 1)
 		w.bytes = min(max(w.bytes, w.minBytes), w.maxBytes)
 	}

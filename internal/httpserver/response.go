@@ -93,6 +93,9 @@ func (e *Exchange) RespondHead(status int, length int64) {
 // length bytes, the connection is closed, so the client cannot take the response for complete.
 func (e *Exchange) RespondStream(status int, length int64, body io.WriterTo) error {
 	e.stream = streamWriter{exchange: e, head: e.finishHead(status, length), unsentLength: length}
+	if length > maxUnscheduledSize && e.connection.socket.link.beginLargeResponse() {
+		defer e.connection.socket.link.endLargeResponse()
+	}
 	_, err := body.WriteTo(&e.stream)
 	switch {
 	case e.stream.sendErr != nil:

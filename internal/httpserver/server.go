@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/descriptors"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 const (
@@ -45,7 +46,9 @@ type Config struct {
 	ClosedWindowTimeout time.Duration
 	// GetMaxConnections is the capacity of the server's descriptors.Pool. See Exchange.MarkAuthenticated.
 	GetMaxConnections func() int
-	Logger            *slog.Logger
+	// Link schedules large bodies. It may be nil.
+	Link   *flow.Link
+	Logger *slog.Logger
 }
 
 // Server serves connections. It is safe for concurrent use.

@@ -26,6 +26,7 @@ var recordPool = sync.Pool{New: func() any { return new([maxRecordSize]byte) }}
 type socket struct {
 	conn   net.Conn
 	config *Config
+	link   linkConn
 	// writer is conn, with a progressConn around it or beneath it.
 	writer io.Writer
 	// recordReader lies beneath TLS. It is unused without TLS.
@@ -143,7 +144,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 
 // writeParts sends head and then body, in one system call or TLS record if they are small.
 func (s *socket) writeParts(head, body []byte) error {
-	if s.hasDescriptor && len(head) > 0 {
+	if s.hasDescriptor && len(head) > 0 && !s.link.isResponseLarge {
 		count := socketio.Write(s.descriptor, head, body[:min(len(body), maxWriteSize)])
 		head, body = head[min(count, len(head)):], body[max(count-len(head), 0):]
 	} else if len(head) > 0 && len(head) < maxRecordSize && len(body) > 0 {

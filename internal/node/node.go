@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/object"
@@ -36,6 +37,7 @@ type Node struct {
 	disks     []*nodeDisk
 	dataDisks []*nodeDisk
 	transport *rpc.Transport
+	link      flow.Link
 	stores    *journalstore.Manager
 	keeper    *incarnation.Keeper
 	// hasCurrentFormat is true once a disk has a map whose format every older build refuses.
@@ -90,7 +92,7 @@ func (n *Node) start(inherited inheritance) (err error) {
 	savedMap = cmp.Or(savedMap, inherited.clusterMap)
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: n.config.Network, ListenAddress: n.config.ListenAddress, AdvertiseAddress: n.config.AdvertiseAddress,
-		Token: n.config.Token, MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
+		Token: n.config.Token, Link: &n.link, MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
 	})
 	if err != nil {
 		return err
@@ -141,7 +143,7 @@ func (n *Node) startS3Server() {
 	config := n.config
 	n.s3Server = s3.NewServer(s3.Config{
 		Objects: &n.s3Objects, Access: s3Access{n}, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
-		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
+		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Link: &n.link, Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
 	})
 	if config.S3Listener != nil {
 		n.startTask(n.serveS3)

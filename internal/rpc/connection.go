@@ -196,6 +196,7 @@ func (c *connection) establish() bool {
 	} else if c.socket != nil {
 		c.socket.boundary = nil
 	}
+	c.joinLink()
 	for _, attached := range c.channels {
 		attached.connection.Store(c)
 	}

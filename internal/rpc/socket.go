@@ -21,6 +21,8 @@ type socket struct {
 	owner *connection
 	// descriptor is nil unless Conn is a socket of the operating system.
 	descriptor syscall.RawConn
+	// isScheduled is set if every write must go through Conn.
+	isScheduled bool
 
 	// Only the reading goroutine uses these fields.
 	polled polledInput
@@ -188,7 +190,7 @@ func (s *socket) flushWithoutBlocking() bool {
 
 // writeAvailable writes as much of data as the network accepts at once. After an error, count is 0.
 func (s *socket) writeAvailable(data []byte) (count int) {
-	if s.descriptor != nil {
+	if s.descriptor != nil && !s.isScheduled {
 		s.attempt.data, s.attempt.count = data, 0
 		_ = s.descriptor.Control(s.attempt.run)
 		count, s.attempt.data = s.attempt.count, nil

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/descriptors"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 // Config configures a Transport.
@@ -35,13 +36,16 @@ type Config struct {
 	// MaxHandshakes bounds the accepted connections that have not proven the token, by the rule of
 	// descriptors.Pool. Zero selects descriptors.DefaultLimit.
 	MaxHandshakes int
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// Link schedules the connections of ClassBulk and ClassBackground. It may be nil.
+	Link       *flow.Link
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Transport is one node's end of all its connections. It is safe for concurrent use.
 type Transport struct {
 	network    Network
+	link       *flow.Link
 	listener   net.Listener
 	address    string
 	tlsConfig  *tls.Config
@@ -87,6 +91,7 @@ func NewTransport(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		network:      cmp.Or(config.Network, TCPNetwork),
+		link:         config.Link,
 		address:      config.AdvertiseAddress,
 		tlsConfig:    tlsConfig,
 		handshakes:   descriptors.NewPool(func() int { return cmp.Or(config.MaxHandshakes, descriptors.DefaultLimit) }),

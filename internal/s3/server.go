@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -48,8 +49,9 @@ type Config struct {
 	ProgressTimeout time.Duration
 	// CheckReady decides the answer of the health check. If it is nil, the server is always ready.
 	CheckReady func() error
-	// GetMaxConnections is that of httpserver.Config.
+	// GetMaxConnections and Link are those of httpserver.Config.
 	GetMaxConnections func() int
+	Link              *flow.Link
 	Clock             clock.Clock
 	Logger            *slog.Logger
 	Registerer        prometheus.Registerer
@@ -91,7 +93,7 @@ func NewServer(config Config) *Server {
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.handleExchange, TLS: config.TLS, ProgressTimeout: config.ProgressTimeout, Logger: config.Logger,
-		GetMaxConnections: config.GetMaxConnections,
+		GetMaxConnections: config.GetMaxConnections, Link: config.Link,
 	})
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "tyto_s3_connections", Help: "Open client connections."},
 		func() float64 { return float64(s.http.CountConnections()) })

@@ -47,7 +47,7 @@ func newBenchCommand() *cobra.Command {
 			if !isQuiet {
 				config.Progress = command.ErrOrStderr()
 			}
-			go paceGarbageCollector(command.Context(), generatorGarbageBytes)
+			go paceGarbageCollector(command.Context(), generatorGarbageBytes, func(uint64) {})
 			report, err := workload.Run(command.Context(), config, steps, readBack)
 			if report == nil {
 				return err

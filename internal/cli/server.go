@@ -22,6 +22,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
 )
@@ -31,7 +32,6 @@ const (
 	// closeTimeout bounds the wait for a stalled disk once the node stops.
 	closeTimeout      = 10 * time.Second
 	adminReplyTimeout = 8 * time.Second
-	minCacheBytes     = 8 << 20
 	// serverTimerSlack is below the resolution of the runtime's timers in an idle process, which is 1 ms.
 	serverTimerSlack = 500 * time.Microsecond
 )
@@ -47,6 +47,7 @@ type serverOptions struct {
 	probeAddress    string
 	certificate     certificateFiles
 	drainDelay      time.Duration
+	memoryLimit     string
 	cacheSize       string
 	coherence       string
 	logLevel        slog.Level
@@ -88,7 +89,8 @@ func newServerCommand() *cobra.Command {
 	flags.DurationVar(&options.drainDelay, "drain-delay", node.DefaultDrainDelay, "time after SIGTERM for which the health checks fail while S3 is still served, so that load balancers notice")
 	flags.StringVar(&config.Region, "region", node.DefaultRegion, "region that the S3 API reports")
 	flags.StringSliceVar(&config.Domains, "domain", nil, "domain under which BUCKET.DOMAIN names a bucket")
-	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(node.DefaultCacheBytes), "memory for the byte, record and journal caches together")
+	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(flow.DefaultCacheBytes), "memory for the byte, record and journal caches together")
+	flags.StringVar(&options.memoryLimit, "memory-limit", "", "memory of the whole process; the caches and buffers shrink to fit (default: 90% of the cgroup's or machine's)")
 	flags.BoolVar(&options.hugePages, "huge-pages", false, "keep the caches in transparent huge pages, which saves CPU; not for a virtual machine whose memory is backed on first use")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(),
 		"how a cached record is proven current: quorum or views, which need no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")
@@ -145,9 +147,8 @@ func (o *serverOptions) completeConfig() (err error) {
 	if config.Coherence, err = coherence.ParseMode(o.coherence); err != nil {
 		return fmt.Errorf("--coherence: %w", err)
 	}
-	cacheBytes, err := humanize.ParseBytes(o.cacheSize)
-	if config.CacheBytes = int64(cacheBytes); err != nil || config.CacheBytes < minCacheBytes {
-		return fmt.Errorf("--cache-size=%q: expected a size of at least %s", o.cacheSize, humanize.IBytes(minCacheBytes))
+	if err := o.divideMemory(); err != nil {
+		return err
 	}
 	var openFiles syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
@@ -204,8 +205,9 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	if err := o.completeConfig(); err != nil {
 		return err
 	}
+	budget := o.config.Memory.GetBudget()
 	if o.hugePages {
-		if err := adviseHugePages(o.config.CacheBytes + o.config.CacheBytes/garbageCacheDivisor); err != nil {
+		if err := adviseHugePages(budget.GetCacheBytes() + budget.Garbage); err != nil {
 			return fmt.Errorf("--huge-pages: %w", err)
 		}
 	}
@@ -218,7 +220,8 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 		go o.certificate.reloadPeriodically(ctx, o.config.Logger)
 	}
 	setTimerSlack(serverTimerSlack)
-	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
+	o.applyMemoryLimit()
+	go paceGarbageCollector(ctx, uint64(budget.Garbage), o.config.Memory.ObserveUsage)
 
 	for startNode := node.Start; ; {
 		var server *node.Node

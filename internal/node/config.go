@@ -17,21 +17,15 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/s3"
 )
 
 const (
-	// DefaultCacheBytes is the default of Config.CacheBytes.
-	DefaultCacheBytes = 1 << 30
 	// DefaultRegion is the default of Config.Region.
 	DefaultRegion = "us-east-1"
-
-	// The journal's table cache and the record cache each get this fraction of Config.CacheBytes,
-	// and the byte cache gets the rest.
-	journalCacheDivisor = 8
-	recordCacheDivisor  = 8
 )
 
 // Config configures a Node. Zone, ListenAddress, Join and Token are required.
@@ -63,6 +57,8 @@ type Config struct {
 	// Descriptors defaults to the budget of descriptors.DefaultLimit.
 	Descriptors descriptors.Budget
 
+	// Memory defaults to no limit, with caches of CacheBytes.
+	Memory     *flow.Memory
 	CacheBytes int64
 	Coherence  coherence.Mode
 	// RosterReadRate is journal.Config.RosterReadRate.
@@ -117,7 +113,9 @@ func (c *Config) applyDefaults() (err error) {
 		}
 	}
 	c.Region = cmp.Or(c.Region, DefaultRegion)
-	c.CacheBytes = cmp.Or(c.CacheBytes, DefaultCacheBytes)
+	if c.Memory == nil {
+		c.Memory = flow.NewMemory(flow.NoMemoryLimit, cmp.Or(c.CacheBytes, flow.DefaultCacheBytes))
+	}
 	c.VoterGracePeriod = cmp.Or(c.VoterGracePeriod, control.DefaultVoterGracePeriod)
 	c.EpochInterval = cmp.Or(c.EpochInterval, control.DefaultEpochInterval)
 	if c.Clock == nil {

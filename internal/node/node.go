@@ -92,7 +92,8 @@ func (n *Node) start(inherited inheritance) (err error) {
 	savedMap = cmp.Or(savedMap, inherited.clusterMap)
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: n.config.Network, ListenAddress: n.config.ListenAddress, AdvertiseAddress: n.config.AdvertiseAddress,
-		Token: n.config.Token, Link: &n.link, MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
+		Token: n.config.Token, Link: &n.link, Memory: n.config.Memory,
+		MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
 	})
 	if err != nil {
 		return err
@@ -143,7 +144,8 @@ func (n *Node) startS3Server() {
 	config := n.config
 	n.s3Server = s3.NewServer(s3.Config{
 		Objects: &n.s3Objects, Access: s3Access{n}, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
-		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Link: &n.link, Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
+		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Link: &n.link, Memory: config.Memory,
+		Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
 	})
 	if config.S3Listener != nil {
 		n.startTask(n.serveS3)

@@ -64,13 +64,14 @@ func (n *Node) startServices(view *topology.View, joiner *control.Joiner) *servi
 func (s *services) startStorage() {
 	n, view := s.node, s.view
 	config, logger, registerer := n.config, n.logger, n.config.Registerer
-	byteCache := blockcache.New(config.CacheBytes - config.CacheBytes/journalCacheDivisor - config.CacheBytes/recordCacheDivisor)
+	budget := config.Memory.GetBudget()
+	byteCache := blockcache.New(budget.ByteCache)
 	s.metadataServer = metadataserver.New(metadataserver.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, Logger: logger, Registerer: registerer,
 	})
 	s.metadataClient = metadataclient.New(metadataclient.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
-		RecordCacheBytes: uint64(config.CacheBytes / recordCacheDivisor), BlockCache: byteCache, Witness: s.metadataServer.GetWitness(),
+		RecordCacheBytes: uint64(budget.RecordCache), BlockCache: byteCache, Witness: s.metadataServer.GetWitness(),
 		Logger: logger, Registerer: registerer,
 	})
 	var throttle *flow.Throttle
@@ -79,12 +80,12 @@ func (s *services) startStorage() {
 	}
 	s.extentStore = store.New(tune(n, store.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
-		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk,
-		Logger:              logger, Registerer: registerer,
+		MaxOpenFilesPerDisk: config.Descriptors.ExtentFilesPerDisk, Memory: config.Memory,
+		Logger: logger, Registerer: registerer,
 		IsDeletionSuspended: n.stores.IsDeletionSuspended,
 	}))
 	s.extentWriter = writer.New(tune(n, writer.Config{
-		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
+		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle, Memory: config.Memory,
 		Incarnation: n.incarnation, Clock: config.Clock, Logger: logger, Registerer: registerer,
 	}))
 	s.repair = repair.NewService(tune(n, repair.Config{
@@ -97,7 +98,7 @@ func (s *services) startStorage() {
 	}))
 	n.startLoop(s.repair.Run)
 	s.extentReader = reader.New(reader.Config{
-		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle,
+		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle, Memory: config.Memory,
 		RecentAppends: s.extentStore.GetRecentAppends(), OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	n.startLoop(s.extentReader.RefreshLocations)
@@ -163,7 +164,7 @@ func (s *services) buildStoreConfig(id topology.StoreID, directory *journalstore
 	return tune(s.node, journal.Config{
 		StoreID: id, Disk: directory.Disk.Disk, Directory: directory.GetName(), MarkerDisk: config.MarkerDisk,
 		Transport: s.node.transport, View: s.view, Clock: config.Clock, Application: s.metadataServer,
-		Timing: config.JournalTiming, RosterReadRate: config.RosterReadRate, CacheBytes: config.CacheBytes / journalCacheDivisor, MaxOpenFiles: config.Descriptors.JournalFiles,
+		Timing: config.JournalTiming, RosterReadRate: config.RosterReadRate, CacheBytes: config.Memory.GetBudget().JournalCache, MaxOpenFiles: config.Descriptors.JournalFiles,
 		Logger: s.node.logger, Registerer: config.Registerer,
 		IsLeaseless: config.Coherence != coherence.ModeLease && config.Coherence != coherence.ModeValidate,
 	})

@@ -113,7 +113,8 @@ func (s *server) startBlockingRequest(request *blockingRequest) {
 		request.heldBytes = max(request.heldBytes, chunkBytes)
 	}
 	s.mutex.Lock()
-	isFull := len(s.running) >= maxRunningHandlers || s.runningBytes >= s.settings.queueBytes
+	isFull := len(s.running) >= maxRunningHandlers || s.runningBytes >= s.settings.queueBytes ||
+		(s.class == ClassBulk || s.class == ClassBackground) && len(s.running) > 0 && s.transport.memory.IsExhausted()
 	if s.err != nil || isFull && s.class != ClassControl {
 		s.mutex.Unlock()
 		s.transport.metrics.refusals[s.class].Inc()

@@ -37,7 +37,9 @@ type Config struct {
 	// descriptors.Pool. Zero selects descriptors.DefaultLimit.
 	MaxHandshakes int
 	// Link schedules the connections of ClassBulk and ClassBackground. It may be nil.
-	Link       *flow.Link
+	Link *flow.Link
+	// While Memory is exhausted, each connection of those classes runs one blocking handler at a time. It may be nil.
+	Memory     *flow.Memory
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -46,6 +48,7 @@ type Config struct {
 type Transport struct {
 	network    Network
 	link       *flow.Link
+	memory     *flow.Memory
 	listener   net.Listener
 	address    string
 	tlsConfig  *tls.Config
@@ -92,6 +95,7 @@ func NewTransport(config Config) (*Transport, error) {
 	t := &Transport{
 		network:      cmp.Or(config.Network, TCPNetwork),
 		link:         config.Link,
+		memory:       config.Memory,
 		address:      config.AdvertiseAddress,
 		tlsConfig:    tlsConfig,
 		handshakes:   descriptors.NewPool(func() int { return cmp.Or(config.MaxHandshakes, descriptors.DefaultLimit) }),

@@ -10,6 +10,8 @@ import (
 const (
 	// maxActiveRequests bounds the requests of one controller in any state, and with them their memory.
 	maxActiveRequests = 16384
+	// minActiveRequests are admitted by one controller even while memory is exhausted, which something else may have caused.
+	minActiveRequests = 16
 	// slotsPerThread is several times the concurrency at which a scheduler thread is saturated.
 	slotsPerThread = 128
 	// A request holds its slot for one or two periods at most. After that it is waiting for a slow
@@ -171,6 +173,9 @@ func (c *call) admit() error {
 	selected := c.server.readAdmission
 	if c.operation.isWrite() {
 		selected = c.server.writeAdmission
+	}
+	if c.server.config.Memory.IsExhausted() && selected.demand.used.Load() >= minActiveRequests {
+		return errSlowDown
 	}
 	var isAdmitted bool
 	if c.permit, isAdmitted = selected.acquirePermit(c.principal.Key.Id, c.started); !isAdmitted {

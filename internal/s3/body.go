@@ -142,9 +142,7 @@ func (b *body) hasDeclaredTrailers() bool {
 const (
 	minBufferSizeBits = 12
 	maxBufferSizeBits = 22
-	// maxBufferedBytes bounds the buffers of payloads, and separately those of XML documents, that are
-	// larger than maxUncountedSize. The others are bounded by maxActiveRequests.
-	maxBufferedBytes = 256 << 20
+	// Buffers above maxUncountedSize count against flow.MemoryBudget.RequestBodies. The others are bounded by maxActiveRequests.
 	maxUncountedSize = 16 << 10
 )
 
@@ -180,7 +178,7 @@ func (c *call) acquireBytes(budget *limit, size, uncountedSize int64) (_ allocat
 	if size <= uncountedSize {
 		return allocation{}, true
 	}
-	return budget.tryAcquire(c.principal.Key.Id, size, maxBufferedBytes)
+	return budget.tryAcquire(c.principal.Key.Id, size, c.server.config.Memory.GetBudget().RequestBodies)
 }
 
 // readWholeBody returns all of source, or tooLarge if that is more than maxSize bytes. It reads into

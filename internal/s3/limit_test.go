@@ -13,10 +13,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/knownissue"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
+
+// maxBufferedBytes is the default budget of payloads, and of documents.
+const maxBufferedBytes = 256 << 20
 
 var otherKey = &topology.AccessKey{Id: "other", Secret: "secret"}
 
@@ -110,4 +114,15 @@ func TestKnownIssueNodeWithTooLittleCPUAdmitsMoreThanItServes(t *testing.T) {
 		}
 		knownissue.ExpectFailure(t, violation)
 	})
+}
+
+func TestExhaustedMemoryAdmitsOnlyAFewRequests(t *testing.T) {
+	memory := flow.NewMemory(flow.MinMemoryLimit, flow.MinCacheBytes)
+	server := startServer(t, Config{Objects: &recordingStore{}, Memory: memory})
+	memory.ObserveUsage(flow.MinMemoryLimit)
+	require.Equal(t, http.StatusOK, server.send(createPut("x")).status)
+	server.writeAdmission.demand.used.Add(minActiveRequests)
+	require.Equal(t, "SlowDown", server.send(createPut("x")).code)
+	memory.ObserveUsage(0)
+	require.Equal(t, http.StatusOK, server.send(createPut("x")).status)
 }

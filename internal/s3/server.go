@@ -52,9 +52,11 @@ type Config struct {
 	// GetMaxConnections and Link are those of httpserver.Config.
 	GetMaxConnections func() int
 	Link              *flow.Link
-	Clock             clock.Clock
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
+	// Memory may be nil.
+	Memory     *flow.Memory
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Server serves the S3 API. It is safe for concurrent use.

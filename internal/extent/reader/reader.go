@@ -32,9 +32,6 @@ const (
 	bulkHedgeMargin  = 50 * time.Millisecond
 	maxHedgeDelay    = 500 * time.Millisecond
 	slowReadPenalty  = time.Second
-
-	// readBudgetBytes bounds the large fetches of all streams, read-ahead included.
-	readBudgetBytes = 64 << 20
 )
 
 // Config configures a Reader. The fields from Cache on are optional.
@@ -48,6 +45,7 @@ type Config struct {
 	// OnCorruption reports a replica with a damaged or missing block. It must not block.
 	OnCorruption func(extent.ID, topology.DiskID)
 	Throttle     *flow.Throttle
+	Memory       *flow.Memory
 	Logger       *slog.Logger
 	Registerer   prometheus.Registerer
 }
@@ -108,7 +106,7 @@ func New(config Config) *Reader {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	client := extent.NewClient(config.Transport, config.View)
 	reader := &Reader{
-		config: config, client: client, health: health.NewTracker(client, config.View), budget: semaphore.NewWeighted(readBudgetBytes),
+		config: config, client: client, health: health.NewTracker(client, config.View), budget: semaphore.NewWeighted(config.Memory.GetBudget().LargeReads),
 		latencies: health.NewReadLatencies(), pins: pinTable{counts: make(map[extent.ID]int)},
 		locations:    newLocationCache(),
 		fetches:      extent.NewCounter(config.Registerer, "fetches", "Reads that missed the block cache."),

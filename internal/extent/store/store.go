@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	defaultRecentBytes = 64 << 20
 	// maxReadSize is the stored size of the largest payload.
 	maxReadSize = extent.MaxSegmentSize + extent.MaxSegmentSize/extent.BlockSize*extent.ChecksumSize
 	// maxReplicaLength keeps the offsets of requests far from overflow.
@@ -43,8 +42,9 @@ type Config struct {
 	Cache *blockcache.Cache
 	// MaxOpenFilesPerDisk lowers the concurrency of each disk, if it is below what that needs. Zero means no limit.
 	MaxOpenFilesPerDisk int
-	// RecentBytes bounds the memory for the latest appends of small objects. Negative means none.
+	// RecentBytes bounds the memory for the latest appends of small objects. Negative means none, and 0 the share in Memory.
 	RecentBytes int64
+	Memory      *flow.Memory
 	Throttle    *flow.Throttle
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
@@ -76,7 +76,7 @@ func New(config Config) *Store {
 	s := &Store{
 		config:          config,
 		client:          extent.NewClient(config.Transport, config.View).WithThrottle(config.Throttle),
-		recent:          blockcache.NewRecentAppends(cmp.Or(config.RecentBytes, defaultRecentBytes)),
+		recent:          blockcache.NewRecentAppends(cmp.Or(config.RecentBytes, config.Memory.GetBudget().RecentAppends)),
 		volumes:         make(map[topology.DiskID]*volume),
 		appendedBytes:   extent.NewCounter(config.Registerer, "stored_bytes", "Bytes that writers appended to local disks."),
 		memoryReads:     extent.NewCounter(config.Registerer, "memory_reads", "Reads that the store answered from memory."),

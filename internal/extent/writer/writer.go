@@ -32,11 +32,6 @@ const (
 	// repair can complete a missing fifth copy within a minute (I9).
 	defaultExtentAge = 30 * time.Second
 
-	// The budgets bound the payload bytes that wait for their acknowledgment. Small bodies have
-	// their own, so they never queue behind large ones.
-	smallBudgetBytes   = 32 << 20
-	bulkBudgetBytes    = 48 << 20
-	slowBudgetBytes    = 256 << 20 // For segments that have been filling for slowSegmentDelay.
 	smallBudgetTimeout = time.Second
 	bulkBudgetTimeout  = 30 * time.Second
 
@@ -55,6 +50,7 @@ type Config struct {
 	// Cache receives the blocks of small bodies.
 	Cache      *blockcache.Cache
 	Throttle   *flow.Throttle
+	Memory     *flow.Memory
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	// An extent is closed when it reaches MaxExtentSize, or MaxExtentAge after its first append.
@@ -109,9 +105,9 @@ func New(config Config) *Writer {
 		smallQueue:      newAppendQueue(),
 		bulkQueue:       newAppendQueue(),
 		backgroundQueue: newAppendQueue(),
-		smallBudget:     semaphore.NewWeighted(smallBudgetBytes),
-		slowBudget:      semaphore.NewWeighted(slowBudgetBytes),
-		bulkBudget:      semaphore.NewWeighted(bulkBudgetBytes),
+		smallBudget:     semaphore.NewWeighted(config.Memory.GetBudget().SmallWrites),
+		slowBudget:      semaphore.NewWeighted(config.Memory.GetBudget().SlowWrites),
+		bulkBudget:      semaphore.NewWeighted(config.Memory.GetBudget().LargeWrites),
 		relocationSlot:  semaphore.NewWeighted(1),
 		metrics: writerMetrics{
 			batches:                extent.NewCounter(config.Registerer, "written_batches", "Appends that four disks acknowledged."),

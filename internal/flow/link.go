@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -26,6 +27,9 @@ const (
 // follows the round trip which the kernel measures, so it yields to small messages wherever they share a queue: at the
 // sender, at the receiver or between zones. It is safe for concurrent use. A nil Link limits nothing.
 type Link struct {
+	// delayedPeriod is the last probe period in which a connection has seen a delay.
+	delayedPeriod atomic.Int64
+
 	mutex sync.Mutex // Guards the fields below.
 	// ambientDelay is the mean of the probes of the connections to other nodes.
 	ambientDelay time.Duration
@@ -107,7 +111,7 @@ func (c *Conn) Write(data []byte) (total int, err error) {
 	defer func() { c.lastWriteAt = time.Now() }()
 	for total < len(data) && err == nil {
 		var count int
-		if now := time.Now(); c.enterPeriod(now) && len(data)-total >= minPieceSegments*c.window.sampled.segmentBytes {
+		if now := time.Now(); len(data)-total >= minPieceSegments*c.window.sampled.segmentBytes && c.isProbeDue(now) {
 			count, err = c.writeProbe(data[total:], now)
 		} else {
 			count, err = c.writePiece(data[total:], now)
@@ -117,17 +121,23 @@ func (c *Conn) Write(data []byte) (total int, err error) {
 	return total, err
 }
 
-// enterPeriod reports whether a probe is due.
-func (c *Conn) enterPeriod(now time.Time) bool {
+// isProbeDue is true once in each period, if any connection of the node has seen a delay in the period before. One that
+// went on sending would fill the queue alone, and the others would measure that as ambient.
+func (c *Conn) isProbeDue(now time.Time) bool {
 	period, phase := getWindowPeriod(now)
-	if period != c.window.period {
-		if period-c.probedPeriod > ambientPeriodCount {
-			c.window.probedDelay, c.probedPeriod = c.link.getAmbientDelay(), period
+	if period == c.window.period {
+		if c.window.hasSeenDelay && c.link.delayedPeriod.Load() != period && phase > windowProbeDuration {
+			c.link.delayedPeriod.Store(period)
 		}
-		c.window.setAmbientDelay(c.link.getAmbientDelay())
+		return false
 	}
+	if period-c.probedPeriod > ambientPeriodCount {
+		c.window.probedDelay, c.probedPeriod = c.link.getAmbientDelay(), period
+	}
+	c.window.setAmbientDelay(c.link.getAmbientDelay())
+	c.window.enterPeriod(period)
 	// A connection whose round trip is longer than the probe would otherwise miss most of them.
-	return c.window.enterPeriod(period) && phase < probeStart+max(probeSpread, c.window.roundTrip)
+	return c.link.delayedPeriod.Load() >= period-1 && phase < probeStart+max(probeSpread, c.window.roundTrip)
 }
 
 func (c *Conn) writePiece(data []byte, now time.Time) (int, error) {
@@ -143,7 +153,7 @@ func (c *Conn) writePiece(data []byte, now time.Time) (int, error) {
 	}
 	count, err := c.Conn.Write(data[:min(len(data), pieceBytes)])
 	c.nextWriteAt = c.nextWriteAt.Add(pause * time.Duration(count) / time.Duration(pieceBytes))
-	if acknowledgedBytes := c.window.observePath(c.socket.readPathState(), count); acknowledgedBytes > 0 && c.isPeer && c.class == ClassLarge {
+	if acknowledgedBytes := c.window.observePath(c.socket.readPathState(), count, now); acknowledgedBytes > 0 && c.isPeer && c.class == ClassLarge {
 		c.link.addPeerSample(acknowledgedBytes, &c.window)
 	}
 	return count, err

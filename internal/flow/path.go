@@ -15,7 +15,9 @@ const (
 	largeReferenceBytes = 192 << 10
 	delayFilterLength   = 2
 	// The ambient delay of a connection at most doubles with each probe, plus ambientStep, because one sample can be a delayed acknowledgment.
-	ambientStep = 2 * time.Millisecond
+	ambientStep       = 2 * time.Millisecond
+	starvedBytes      = 1024
+	starvationTimeout = 400 * time.Millisecond
 	// maxPause keeps the failure detector from taking a connection for silent.
 	maxPause = 50 * time.Millisecond
 )
@@ -44,8 +46,11 @@ type pathWindow struct {
 	// sampled is the state at the last sample, and roundTrip the time that it measured.
 	sampled   pathState
 	roundTrip time.Duration
-	// probedDelay is the mean of the connection's own probes.
-	probedDelay time.Duration
+	// probedDelay is the mean of the connection's own probes, and linkDelay that of the node's.
+	probedDelay, linkDelay time.Duration
+	// starvedSince is zero unless the window is at most starvedBytes and above its target. starvedDelay is the least delay since then.
+	starvedSince time.Time
+	starvedDelay time.Duration
 	// recentDelays has the latest samples. A queue raises all of them, and a busy CPU at either end only some.
 	recentDelays [delayFilterLength]time.Duration
 }
@@ -68,7 +73,7 @@ func (w *pathWindow) restart(fairBytes float64) {
 // setAmbientDelay takes the mean of the node's probes, which gives its connections equal targets. A connection keeps its
 // own value only where that shows a queue which the others do not pass.
 func (w *pathWindow) setAmbientDelay(linkDelay time.Duration) {
-	if w.ambientDelay = linkDelay; w.probedDelay > linkDelay*3/2+ambientStep/2 {
+	if w.ambientDelay, w.linkDelay = linkDelay, linkDelay; w.probedDelay > linkDelay*3/2+ambientStep/2 {
 		w.ambientDelay = w.probedDelay
 	}
 }
@@ -84,7 +89,7 @@ func (w *pathWindow) planPiece() (pieceBytes int, pause time.Duration) {
 }
 
 // observePath takes the state after a write. It returns the bytes that have been acknowledged since the last sample.
-func (w *pathWindow) observePath(path pathState, writtenBytes int) (acknowledgedBytes int) {
+func (w *pathWindow) observePath(path pathState, writtenBytes int, now time.Time) (acknowledgedBytes int) {
 	if path.acknowledgedBytes <= w.sampled.acknowledgedBytes {
 		return 0
 	}
@@ -92,11 +97,19 @@ func (w *pathWindow) observePath(path pathState, writtenBytes int) (acknowledged
 	copy(w.recentDelays[1:], w.recentDelays[:])
 	w.recentDelays[0] = path.getDelaySince(w.sampled)
 	delay := slices.Min(w.recentDelays[:])
+	if w.ambientDelay > w.linkDelay && slices.Max(w.recentDelays[:]) < w.ambientDelay/4 {
+		// The delay of this path has ended, as when a receiver that delayed its acknowledgments reads again.
+		w.ambientDelay, w.probedDelay = w.linkDelay, w.linkDelay
+	}
 	// Jitter grows with the length of a path.
 	w.addSample(delaySample{byteCount: acknowledgedBytes, usedBytes: max(path.queuedBytes, writtenBytes), delay: delay, allowance: linkAllowance + path.minRTT/4})
-	if w.bytes == w.minBytes && delay > 2*w.ambientDelay {
-		// Windows do not push each other this far, so the queue is that of other traffic. The next probe may be 2 s away.
-		w.ambientDelay, w.probedDelay, w.isInSlowStart = delay/2, delay/2, true
+	if w.bytes > starvedBytes || delay <= w.getTarget(linkAllowance) {
+		w.starvedSince = time.Time{}
+	} else if w.starvedSince.IsZero() {
+		w.starvedSince, w.starvedDelay = now, delay
+	} else if w.starvedDelay = min(w.starvedDelay, delay); now.Sub(w.starvedSince) >= starvationTimeout {
+		// Other windows would have yielded by now, so the queue is that of other traffic. The next probe may be 2 s away.
+		w.ambientDelay, w.probedDelay, w.isInSlowStart = w.starvedDelay, w.starvedDelay, true
 	}
 	w.sampled, w.roundTrip = path, path.minRTT+w.recentDelays[0]
 	return acknowledgedBytes

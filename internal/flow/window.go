@@ -61,7 +61,8 @@ func (w *delayWindow) enterPeriod(period int64) (needsProbe bool) {
 
 func (w *delayWindow) getTarget(allowance time.Duration) time.Duration {
 	scale := min(max(math.Sqrt(math.Sqrt(w.referenceBytes/w.bytes)), 1), maxTargetScale)
-	return time.Duration(scale * (float64(allowance) + w.ambientFactor*float64(w.ambientDelay)))
+	// A probe always sees some bytes of other windows, so a large multiple of the ambient delay would feed on itself.
+	return time.Duration(scale*float64(allowance) + w.ambientFactor*float64(w.ambientDelay))
 }
 
 func (w *delayWindow) addSample(sample delaySample) {

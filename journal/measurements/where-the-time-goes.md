@@ -71,3 +71,8 @@ No step had an error or a wrong answer. The stages in the gateway, as mean milli
 - **Small batches waste the disks.** A written byte cost 10 to 23 bytes of device writes, where five copies need 5.
 
 The order of work that follows: a read that no single node can delay, with fewer packets at the leader; an append that needs any two zones; level leaders; and only then CPU for each request.
+
+## After the first changes
+
+The second question for 120 machines: on one machine every proof of a read is limited by the same 24 cores, so it cannot choose between
+[read rounds](../decisions/read-rounds.md) and views. Which is better when packets and stolen CPU set the latency, and where has the bottleneck moved?

@@ -90,7 +90,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&config.Region, "region", node.DefaultRegion, "region that the S3 API reports")
 	flags.StringSliceVar(&config.Domains, "domain", nil, "domain under which BUCKET.DOMAIN names a bucket")
 	flags.StringVar(&options.cacheSize, "cache-size", humanize.IBytes(flow.DefaultCacheBytes), "memory for the byte, record and journal caches together")
-	flags.StringVar(&options.memoryLimit, "memory-limit", "", "memory of the whole process; the caches and buffers shrink to fit (default: 90% of the cgroup's or machine's)")
+	flags.StringVar(&options.memoryLimit, "memory-limit", "", "memory of the node; the caches and buffers shrink to fit (default: 90% of the cgroup's or machine's)")
 	flags.BoolVar(&options.hugePages, "huge-pages", false, "keep the caches in transparent huge pages, which saves CPU; not for a virtual machine whose memory is backed on first use")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(),
 		"how a cached record is proven current: quorum or views, which need no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")

@@ -1,8 +1,94 @@
 # One scheduler for each disk and link
 
-Small requests queued behind large ones. `scripts/bench-limits.sh` measures that on disks and links of limited rate.
+## Problem
 
-| Disks of 50 MB/s, beside saturating PUTs | Small PUT p50 / p99, ms |
+Small requests must stay within their limits while large ones saturate the disks or the links (W4). Repair must use 70% of the idle
+bandwidth and raise the p99 by at most half (W5). No node knows the speed of its disks or its link.
+
+`scripts/bench-limits.sh` runs nine nodes in network namespaces, with disks in memory. Each link is a FIFO queue of 50 ms in each direction,
+and a disk is a FIFO queue of a fixed rate. Latencies below are p50 / p99 in ms. Unless a table says otherwise, a figure is one run of 4 or 5 s on four
+cores of a shared machine, where repeats differ by up to a factor of three.
+
+| Before, small requests | Alone | Beside the large load |
+|---|---|---|
+| Links of 200 Mbit/s, large GETs | GET 2.2 / 6.2 | GET 2,572 / 4,555, a growing backlog |
+| Links of 100 Mbit/s, large PUTs | GET 2.1 / 6.4 | GET 1,638 / 2,769, with 648 errors |
+| Disks of 50 MB/s, large PUTs | PUT 4.6 / 6.8 | PUT 496 / 1,262 |
+| Links of 100 Mbit/s, repair with a zone down | GET 2.3 / 8.1 | GET 24 / 123; repair takes 32% of the idle rate |
+
+The time is spent waiting in those queues: a GET crosses links eight times in series, and each crossing passes two queues. So the limit
+of 10 ms, of which an idle cluster's p99 uses 5, leaves about 0.3 ms for each queue. That is 4 KB at 100 Mbit/s, and 375 KB at 10 Gbit/s.
+
+## Options
+
+| Option | Verdict |
 |---|---|
-| Three queues of operations | 496 / 1,262 |
-| Pieces through a delay window | 18 / 82 |
+| Priority marks (DSCP, `SO_PRIORITY`) | Not built. They need configured switches for the queue in front of the receiver. |
+| A token bucket that foreground bytes debit | Not built. It needs the link's rate, sees only the sender's queue, and reacts after a burst. |
+| Grants from the receiver | Not built. They need new messages, put two wake-ups into the control loop, and do not reach S3 clients. |
+| **A window that follows the delay** | Chosen. The bytes in flight bound the queue at any bottleneck, and foreign bytes slow the window's clock at once. |
+
+On a link, `SO_SNDBUF` enforces the window, so the kernel's acknowledgments clock it and no message changes. The signal is TCP's round trip.
+On a disk, it is the latency of a piece. Both use `delayWindow`. The hard part is the *ambient delay*: a fixed target starves the window on a
+disk that seeks, on a path with jitter, and behind the queue of another tenant.
+
+## Disks
+
+| Step | Result |
+|---|---|
+| Pieces through a window, and slots for each class | Small PUT on disks of 50 MB/s: 496 / 1,262 to 18 / 82. Large bytes fell by 8%. |
+| The same under large GETs, 40 MB/s, eight quiet cores | GET 2.6 / 6.1, PUT 11 / 25: within the limits. Not run without the window. |
+| A further probe after a sudden slowdown | Model with 100 ms of latency: 16% of the rate to 90%. |
+| A target of four times the ambient delay on slow disks | Model with 6 ms seeks: 22% of the rate to 38 to 48%, and the small p99 from 33 to 60 ms. |
+
+## Links
+
+Large GETs on links of 100 Mbit/s, 500 small requests a second.
+
+| Attempt | Small GET | What it showed |
+|---|---|---|
+| 1. Smoothed round trip; probes at the minimal window | 38 / 117 | The ambient delay rose to 37 ms. The smoothed value lags by eight acknowledgments, and ten minimal windows are a queue of 5 ms themselves. |
+| 2. Invert the smoothing; pause fully for a probe; windows under one piece by pauses | 7.8 / 18 | 86% of the link is used. But the model showed that 3 ms of jitter left 17% of the rate, and that a slightly higher target let background work take 71%. |
+| 3. Restart idle connections at the node's mean rate; a receive window for uploads | Beside large PUTs: 11 / 50 to 5.9 / 31 | Each of 72 bulk connections had kept a stale window, and began with a burst of 100 KB. |
+| 4. The least of two samples; a target that rises for small windows; a starved window adopts the present delay | 23 / 50 at 200 Mbit/s | Fair in the model, but the allowance no longer mattered: the ambient delay fed on itself. |
+| 5. Scale only the allowance; adopt only after 0.4 s | 25 / 65 | A paused client's delayed acknowledgments (43 ms) stayed as its ambient delay. Connections without a delay of their own sent through the probes. |
+| 6. All connections of a node pause; a connection drops its own ambient delay when that ends | 14 / 29 | Stable at an ambient delay of about 1 ms. This is the present code. |
+
+I expected the allowance to set the latency. In every attempt the estimate of the ambient delay did.
+
+A growth rule also trapped windows at one piece of 2,896 bytes when each acknowledgment arrived before the next write. Only a trace on unlimited links showed it.
+
+### On a quiet machine
+
+These runs have eight cores for each cluster and CUBIC. They are of attempt 4, with the link's windows switched off and on. Attempt 6 has been measured only in the row above.
+
+| Load | Small GET p99 alone | Without windows | With windows | Large or repair bytes, without and with |
+|---|---|---|---|---|
+| Large GETs, 1 Gbit/s (one run, and two) | 5.3 | 48 | 20, 25 | A node sends 106 and 84 MB/s |
+| Large PUTs, 500 Mbit/s | 5.1 | 2,769, with 2,764 errors | 56 | A node accepts 6.1 and 5.6 MB/s |
+| Repair with a zone down, 200 Mbit/s | 5.2 | 12.5 | 10.4 | 15% and 23% of the idle rate, in the first 5 s |
+| The same with one sample and half the allowance | 5.2 | | 7.5 | 34%, and 50% in the last two seconds |
+
+**W4 is missed on links**, by two to six times, and held on disks under large GETs. **W5 is missed** in both of its parts.
+
+## What it costs
+
+- Where the CPU is the limit and the link is not, a busy receiver looks like a queue. With attempt 4 on unlimited links and eight saturated cores, nodes sent 372 and 288 MB/s
+  against 458 and 387, and the small GET p99 was 43 to 46 ms against 72 to 74. With one sample instead of the least of two, they sent 281 and 205.
+- In the model, two connections under 3 ms of random jitter get a median of 70% of the link, and 11% in the worst of 300 runs. No real path with jitter was measured.
+- Uploads of clients that use BBR were bounded poorly in attempt 4: GET 356 / 668, against 4,653 / 6,324 without windows. I have not found out why.
+
+## Memory
+
+`flow.Memory` derives every share from `--memory-limit`. The queues of each peer and the state of requests have no share, so the node also
+compares its live heap with the limit, and sheds. With 3,000 connections of 200 KiB objects on one gateway, its peak resident memory was 1,051 MiB without a limit and
+352 MiB with `--memory-limit 300MiB`, which does not count the executable. It then served a third of the requests, and 210 got `ServiceUnavailable` rather than `SlowDown` (one run each).
+The semaphores that enforce the shares remain in their packages. One pool would let slow uploads take the memory of small writes.
+
+## What stands in the way
+
+- **The throttle remains**, as the only limit on the CPU that background work takes. With attempt 4 at 200 Mbit/s, repair took 5 to 12 MB/s of 23.5 with it and 9 to 16 without, after its first second.
+  Replacing it needs a window on the scheduling delay. The journal's limiters for snapshots and scrub remain too.
+- Nothing bounds the CPU of large requests, so on saturated cores small ones miss their limits whatever the links do.
+- Repair is uneven: sources and destinations are chosen for each extent, so some links are idle while others are full.
+- The harness loads its data on unlimited links, and pauses the large client meanwhile. That is harder on the estimates than a real link is.

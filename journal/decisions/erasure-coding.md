@@ -62,6 +62,27 @@ rewritten first, which the weights of its sample show exactly. That costs a jour
 **The first read of an extent** asked two former replicas, then the table, then the fragment: four round trips instead of one. With 8 million extents nearly every cold read is a first one. A gateway now
 remembers the newest epoch in which it found an encoded extent, and reads the row first below it, which makes two. A lookup that finds replicas, or fails, lowers that epoch, so without encoding nothing changes.
 
+## Reads and the main job
+
+The targets are 1.2 times the latency of replicas for a healthy range, and 3 times for a degraded one. `BenchmarkColdRanges` gave these ratios of medians, in one run each on four shared cores, so differences of a tenth are noise.
+
+| Build | Healthy: 256 B, 64 KiB, 1 MiB, 8 MiB | Zone down |
+|---|---|---|
+| Responses allocated for each read | 0.94, 1.03, 1.43, 1.11 | 1.65, 1.54, 1.62, 3.69 |
+| Pooled and sealed buffers, as for replicas | 0.91, 1.10, 1.18, 1.14 | 1.13, 1.18, 1.32, 2.96 |
+
+So the medians are just within the targets where zones are equally near and the row is cached. The healthy 90th percentile of 1 MiB is not, at 1.7. The later delay of the decode is aimed at that, and has not been measured.
+A first read, or a real distance between zones, adds a round trip, and so misses the healthy target for short ranges.
+
+Twelve processes on four cores served `mixed` at 2,500 requests/s for five steps of 20 s, once without encoding and once with `--encode-after 1s`. No answer was wrong.
+
+| | CPU per request | GET p99 | PUT p99 |
+|---|---|---|---|
+| Without | 925 to 970 µs | 13 to 14 ms | 17 to 21 ms |
+| With, from the second step on | 968 to 1,016 µs | 15 to 23 ms | 22 to 31 ms |
+
+That run ended with 264 MiB encoded and 164 MiB due. It does not show that encoding keeps up, nor that the main job stays within its limits, which it missed there without encoding too.
+
 ## Wrong guesses
 
 - A test that cut the power after the replicas were deleted still read the object with too many disks lost. Deletions are not synced, so the replicas had returned, and the test proved nothing about fragments. It now cuts the power first.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 const (
@@ -17,10 +18,13 @@ const (
 	// pipelineInterval is the least time between two requests while the first is unanswered. Over a
 	// short round trip it lets batches form, and over a long one it spares reads a second round trip.
 	pipelineInterval = 500 * time.Microsecond
+	// The queueing delay of recent requests replaces pipelineInterval if it is longer, up to maximumPipelineInterval.
+	// Reads then wait in a batch, which saves messages, instead of in the run queues of overloaded nodes.
+	maximumPipelineInterval = 50 * time.Millisecond
 	// HotKeyInterval is the least time between requests that only hot keys need. It makes the
 	// load from such a key depend on the number of gateways, and not on the number of readers. Each request in
-	// flight doubles it.
-	HotKeyInterval = 2 * time.Millisecond
+	// flight after the first doubles it.
+	HotKeyInterval = time.Millisecond
 )
 
 // Range names the bytes that a read will need. A negative Start counts from the end, and Length may exceed
@@ -87,6 +91,8 @@ type Queue[Record any] struct {
 	inFlightCount    int
 	lastSendTime     clock.Instant
 	isFlushScheduled bool
+	// minRoundTrip is 0 before the first reply.
+	minRoundTrip, meanQueueingDelay time.Duration
 	// sent is the batch in flight that the failpoint join-sent-validation shares.
 	sent *Batch[Record]
 }
@@ -119,6 +125,25 @@ func (q *Queue[Record]) AddRenewal(now clock.Instant) Action[Record] {
 	defer q.mutex.Unlock()
 	q.openLocked().isUrgent = true
 	return q.decideLocked(now)
+}
+
+// RecordRoundTrip takes the time from the sending of a batch until its successful reply.
+func (q *Queue[Record]) RecordRoundTrip(roundTrip time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.minRoundTrip == 0 || roundTrip < q.minRoundTrip {
+		q.minRoundTrip = max(1, roundTrip)
+	}
+	// One stall must not delay the reads after it.
+	delay := min(roundTrip-q.minRoundTrip, 2*q.meanQueueingDelay+4*pipelineInterval, maximumPipelineInterval)
+	flow.UpdateMean(&q.meanQueueingDelay, delay, 4)
+}
+
+// IsCongested reports whether recent requests have waited in queues on their way.
+func (q *Queue[Record]) IsCongested() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.meanQueueingDelay > 2*pipelineInterval
 }
 
 // Finish records that a sent batch has ended.
@@ -158,9 +183,9 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 	case q.inFlightCount >= maximumInFlightCount:
 		return Action[Record]{}
 	case !batch.isUrgent:
-		interval = HotKeyInterval << q.inFlightCount
+		interval = HotKeyInterval << max(0, q.inFlightCount-1)
 	case q.inFlightCount > 0:
-		interval = pipelineInterval
+		interval = max(pipelineInterval, q.meanQueueingDelay)
 	}
 	if delay := q.lastSendTime.Add(interval).Sub(now); interval > 0 && delay > 0 {
 		if q.inFlightCount > 0 || q.isFlushScheduled {

@@ -1,6 +1,7 @@
 package coherence
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -82,4 +83,29 @@ func TestColdKeyIsNotDelayedByPacing(t *testing.T) {
 	require.Equal(t, Action[string]{FlushDelay: HotKeyInterval}, action)
 	_, _, action = queue.Add(Validation[string]{Hash: otherHash}, queueStartTime)
 	require.Len(t, action.Send.Validations, 2)
+}
+
+func TestQueueingDelayLengthensBatchesAndDistanceDoesNot(t *testing.T) {
+	const distance, queueingDelay = 10 * time.Millisecond, 20 * time.Millisecond
+	var queue Queue[string]
+	now := queueStartTime
+	measureInterval := func(roundTrips ...time.Duration) time.Duration {
+		for _, roundTrip := range roundTrips {
+			queue.RecordRoundTrip(roundTrip)
+		}
+		start := now
+		require.NotNil(t, queue.AddRenewal(now).Send, "an idle queue sends at once")
+		for queue.AddRenewal(now).Send == nil {
+			now = now.Add(pipelineInterval)
+		}
+		queue.Finish(now)
+		queue.Finish(now)
+		return now.Sub(start)
+	}
+	require.Equal(t, pipelineInterval, measureInterval(distance, distance))
+	require.Equal(t, pipelineInterval, measureInterval(time.Second), "after one stall")
+	require.False(t, queue.IsCongested())
+	require.InEpsilon(t, queueingDelay, measureInterval(slices.Repeat([]time.Duration{distance + queueingDelay}, 30)...), 0.1)
+	require.True(t, queue.IsCongested())
+	require.Equal(t, pipelineInterval, measureInterval(slices.Repeat([]time.Duration{distance}, 30)...))
 }

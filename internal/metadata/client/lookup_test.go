@@ -288,7 +288,10 @@ func TestQuorumReadsOfAHotKeyDoNotGrowWithReaders(t *testing.T) {
 			time.Sleep(duration)
 			before := f.getCount("requests")
 			time.Sleep(duration)
-			require.InEpsilon(f.t, gatewayCount*int(duration/coherence.HotKeyInterval), f.getCount("requests")-before, 0.1, "%d readers", readerCount)
+			// A quorum read can outlast the interval, which then doubles.
+			limit, actual := gatewayCount*int(duration/coherence.HotKeyInterval), f.getCount("requests")-before
+			require.LessOrEqual(f.t, actual, limit+gatewayCount, "%d readers", readerCount)
+			require.Greater(f.t, actual, limit*2/3, "%d readers", readerCount)
 			require.Zero(f.t, f.getCount("invalidations"))
 		})
 	}

@@ -121,6 +121,7 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 		default:
 			b.applyResponse(batch, request, response, now)
 			b.retryDelay.Store(0)
+			b.queue.RecordRoundTrip(now.Sub(batch.SendTime))
 			if b.isLeader() {
 				route.EndCall(true)
 			}
@@ -162,14 +163,16 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	if b.usesLeases && b.isLeader() && !b.leader.IsForwarded() && (b.views == nil || request.View != nil) {
 		request.Session = b.getHolder(request.ShardId).GetState()
 	}
-	isRemote, isInOtherZone := b.node != b.view.SelfID(), isInOtherZone(b.view, b.node)
+	// A replica in this zone costs no cross-zone bytes. But a block costs a busy leader more than many records.
+	isRemote := b.node != b.view.SelfID()
+	prefersBlocks := !isInOtherZone(b.view, b.node) && !(b.isLeader() && b.queue.IsCongested())
 	items := make([]metadata.LookupItem, len(batch.Validations))
 	for index := range items {
 		item, validation := &items[index], &batch.Validations[index]
 		request.Items[index] = item
 		item.BucketId, item.BucketGeneration, item.Key = validation.Key.BucketID, validation.Key.BucketGeneration, validation.Key.Name
-		// A replica in this zone costs no cross-zone bytes. But nearly every read of a hot key would wait for that fetch.
-		needsBlocks := b.blocks != nil && isRemote && (!isInOtherZone || validation.Cached.IsHot(batch.SendTime))
+		// Nearly every read of a hot key would wait for the fetch.
+		needsBlocks := b.blocks != nil && isRemote && (prefersBlocks || validation.Cached.IsHot(batch.SendTime))
 		if needsBlocks {
 			item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
 		}

@@ -99,7 +99,7 @@ func newServerCommand() *cobra.Command {
 	flags.BoolVar(&config.TrustsClocks, "trust-clocks", false, "serve leased reads without asking another zone for the time; unsafe on virtual machines")
 	flags.Uint64Var(&config.ShardResizing.SplitBytes, "shard-split-bytes", control.DefaultSplitBytes, "size of a shard's tables above which it splits")
 	flags.Float64Var(&config.ShardResizing.SplitLoad, "shard-split-load", 0,
-		"key accesses a second on a shard's leader above which it splits (default: twice the cluster's load per node, at least 6000)")
+		"key accesses a second on a shard's leader above which it splits (default: twice the cluster's load per node, and at least 30000 on 9 nodes, 20000 on 36 and 6000 on 120)")
 	flags.DurationVar(&config.ShardResizing.MergeDelay, "shard-merge-delay", control.DefaultMergeDelay, "how long a nearly empty shard must be idle before it merges")
 	flags.DurationVar(&config.VoterGracePeriod, "voter-grace-period", control.DefaultVoterGracePeriod, "downtime after which a node's voters move to other nodes of its zone")
 	flags.DurationVar(&config.RepairGracePeriod, "repair-grace-period", repair.DefaultGracePeriod, "downtime after which a node's copies are rebuilt elsewhere; eight times as long if its whole zone is down")

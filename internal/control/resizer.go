@@ -27,7 +27,11 @@ const (
 	// leaders with load follows the number of nodes. See journal/decisions/load-levelling.md.
 	splitLoadFactor = 2
 	minSplitLoad    = 6000
-	// The default is at most smallClusterSplitLoad on nine nodes, and that limit falls with their number to
+	// The minimum is higher on few nodes: sharedSplitLoad divided by their number, up to maxMinSplitLoad. Their gateways
+	// batch well while a shard has that load, and each further shard adds its own rounds and Raft messages. See
+	// journal/decisions/read-rounds.md.
+	sharedSplitLoad, maxMinSplitLoad = 720_000, 30_000
+	// Above that minimum, the default is at most smallClusterSplitLoad on nine nodes, and that limit falls with their number to
 	// largeClusterSplitLoad. More gateways send the same accesses in more messages, which are what a leader pays for.
 	smallClusterSplitLoad, largeClusterSplitLoad = 60_000, 10_000
 	// One decision divides a shard into at most maxPartCount parts, each with about partLoadShare of the split load
@@ -76,7 +80,8 @@ func (c *ResizeConfig) getSplitLoad(nodeCount int, clusterLoad float64) float64 
 	const minNodeCount = topology.ZoneCount * topology.VotersPerZone
 	nodeCount = max(minNodeCount, nodeCount)
 	limit := float64(max(largeClusterSplitLoad, smallClusterSplitLoad*minNodeCount/nodeCount))
-	return cmp.Or(c.SplitLoad, min(limit, max(minSplitLoad, splitLoadFactor*clusterLoad/float64(nodeCount))))
+	minimum := float64(min(max(minSplitLoad, sharedSplitLoad/nodeCount), maxMinSplitLoad))
+	return cmp.Or(c.SplitLoad, max(minimum, min(limit, splitLoadFactor*clusterLoad/float64(nodeCount))))
 }
 
 // shardHistory is what a leader remembers of one range between intervals. It does no I/O.

@@ -58,8 +58,11 @@ func TestOverloadedShardSplitsIntoSeveralPartsAtOnce(t *testing.T) {
 }
 
 func TestSplitLoadFollowsTheLoadPerNode(t *testing.T) {
-	for clusterLoad, expected := range map[float64]float64{0: minSplitLoad, 180_000: 10_000, 900_000: 15_000} {
-		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(36, clusterLoad))
+	for clusterLoad, expected := range map[float64]float64{0: minSplitLoad, 480_000: 8000, 900_000: 10_000} {
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(120, clusterLoad))
+	}
+	for nodeCount, expected := range map[int]float64{9: 30_000, 36: 20_000, 1000: minSplitLoad} {
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount, 0))
 	}
 }
 

@@ -56,6 +56,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Checking the promises from outside](decisions/promise-test.md)
 - [Quiescent shards, election storms and failover](decisions/quiescence.md)
 - [Read paths for 120 nodes](decisions/read-designs.md)
+- [Read rounds, read indexes and the record cache](decisions/read-rounds.md)
 - [Moving existing extents to emptier disks](decisions/rebalancing.md)
 - [Fencing a shard before its rebuild](decisions/rebuild-fence.md)
 - [One plan for a forced recovery, with ranges from the replicas](decisions/recovery-plan.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -25,6 +26,8 @@ var readRoundMethod = rpc.NewMethod[ReadRoundRequest, ReadRoundResponse](0x0120,
 // readConfirmer runs the calls and the timer of a store's roundSchedule. It is safe for concurrent use.
 type readConfirmer struct {
 	store *Store
+	// heartbeatWaiterCount is the number of goroutines of ConfirmLeadership.
+	heartbeatWaiterCount atomic.Int64
 	// mutex guards the fields below and every readQuorum. It may be taken under the store's mutex.
 	mutex    sync.Mutex
 	schedule roundSchedule
@@ -34,14 +37,21 @@ type readConfirmer struct {
 }
 
 // ConfirmLeadership calls done with nil once a majority has followed the replica in term after the call, and otherwise
-// with *NotLeaderError or a timeout. It never blocks. done runs once, on any goroutine, and must not block.
+// with *NotLeaderError, ErrOverloaded or a timeout. It never blocks. done runs once, on any goroutine, and must not block.
 func (r *Replica) ConfirmLeadership(term uint64, done func(error)) {
 	finish := func(isConfirmed bool) {
 		if isConfirmed {
 			done(nil)
 			return
 		}
+		count := &r.group.store.confirmer.heartbeatWaiterCount
+		if count.Add(1) > maxRoundWaiters {
+			count.Add(-1)
+			done(ErrOverloaded)
+			return
+		}
 		go func() {
+			defer count.Add(-1)
 			ctx, cancel := context.WithTimeout(context.Background(), heartbeatRoundTimeout)
 			defer cancel()
 			done(r.confirmByHeartbeats(ctx, term))

@@ -2,6 +2,8 @@ package journal
 
 import "github.com/tyto-store/tyto/internal/topology"
 
+const MaxRoundWaiters = maxRoundWaiters
+
 var ReadRoundMethod = readRoundMethod
 
 // AddFence is the first step of a rebuild of shard, without the write to the disk.

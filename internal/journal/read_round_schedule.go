@@ -23,8 +23,8 @@ const (
 	remeasureInterval = 500 * time.Millisecond
 	// A voter that has refused or failed a probe gets none for that shard during refusalBackoff.
 	refusalBackoff = 100 * time.Millisecond
-	// maxRoundWaiters bounds the waiting reads of one shard.
-	maxRoundWaiters = 1 << 14
+	// maxRoundWaiters bounds the requests that wait for the rounds of one shard, and for heartbeats on one store.
+	maxRoundWaiters = 1 << 13
 )
 
 // roundPeer is the latency of another store, for all shards.

@@ -108,6 +108,17 @@ func TestHeartbeatsConfirmAReadThatTheVotersRefuse(t *testing.T) {
 	})
 }
 
+func TestConfirmationsThatWaitForHeartbeatsAreBounded(t *testing.T) {
+	runScript(t, func(t *testing.T, s *script) {
+		term, outcomes := s.elect(time.Hour), make(chan error, journal.MaxRoundWaiters+1)
+		for range cap(outcomes) {
+			s.subject.Store.Replica(1).ConfirmLeadership(term, func(err error) { outcomes <- err })
+		}
+		require.ErrorIs(t, <-outcomes, journal.ErrOverloaded)
+		require.Empty(t, outcomes)
+	})
+}
+
 // followerScript is a script whose subject follows peer 0 in term 2.
 type followerScript struct {
 	*script

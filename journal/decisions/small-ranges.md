@@ -39,6 +39,15 @@ A read from a file took 33 µs in `mixed`, half of it in opening: a `stat` of th
 ## Measurement
 
 `point` on nine nodes: 1.38 bytes between nodes for each byte read, the lookup of the record included, against 107.
+On a real disk, with cold data, one run each of the release and of this change:
+
+| | release | now |
+|---|---|---|
+| `point`: bytes between nodes for each read, with all background messages | 29,600 | 820 |
+| `point`: device bytes for each read | 70,500 | 68,500 |
+| Random objects of 10 KiB: device bytes for each read from a file | 14,200 | 13,900 |
+
+So read-ahead was not multiplying random reads on this kernel, as I had assumed. It starts only near pages that are already cached. The gain in CPU from the shorter path was not measured by itself.
 
 ## What remains
 

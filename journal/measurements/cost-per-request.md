@@ -28,11 +28,32 @@ A listing costs about 2% of the total, or 260 µs for a page. It was not worth a
 
 Two runs of one build differ by more than any of these changes. So the experiments switch a variant in all nodes of a running cluster every
 230 ms, by the wall clock, and each node logs its CPU time, context switches, requests and GET latencies for each period. Those latencies start
-when the gateway has read the request. The branch `experiment/stages-switches` has the switches and `scripts/xp.sh`.
+when the gateway has read the request. Commit `cc58c12`, on the branch `experiment/stages-switches`, has the switches and `scripts/xp.sh`.
 
 ## Each change by itself
 
-Twelve nodes on three cores at 2,000 requests/s, for 45 s. Each row undoes one change, or adds one setting.
+Each row undoes one change, or adds one setting. This is N36 on `cc58c12`, summed over six clusters, of which the host disturbed two.
+
+| | peak, requests/s | CPU there, µs | CPU at 33,000/s, µs | context switches there | GETs over 10 ms, per 100 requests |
+|---|---|---|---|---|---|
+| All changes | 70,500 | 324 | 609 | 3.9 | 24 |
+| Ordinary system calls | 68,500 | 336 | 621 | 4.4 | 26 |
+| A failing read after each message | 67,500 | 340 | 611 | 3.9 | 27 |
+| No pooling of small appends | 69,700 | 328 | 615 | 3.9 | 26 |
+| The first frame of a burst written by its sender | 72,800 | 312 | 611 | 4.0 | 23 |
+| Timer slack of 1 ms | 69,700 | 323 | 609 | 3.9 | 23 |
+| Timer slack of 2.5 ms | 72,800 | 314 | 605 | 3.5 | 22 |
+| Slack of 3 ms for the monitor thread alone | 72,100 | 318 | 605 | 3.5 | 27 |
+| `SCHED_BATCH` | 69,100 | 325 | 603 | 3.5 | 25 |
+| That, 2.5 ms and direct writes | 70,200 | 323 | 592 | 3.2 | 17 |
+| `GOMAXPROCS=3` | 67,000 | 347 | 646 | 5.2 | 23 |
+
+The sums moved by up to 4% from one cluster to the next, so each of the first changes is near the noise: about 4%, 5% and 1% at the peak.
+At 33,000/s the servers use 20 of 24 cores, and a saving becomes smaller batches and shorter queues, not idle time. Those runs had 23 to 33 shards, 4.2 to 6.4 socket writes
+for each request, and a GET p99 of 18 to 57 ms. **So these changes reach neither 165 µs nor the latency limit.** In the periods in which
+their gateway finished a collection, the count of slow GETs was 31 against 23.
+
+The next table is of twelve nodes on three cores at 2,000 requests/s, for 45 s.
 
 | | CPU per request, µs | context switches per request | GETs over 10 ms |
 |---|---|---|---|
@@ -46,7 +67,7 @@ Twelve nodes on three cores at 2,000 requests/s, for 45 s. Each row undoes one c
 Differences under 2% are noise. On N36, in three clusters with steps of 2.5 s, raw socket calls alone gave peaks of 59,100, 72,500 and 78,800/s. The steps
 before and after them gave 55,400 and 63,700, 62,800 and 70,900, and 72,200 and 72,800.
 
-**The timer slack** is the largest lever that remains: 5 to 10% in four runs, and a GET p50 of 4 to 6 ms in place of 6 to 9 on N36 at 30,000/s. The monitor thread makes a quarter of
+**The timer slack** is the largest setting that remains: 5 to 10% in three small clusters, 1 to 3% in the first table, and a GET p50 of 4 to 6 ms in place of 6 to 9 on `ec9f65f` at 30,000/s. The monitor thread makes a quarter of
 all context switches. But that thread is one for each node, so on a machine of its own it costs about 2% of one core, and a larger slack delays the timers of read rounds
 and the release of a processor that waits for a slow disk. It would improve the benchmark and no deployment, so it stays at 0.5 ms. The same holds for `SCHED_BATCH`.
 
@@ -69,6 +90,7 @@ and the release of a processor that waits for a slow disk. It would improve the 
 - **Writing on the sender in place of the writer goroutine.** I expected 5%, as the writers have 15% of the profile. But nearly all of that is the
   write itself. A node that wakes for a message nearly always readies some goroutine, and the runtime then wakes a second thread whether it readies one or nine.
   On twelve nodes on three cores, writing the first frame of a burst directly changed the CPU per request by +2%, -4%, +1% and -2%, and writing every frame by +3% and +1%.
+  On N36 it gave -4% at the peak and nothing at 33,000/s. It writes under its caller's mutex, so it was not adopted on that evidence (`68fdf72`).
 - **`GOMAXPROCS=1`** bounds what any removal of hand-offs can gain: 10 to 14% at 30,000/s. It also saturates the leaders: the GET p99 rose from 28-35 ms to 55-82, and the peak fell by a fifth.
 - **A timer slack of 20 µs**, on the guess that a thread that steals work sleeps too long with its processor: the GET p50 at 30,000/s rose from 7-8 ms to 9-12.
 - **Rarer collections** (1 GiB of garbage): the page faults of the larger heap raised the CPU at the peak by a third.

@@ -135,3 +135,14 @@ func TestQ3FollowerAnswersForNoKeyThatASplitHasTaken(t *testing.T) {
 		require.Empty(t, f.readByIndex(keyHash))
 	})
 }
+
+func TestLeaderWithARosterDefersNoAppend(t *testing.T) {
+	config := journaltest.Config{Configure: func(_ *node, config *journal.Config) { config.RosterReadRate = 0.01 }}
+	runCluster(t, config, func(t *testing.T, c *testCluster) {
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: indexTestDelay})
+		c.getLeaderReplica(1).CountSharedRead(journal.ReadQuorum)
+		c.proposeAtRate(300, 300*time.Millisecond)
+		require.NotEmpty(t, c.getLeaderReplica(1).GetRoster())
+		require.Len(t, c.listImmediateFollowers(), 8)
+	})
+}

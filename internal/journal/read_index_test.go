@@ -140,9 +140,18 @@ func TestLeaderWithARosterDefersNoAppend(t *testing.T) {
 	config := journaltest.Config{Configure: func(_ *node, config *journal.Config) { config.RosterReadRate = 0.01 }}
 	runCluster(t, config, func(t *testing.T, c *testCluster) {
 		c.Network.SetDefaultConditions(rpc.Conditions{Delay: indexTestDelay})
+		c.WaitForLeader(1)
+		time.Sleep(3 * time.Second) // A store that has not pinged every zone yet is excluded as partitioned.
 		c.getLeaderReplica(1).CountSharedRead(journal.ReadQuorum)
 		c.proposeAtRate(300, 300*time.Millisecond)
 		require.NotEmpty(t, c.getLeaderReplica(1).GetRoster())
-		require.Len(t, c.listImmediateFollowers(), 8)
+		for range 5 {
+			c.put(1, "key", "value")
+			time.Sleep(2 * time.Millisecond)
+			expected := c.getLeaderReplica(1).Status().LastIndex
+			for _, voter := range c.Nodes {
+				require.Equal(t, expected, voter.Store.Replica(1).Status().LastIndex, voter.Name)
+			}
+		}
 	})
 }

@@ -157,10 +157,11 @@ func TestManyShardsOutlastTheLossAndReturnOfAZone(t *testing.T) {
 		t.Logf("each idle node: %.2f ms CPU/s, %.0f messages/s, %.0f bytes/s", 1000*(after.cpu-before.cpu).Seconds()/nodeSeconds,
 			(after.messages["all"]-before.messages["all"])/nodeSeconds, (after.bytes["all"]-before.bytes["all"])/nodeSeconds)
 
-		for name := range cluster.nodes {
+		gateways := otherNodes[:min(len(otherNodes), 40)] // Each connects to most nodes, and all connections share this process's memory.
+		for _, name := range gateways {
 			require.NoError(t, cluster.putObject(name, "bucket", "first", name))
 		}
-		defer cluster.runShardClients(otherNodes, shardCount)()
+		defer cluster.runShardClients(gateways, shardCount)()
 		cluster.network.Partition(lostNodes, otherNodes)
 		configs := cluster.stopNodes(lostNodes)
 		time.Sleep(10 * time.Second)

@@ -53,3 +53,32 @@ lease invalidations, but Raft would have used it too, and the leader would not k
 - **A PUT waited 1.11 s in a zone's loss.** It first waits 0.5 s for its disks, and only then for the leader. The followers' wait for an answer went from 500 to 300 ms.
 - **Heartbeats were not the whole idle cost.** With them gone, 1,402 replicas still took 0.35 core on the busy machine, and 0.09 after three more changes: size estimates only for active leaders and in rotation,
   follower states reused between keepalives, and heartbeats to the controller that carry only changed reports.
+- **A cold start connected every pair of nodes.** Until the root shard had a leader, each node asked all others to confirm its access keys, five times a second. 999 simulated nodes had taken 90 GiB
+  when that run was stopped. A starting node now waits 20 ms for each node of the cluster first. On 240 nodes that left 64,000 goroutines of 146,000.
+- **Each change of the map cost every node a search of all shards,** 8% of the CPU while 7,400 shards were being balanced. The router now skips the descriptors that two maps share.
+
+## Results
+
+Idle CPU per node, on nine processes of an otherwise idle machine (one run, medians): 0.038 core with 6 shards, and 0.045 to 0.049 with 804 replicas each. The controller had 0.07.
+Release 0.3 took 0.27 at 713 replicas. For seconds after a load, compaction's scans add to that.
+
+`go test ./internal/node -run ManyShards -v -many-shards-nodes 120 -many-shards 7400` runs in virtual time, in 3 minutes and about 17 GiB. An idle node with 555 replicas on average took 15 ms of CPU and sent 79 messages a second.
+A zone fell silent and returned 10 s later. None of 8,444 requests to random shards failed, the slowest took 0.95 s, and the cluster was healthy 3.5 s after the return.
+The last splits leave many shards with the same voters, so a node there has fewer peers than after a long life. With all 119, it would make 119 calls a second.
+
+Faults on 36 processes, with disks in memory, 40,000 requests a second of a peak of about 64,000, and a bucket that is 4 s old. Each cell is the slowest request through the other zones in one run, in ms. None failed or was wrong.
+
+| fault | GET | PUT | LIST |
+|---|---|---|---|
+| A zone is killed | 325; 191 | 274; 193 | 294; 115 |
+| A zone is paused | 847; 933 | 663; 917 | 745; 884 |
+| A zone is cut off | 815 | 477 | 745 |
+| Two nodes that lead shards stop gracefully | 109; 101 | 129; 59 | 84; 69 |
+
+The last row did not check that those shards were the busy ones.
+
+## What stands in the way
+
+- A paused leader costs the election timeout, 0.7 s. A shorter one would depose leaders on machines whose CPU is stolen.
+- Each change of the map still costs every node time in proportion to the shards: saving it was 13% of the CPU in the run that balanced 7,400.
+- A shard with a few writes a second never becomes quiescent, and costs its 160 messages.

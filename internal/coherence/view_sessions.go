@@ -62,8 +62,9 @@ func (s *leaderSession) recordViewRenewal(update *SessionUpdate, view HolderView
 	}
 }
 
-// BeginClosures returns the closures that are due. The caller must call it whenever it calls Expire.
-func (l *Leader) BeginClosures() (closures []Closure) {
+// BeginClosures returns the closures that are due. The caller must call it whenever it calls Expire, and periodically,
+// so that the sessions of a group that isObsolete end before its last witness fails. isObsolete must not use l.
+func (l *Leader) BeginClosures(isObsolete func(group string) bool) (closures []Closure) {
 	now, timeout := l.clock.Now(), lateFactor*time.Duration(l.meanCommitLatency.Load())+overdueMargin
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -72,7 +73,7 @@ func (l *Leader) BeginClosures() (closures []Closure) {
 		if session.expiry != untilClosed || session.isClosing {
 			continue
 		}
-		if session.isOverdue(now, timeout) || isFull && now.Sub(session.lastRenewal) >= idleSessionAge {
+		if session.isOverdue(now, timeout) || isObsolete(session.view.Group) || isFull && now.Sub(session.lastRenewal) >= idleSessionAge {
 			session.isClosing = true
 			closures = append(closures, Closure{session.view.Group, session.id, session.sequence, session.renewalCount})
 		}
@@ -103,12 +104,32 @@ func (l *Leader) FinishClosure(closure Closure, isClosed bool) {
 		return
 	}
 	// A later renewal may be in a new view. It has the invalidations up to closure.sequence (I8), and perhaps no more.
-	lastSequence := closure.sequence
 	if session.renewalCount == closure.renewalCount || failpoint.IsEnabled("closure-ends-later-renewal") {
-		lastSequence, session.expiry, l.holders.earliestExpiry = session.sequence, 0, 0
+		l.holders.endViewSession(session)
+	} else {
+		l.holders.unblockUpTo(session, closure.sequence)
 	}
-	for index := range len(session.invalidations) - int(session.sequence-lastSequence) {
-		l.holders.unblock(&session.invalidations[index])
+}
+
+// EndViewSessions ends the waits for all holders without a closure, after a forced recovery has ended their views.
+func (l *Leader) EndViewSessions() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, session := range l.holders.sessions {
+		if session.expiry == untilClosed {
+			l.holders.endViewSession(session)
+		}
+	}
+}
+
+func (t *holderTable) endViewSession(session *leaderSession) {
+	session.expiry, t.earliestExpiry = 0, 0
+	t.unblockUpTo(session, session.sequence)
+}
+
+func (t *holderTable) unblockUpTo(session *leaderSession, sequence uint64) {
+	for index := range len(session.invalidations) - int(session.sequence-sequence) {
+		t.unblock(&session.invalidations[index])
 	}
 }
 

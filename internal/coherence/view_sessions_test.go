@@ -21,8 +21,10 @@ func (f *fixture) acquireLeaseInView(holder *Holder, hash uint64, view HolderVie
 	return lease
 }
 
+func isNeverObsolete(string) bool { return false }
+
 func (f *fixture) beginOnlyClosure() Closure {
-	closures := f.leader.BeginClosures()
+	closures := f.leader.BeginClosures(isNeverObsolete)
 	require.Len(f, closures, 1)
 	return closures[0]
 }
@@ -39,13 +41,13 @@ func TestV5WriteWaitsForAClosureAndNotForTime(t *testing.T) {
 	require.Equal(t, firstView.Number, lease.GetViewNumber())
 	f.advance(time.Hour)
 	pending := f.beginWrite(manifestHash)
-	require.Empty(t, f.leader.BeginClosures())
+	require.Empty(t, f.leader.BeginClosures(isNeverObsolete))
 	f.advance(time.Hour)
 	f.finishClosure(f.beginOnlyClosure(), false)
 	require.False(t, pending.isProposed)
 
 	closure := f.beginOnlyClosure()
-	require.Empty(t, f.leader.BeginClosures())
+	require.Empty(t, f.leader.BeginClosures(isNeverObsolete))
 	f.finishClosure(closure, true)
 	require.True(t, pending.isProposed)
 	require.True(t, f.beginWrite(otherHash).isProposed, "the session has ended")
@@ -86,7 +88,7 @@ func TestFullTableClosesIdleSessions(t *testing.T) {
 	f := newFixture(t, Limits{SessionCount: 1, LeaseCount: 10, InvalidationCount: 10})
 	require.NotNil(t, f.acquireLeaseInView(f.addGateway(), manifestHash, firstView))
 	second := f.addGateway()
-	require.Empty(t, f.leader.BeginClosures())
+	require.Empty(t, f.leader.BeginClosures(isNeverObsolete))
 	f.advance(idleSessionAge)
 	require.Nil(t, f.acquireLeaseInView(second, manifestHash, firstView))
 	f.finishClosure(f.beginOnlyClosure(), true)

@@ -46,6 +46,8 @@ The log still needs the groups, because a successor's map may be older than a ga
 | `HaveLeasesEnded` in a resignation is also true when leases have ended by time. | Design | A second flag, only for a revocation. |
 | For 250 ms after a forced recovery, a leader admitted groups from a list that its successor would ignore. | Review | An admission names its incarnation. |
 | Leaders logged every planned group. Three new nodes with a wrong address would have blocked every failover. | A test that adds such a node | Only groups that a gateway has used are logged. |
+| A dissolved group left the log, but its gateways' sessions still named it. After its last witness had failed, minutes later, writes to their keys blocked for good. | An independent test | The leader closes the sessions of every group that is no longer planned. |
+| A forced recovery ended neither a new leader's wait nor a write's. | An independent test | Both check the incarnation while they wait. |
 | The first model had 30 million states in one scenario, and did not finish the other. | | Rounds are checked in a scenario of their own, and are one step elsewhere: 1.5 million states. |
 
 ## Measurements

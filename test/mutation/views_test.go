@@ -24,6 +24,7 @@ func TestViewRules(t *testing.T) {
 		{failpoint: "resignation-ends-views", directory: client, run: "V4Resignation", expected: "stale read"},
 		{failpoint: "end-view-session-by-time", directory: client, run: "V5UnreachableHolder", expected: "stale read"},
 		{failpoint: "view-outlasts-revocation", directory: client, run: "V5RevocationFloor"},
+		{failpoint: "keep-sessions-of-obsolete-group", directory: client, run: "FailOneAfterAnother"},
 		{failpoint: "close-group-of-delayed-request", directory: "internal/coherence", run: "V5"},
 		{failpoint: "closure-ends-later-renewal", directory: "internal/coherence", run: "V5"},
 	})

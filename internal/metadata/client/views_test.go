@@ -194,3 +194,44 @@ func TestGroupWithoutAReaderDelaysNoFailover(t *testing.T) {
 		require.Less(f.t, f.overwrite(), 1200*time.Millisecond)
 	})
 }
+
+func TestWitnessesThatFailOneAfterAnotherBlockNoWrite(t *testing.T) {
+	runWithViews(t, func(f *lookupFixture) {
+		leader, _ := f.findLeader()
+		leader.Clock.SetStopped(false)
+		f.Network.SetPaused(f.reader.Name, true)
+		liveness := &topology.Liveness{DownMilliseconds: map[uint32]int64{}}
+		for _, node := range f.Nodes {
+			if slices.Contains(readerWitnesses, node.Name) {
+				f.Network.SetPaused(node.Name, true)
+				liveness = liveness.CloneVT()
+				liveness.DownMilliseconds[node.ID] = 1000
+				leader.View.SetLiveness(liveness)
+				time.Sleep(time.Second)
+			}
+		}
+		require.Less(f.t, f.overwrite(), 20*time.Millisecond)
+		f.Network.Heal()
+		f.requireNoStaleAnswer()
+	})
+}
+
+func TestForcedRecoveryEndsTheWaitForASilentGroup(t *testing.T) {
+	for name, silentHosts := range map[string][]string{"of a write": nil, "of a new leader": {"b1"}} {
+		t.Run(name, func(t *testing.T) {
+			runWithViews(t, func(f *lookupFixture) {
+				leader, _ := f.findLeader()
+				leader.Clock.SetStopped(false)
+				side := slices.Concat(silentHosts, readerWitnesses, []string{f.reader.Name})
+				f.Network.Partition(side, f.listHostsExcept(side...))
+				incarnation := &topology.ClusterIncarnation{Id: &topology.IncarnationID{Number: 1}}
+				time.AfterFunc(2*time.Second, func() {
+					for _, node := range f.Nodes {
+						node.View.SetIncarnation(incarnation, false)
+					}
+				})
+				require.Greater(f.t, f.overwrite(), 2*time.Second)
+			})
+		})
+	}
+}

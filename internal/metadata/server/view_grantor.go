@@ -94,7 +94,8 @@ func (s *localShard) InheritViews(succession journal.Succession) func(context.Co
 			groups = views.MergeGroups(logged, service.listPlannedGroups())
 		}
 		for ctx.Err() == nil {
-			if groups, _ = views.PartitionGroups(service.closeViews(ctx, groups), logged); len(groups) == 0 {
+			// A forced recovery meanwhile empties the list.
+			if groups, _ = views.PartitionGroups(service.closeViews(ctx, groups), s.listLoggedGroups()); len(groups) == 0 {
 				return
 			}
 			service.logger.Warn("the new leader waits for a witness of each group; start one, or decommission all of them",
@@ -173,7 +174,12 @@ func (t *leaderTerm) updateGroups() {
 	incarnation := service.server.view.GetIncarnation()
 	logged, planned := shard.GetWitnessGroups().ListOpenGroups(t.shard, incarnation), service.listPlannedGroups()
 	admitted, obsolete := views.PartitionGroups(logged, planned)
+	if previous := t.admission.Load(); previous != nil && previous.incarnation.GetId().GetNumber() < incarnation.GetId().GetNumber() {
+		t.EndViewSessions()
+		t.resumeWaiters()
+	}
 	t.admission.Store(&admission{admitted, incarnation})
+	t.closeOverdueViews()
 	if failpoint.IsEnabled("remove-group-without-closure") {
 		obsolete = nil
 	}
@@ -206,9 +212,14 @@ func (t *leaderTerm) logGroups(replica *journal.Replica, list *views.GroupList) 
 	}
 }
 
-// closeOverdueViews starts to close the views of the holders that delay writes (V5).
+// closeOverdueViews starts to close the views of the holders that delay writes (V5), or whose group has dissolved.
 func (t *leaderTerm) closeOverdueViews() {
-	for _, closure := range t.BeginClosures() {
+	planned := t.gate.views.listPlannedGroups()
+	isObsolete := func(group string) bool {
+		_, isPlanned := slices.BinarySearch(planned, views.Group(group))
+		return !isPlanned && !failpoint.IsEnabled("keep-sessions-of-obsolete-group")
+	}
+	for _, closure := range t.BeginClosures(isObsolete) {
 		go func() {
 			openGroups := t.gate.views.closeViews(t.ctx, []views.Group{views.Group(closure.Group)})
 			t.FinishClosure(closure, len(openGroups) == 0)

@@ -103,19 +103,41 @@ func TestV1DeposedLeaderGivesNoStaleAnswer(t *testing.T) {
 	})
 }
 
+// requireNoLeaseAfterRemoval dissolves the reader's group, and deposes b1 after readRepeatedly.
+func (f *lookupFixture) requireNoLeaseAfterRemoval(readRepeatedly func()) {
+	// The reader does not learn of the change.
+	for _, node := range f.Nodes {
+		node.View.SetLiveness(&topology.Liveness{DownMilliseconds: map[uint32]int64{9: 1000}})
+	}
+	leader, _ := f.findLeader()
+	leader.Clock.SetStopped(false)
+	readRepeatedly()
+	leader.Clock.SetStopped(true)
+	f.isolateLeader()
+	f.overwrite()
+	f.requireNoStaleAnswer()
+}
+
 func TestV3RemovedGroupGetsNoLease(t *testing.T) {
+	runWithViews(t, func(f *lookupFixture) { f.requireNoLeaseAfterRemoval(f.readRepeatedly) })
+}
+
+// Listings open no session, whose own closure would also end the view.
+func TestV3RemovedGroupWithoutASessionLosesItsLease(t *testing.T) {
 	runWithViews(t, func(f *lookupFixture) {
-		// The nodes dissolve the reader's group, and the reader does not learn of it.
-		for _, node := range f.Nodes {
-			node.View.SetLiveness(&topology.Liveness{DownMilliseconds: map[uint32]int64{9: 1000}})
+		listRepeatedly := func() {
+			for range 20 {
+				time.Sleep(50 * time.Millisecond)
+				_, err := f.reader.ListObjects(f.t.Context(), bucketName, metadata.ListQuery{Limit: 1})
+				require.NoError(f.t, err)
+			}
 		}
 		leader, _ := f.findLeader()
 		leader.Clock.SetStopped(false)
-		f.readRepeatedly()
-		leader.Clock.SetStopped(true)
-		f.isolateLeader()
-		f.overwrite()
-		f.requireNoStaleAnswer()
+		f.moveLeader("b3")
+		f.moveLeader("b1")
+		listRepeatedly()
+		f.requireNoLeaseAfterRemoval(listRepeatedly)
 	})
 }
 

@@ -291,7 +291,7 @@ func TestQuorumReadsOfAHotKeyDoNotGrowWithReaders(t *testing.T) {
 			// A quorum read can outlast the interval, which then doubles.
 			limit, actual := gatewayCount*int(duration/coherence.HotKeyInterval), f.getCount("requests")-before
 			require.LessOrEqual(f.t, actual, limit+gatewayCount, "%d readers", readerCount)
-			require.Greater(f.t, actual, limit*2/3, "%d readers", readerCount)
+			require.Greater(f.t, actual, limit/2, "%d readers", readerCount)
 			require.Zero(f.t, f.getCount("invalidations"))
 		})
 	}

@@ -48,7 +48,7 @@ type body struct {
 func (s *Service) openBody(ctx context.Context, timeout time.Duration, bucket, key string, record *metadata.Object, offset, length int64) (Body, error) {
 	opened := &body{service: s, requestContext: ctx, bucket: bucket, key: key, record: record, position: uint64(offset), end: uint64(offset + length)}
 	opened.ctx, opened.stall = startStallTimer(ctx, timeout, nil)
-	err := opened.loadLayout()
+	err := opened.loadLayout(s.readRecentParts)
 	if err == nil {
 		err = opened.fetchChunk()
 	}
@@ -59,13 +59,15 @@ func (s *Service) openBody(ctx context.Context, timeout time.Duration, bucket, k
 	return opened, nil
 }
 
+type partsReader func(ctx context.Context, bucket, key string, record *metadata.Object, offset, length uint64) ([]*metadata.Part, error)
+
 // loadLayout pins the extents that b.record has for the rest of the range, in place of any earlier ones.
-func (b *body) loadLayout() error {
+func (b *body) loadLayout(readParts partsReader) error {
 	layout, err := b.service.loadLayout(b.position, b.end, func(offset, length uint64) ([]*metadata.Part, error) {
 		if offset > b.position {
 			b.stall.restart()
 		}
-		return b.service.metadata.ReadParts(b.ctx, b.bucket, b.key, b.record, offset, length)
+		return readParts(b.ctx, b.bucket, b.key, b.record, offset, length)
 	})
 	if err == nil {
 		b.layout.release()
@@ -147,7 +149,7 @@ func (b *body) resolveAgain() error {
 	}
 	b.next.release()
 	b.record = record
-	return b.loadLayout()
+	return b.loadLayout(b.service.metadata.ReadParts)
 }
 
 // fetchChunkWithRetries outlasts an overload, a failover or a pause of this node. Those may also have failed a

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/reader"
@@ -35,6 +37,7 @@ type Service struct {
 	clock     clock.Clock
 	stopped   <-chan struct{}
 	deadlines deadlines
+	layouts   *otter.Cache[layoutKey, cachedLayout]
 	// encodedLayoutBytes is the sum of pinnedLayout.encodedBytes.
 	encodedLayoutBytes atomic.Int64
 }
@@ -49,6 +52,7 @@ func NewService(config Config) *Service {
 		reader:   config.Reader,
 		clock:    config.Clock,
 		stopped:  config.Stopped,
+		layouts:  newLayoutCache(),
 	}
 }
 

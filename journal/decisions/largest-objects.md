@@ -53,5 +53,3 @@ With the 32 uploads on nine processes, the median PUT took 7 ms before compactio
 - Liveness, and the list of one key's extents that precedes a deletion after a loss, still pass over all rows of the key within 2 s or fail and are repeated. The latter
   decodes them, so by the listing's former cost it fails from about 10 TB.
 - A GET of a whole object loads its layout before the first byte, one call for each 4 GiB. Ranges are not affected.
-- A ranged GET of an object whose layout exceeds 1 KiB, from about 100 MB on, reads its layout from the leader each time. A cache at the gateway would need a revision that
-  changes with moves in layout rows, and would rarely hit with 120 gateways. The voter could instead send the range's segments with the record.

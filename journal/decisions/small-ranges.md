@@ -49,6 +49,22 @@ On a real disk, with cold data, one run each of the release and of this change:
 
 So read-ahead was not multiplying random reads on this kernel, as I had assumed. It starts only near pages that are already cached. The gain in CPU from the shorter path was not measured by itself.
 
+## The layout of a long file
+
+A layout of over 1 KiB is not in the record. That begins at about 100 MB, or at a dozen parts. Each range of such a file read its layout at the shard's leader, with a quorum round of its own.
+
+A cache by revision does not work, because a move in a layout row leaves the object's revision alone. An outdated location is harmless, since the read fails and is resolved again, except that the
+download would pin the wrong extent. So an entry lasts 2 s, a fifth of the time that compaction leaves for pins, and covers 128 MiB. An engine reads a file's ranges within seconds.
+
+`point` on four files of 200 MB, nine nodes on four cores, three alternating runs. With so few files nearly every read hits, so this is the most that it gains.
+
+| | requests/s | CPU per request, µs | calls per request |
+|---|---|---|---|
+| Without | 7,290, 5,890, 7,290 | 431, 535, 408 | 3.2 to 4.1 |
+| With | 11,390, 12,020, 11,770 | 254, 235, 236 | 1.1 |
+
+A file's first range at each gateway still costs that read. The voter could instead send the range's segments with the record.
+
 ## What remains
 
 The device still reads 64 KiB for each range. That limits an NVMe disk of 3 GB/s to about 45,000 such reads a second, a tenth of its rate at 4 KiB.

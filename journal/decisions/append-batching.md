@@ -1,5 +1,7 @@
 # Batching and syncing small appends
 
+The linger described here has been [replaced](small-writes.md#messages-at-a-low-rate).
+
 ## Problem
 
 A PUT needs four synced appends, and a sync of a growing file costs 200 to 420 µs of CPU on the

@@ -1,5 +1,7 @@
 # What a commit costs, and how entries are batched
 
+The rule for the delay between entries has [changed since](small-writes.md#messages-at-a-low-rate).
+
 ## Problem
 
 One shard must take 40,000 commands a second with nine replicas. The cost of an entry does not depend

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/clock"
@@ -14,6 +15,10 @@ import (
 
 // keyRenewalAge is the age of the lease from which the node queries other nodes.
 const keyRenewalAge = heartbeatInterval + heartbeatInterval/2
+
+// A starting node waits startDelayPerNode times the number of nodes, less heartbeatInterval, before it queries all of them. When all start
+// together none can confirm a map, and every pair of nodes would connect before the root shard has its first leader.
+const startDelayPerNode = 20 * time.Millisecond
 
 // KeyLease is an access.Lease with the state that its renewal needs. A revocation succeeds only once the
 // controller, a majority of the root shard's voters and a majority of the storage nodes have it. So a response of any
@@ -44,6 +49,7 @@ func (c *Config) hasCurrentMap() bool {
 // ctx ends. It asks the root shard's voters. Once they have not sufficed, it asks all storage nodes until a heartbeat succeeds.
 func (d *Discovery) RenewKeyLease(ctx context.Context) {
 	lease, asksAllNodes := d.config.KeyLease, false
+	start := d.config.Clock.Now()
 	for requested := clock.Instant(0); ; {
 		last, now := lease.GetLastRenewal(), d.config.Clock.Now()
 		asksAllNodes = asksAllNodes && last <= requested
@@ -51,7 +57,8 @@ func (d *Discovery) RenewKeyLease(ctx context.Context) {
 			if requested = now; d.confirmMap(ctx, requested, asksAllNodes) {
 				lease.Renew(requested)
 			} else {
-				asksAllNodes = true
+				startDelay := startDelayPerNode*time.Duration(len(d.config.View.Snapshot().Nodes)) - heartbeatInterval
+				asksAllNodes = last != 0 || now.Sub(start) >= startDelay
 			}
 		}
 		if !clock.Sleep(ctx, heartbeatInterval/2) {

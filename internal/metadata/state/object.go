@@ -114,7 +114,19 @@ func (*Machine) dropUnusedLayout(batch journal.Batch, command *metadata.Command)
 	return metadata.Status_STATUS_OK, truncateLayout(batch, command.Key, object.GetExternalPartCount())
 }
 
-func readObject(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+// maxObjectReads bounds the reads of an object whose layout rows are replaced meanwhile. Another one here saves the client a round trip.
+const maxObjectReads = 3
+
+func readObject(reader journal.Reader, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
+	for range maxObjectReads {
+		if response, err = readObjectOnce(reader, request); err != nil || response.Status != metadata.Status_STATUS_OBJECT_REPLACED {
+			break
+		}
+	}
+	return response, err
+}
+
+func readObjectOnce(reader journal.Reader, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
 	value, found, err := reader.Get(metadata.MainTable, request.Key)
 	if !found {
 		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NO_SUCH_KEY}, err

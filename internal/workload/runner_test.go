@@ -195,13 +195,15 @@ func runClientSteps(t *testing.T, config Config, clientCount int, steps ...Step)
 }
 
 func TestClientsMergeResultsAndCheckEachOther(t *testing.T) {
-	for _, workload := range []string{"mixed", "hot-key"} {
+	for _, workload := range []string{"mixed", "hot-key", "scan"} {
 		t.Run(workload, func(t *testing.T) {
 			_, config := startFakeServer(t, workload)
 			var requestCount atomic.Int64
 			config.OnResult = func(Result) { requestCount.Add(1) }
 			if workload == "mixed" {
 				config.Mix = "4:4:1"
+			} else if workload == "scan" {
+				config.Mix, config.Sizes = "2:1:0", "21KB" // The footer starts inside a block of the content.
 			}
 			report, err := runClientSteps(t, config, 3, Step{Duration: 2 * time.Second})
 			require.NoError(t, err)

@@ -106,7 +106,11 @@ func (w *worker) getScannedRange() {
 	case k := <-w.endpoint.followUps:
 		size := data.sizes.getSize(k.index)
 		length := min(size, footerSize)
-		w.readObject(k, readOptions{offset: size - length, length: length, isSuffix: true})
+		options := readOptions{offset: size - length, length: length, isSuffix: true}
+		if k.space.isRemote {
+			options = readOptions{length: length} // The write ID of another client's object is taken from its first bytes.
+		}
+		w.readObject(k, options)
 	default:
 		engineIndex := drawEngineIndex()
 		drawn := data.drawEngineRange(engineIndex)

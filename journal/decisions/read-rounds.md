@@ -87,6 +87,18 @@ splitting normally prevents for anything but a hot key. They were not measured o
 With 5,000 connections, one step each: on nine nodes, halving the gateway's interval to 1 ms lowered GET p99 from 10.2 to 7.1 ms. On 36 nodes it stayed at 15 to 18 ms, and was 33 to 39 ms
 in an earlier run. A request costs 126 µs on nine nodes and 149 µs on 36, with only 0.2 to 0.3 calls.
 
+### A load balancer that hashes the path
+
+The generator sent each GET to the node that the hash of its key selects. Three alternating runs of 36 nodes, with 50,000 objects and caches of 64 MiB, on four
+cores of a busy machine, so only the counts mean anything.
+
+| routing | extent reads per request | lookups | all calls | peak, requests/s |
+|---|---|---|---|---|
+| Random | 0.41 to 0.44 | 0.09 to 0.10 | 1.53 to 1.78 | 6,100 to 9,100 |
+| By the key's hash | 0.16 to 0.18 | 0.11 to 0.13 | 1.46 to 1.61 | 6,700 to 7,900 |
+
+It saves 60% of the extent reads, and no lookup. It would also send all readers of a hot manifest to one gateway.
+
 ## What stands in the way
 
 - **33,000/s within 10 ms on 36 nodes.** Without any round the p99 is 21 ms there. At 20,000/s the servers already use 16 cores, since nearly every message wakes a sleeping process.
@@ -98,6 +110,7 @@ in an earlier run. A request costs 126 µs on nine nodes and 149 µs on 36, with
 ## Wrong guesses
 
 - **Pacing by the mean number of reads in a round** never started. An unpaced read gets its own round, so the mean stays at 1. It now measures how often a read arrives while another waits.
+- **That followers receive every entry at once.** A busy leader defers its appends to three of them, whose reads then waited for a tick. It defers none while it has such a roster. The figures above precede deferred appends.
 - **That a level load would raise the peak.** On shared cores, 27 level shards cost twice the calls of five busy ones.
 - **That returning the block saves time because it saves a call.** It moves bytes to the busiest node.
 
@@ -106,4 +119,3 @@ in an earlier run. A request costs 126 µs on nine nodes and 149 µs on 36, with
 - **A round run by the gateway or by a follower, without the leader.** The follower would take the highest index that five voters have received. That avoids a slow leader, but costs four calls
   for each reader instead of each shard, needs the leader's boot IDs on every voter, and still waits for the leader's release of a key that was just written, which is a fifth of the reads.
 - **Counting appends as confirmations.** Their acknowledgments wait for fsync, and a busy shard has one entry for every five rounds.
-- **A load balancer that hashes the path** was not measured.

@@ -165,7 +165,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	}
 	// A replica in this zone costs no cross-zone bytes. But a block costs a busy leader more than many records.
 	isRemote := b.node != b.view.SelfID()
-	prefersBlocks := !isInOtherZone(b.view, b.node) && !(b.isLeader() && b.queue.IsCongested())
+	prefersBlocks := !isInOtherZone(b.view, b.node) && (!b.isLeader() || !b.queue.IsCongested())
 	items := make([]metadata.LookupItem, len(batch.Validations))
 	for index := range items {
 		item, validation := &items[index], &batch.Validations[index]

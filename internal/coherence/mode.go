@@ -20,9 +20,10 @@ const (
 	// under its leader lease.
 	ModeValidate
 	// ModeViews has the leases of ModeLease, but ends them by messages to
-	// witnesses, so it makes no assumption about clocks. It saves most rounds of
-	// ModeQuorum and the calls for keys that are read often. It is not the default,
-	// because a failover also needs one witness of every group of three.
+	// witnesses, so it makes no assumption about clocks. Its peak is 14 to 24%
+	// above that of ModeQuorum. It is not the default, because a failover also
+	// needs one witness of every group of three, and slow machines lengthen its
+	// tail. Use it where CPU limits the read rate.
 	// journal/decisions/views.md has the figures.
 	ModeViews
 )

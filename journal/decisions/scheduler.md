@@ -92,3 +92,8 @@ The semaphores that enforce the shares remain in their packages. One pool would 
 - Nothing bounds the CPU of large requests, so on saturated cores small ones miss their limits whatever the links do.
 - Repair is uneven: sources and destinations are chosen for each extent, so some links are idle while others are full.
 - The harness loads its data on unlimited links, and pauses the large client meanwhile. That is harder on the estimates than a real link is.
+
+## On separate machines
+
+The windows are inactive on loopback, and the namespaces have no jitter. So only separate machines can answer whether the windows, which are on by
+default, starve large transfers on a network whose delay varies. Nine servers and three clients are the smallest cluster for that.

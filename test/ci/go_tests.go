@@ -130,7 +130,7 @@ func (p *planner) planServerTest(suite string, binary testBinary, test string) [
 	}
 	if binary.directory == "test/promises" {
 		// An even seed runs 18 nodes.
-		jobs = append(jobs, newJob("18-nodes", plainSuite, "-seed=2"), newJob("lease", plainSuite, "-seed=2", "-server-flags=--coherence lease"))
+		jobs = append(jobs, newJob("18-nodes", plainSuite, "-seed=2"), newJob("lease", plainSuite, "-seed=2", "-encode", "-server-flags=--coherence lease"))
 		powerLoss := newJob("power-loss", plainSuite, "-seed=3", "-power-loss")
 		powerLoss.command = slices.Concat([]string{"unshare", "--mount"}, powerLoss.command)
 		if hasLargeMemoryFileSystem() {

@@ -106,6 +106,7 @@ func newServerCommand() *cobra.Command {
 	flags.DurationVar(&config.RebalanceMinAge, "rebalance-min-age", repair.DefaultRebalanceMinAge, "age from which stored data may move to emptier disks; a very large value turns rebalancing off")
 	flags.DurationVar(&config.EncodeAfter, "encode-after", 0, "age from which stored data is erasure-coded and its five copies are deleted; 0 means never")
 	flags.BoolVar(&config.UnthrottledRepair, "unthrottled-repair", false, "let repair, rebalancing, scrub and compaction ignore the latency of client requests")
+	flags.BoolVar(&config.SchedulesLinks, "schedule-links", false, "let small requests pass large transfers on a saturated network link, at about a fifth of the large ones' rate")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", repair.DefaultScrubPeriod, "longest time for one pass of the continuous scrub")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&options.logAsJSON, "log-json", false, "log JSON lines instead of key=value lines")

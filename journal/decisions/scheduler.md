@@ -97,3 +97,23 @@ The semaphores that enforce the shares remain in their packages. One pool would 
 
 The windows are inactive on loopback, and the namespaces have no jitter. So only separate machines can answer whether the windows, which are on by
 default, starve large transfers on a network whose delay varies. Nine servers and three clients are the smallest cluster for that.
+
+Each server had 4 cores and `--cache-size 256MiB`; the MTU was 60,000. The builds alternated, with closed loops of 6 or 8 s on 45 files (`scan`) or 9 (`large`).
+The first series had no build without windows. Cells are the three runs, in MB/s.
+
+| Series | Load | `ec9f65f` | With windows | Without windows |
+|---|---|---|---|---|
+| 1 | `scan` | 1,825; 1,763; 1,760 | 1,416; 1,004; 1,294 | |
+| 1 | `large` | 915; 952; 1,199 | 823; 784; 939 | |
+| 1 | `full` | 1,247; 1,192; 1,699 | 1,473; 1,482; 1,434 | |
+| 2 | `scan` | 1,560; 1,033; 1,478 | 1,460; 1,207; 1,400 | 1,783; 1,522; 1,534 |
+| 2 | `scan`, p50 of its small GETs in ms | 50; 100; 60 | 26; 34; 31 | 56; 57; 45 |
+| 2 | `large` | 1,085; 941; 826 | 809; 819; 761 | 967; 693; 967 |
+
+The windows do not starve large transfers there. They halve the median of small GETs, and cost 9 to 27% of the large ones' rate. One run with windows had one error, whose cause was not recorded.
+Every `scan` run, of all builds, reported wrong answers. They came from the generator, which took the write ID of another client's file from its footer; `4f468a0` fixes that.
+
+A test in network namespaces found a worse case: with an MTU of 60,000 on a link of 2 Gbit/s, single PUTs of 8 MiB took 0.17 to 3.1 s, against 0.18 to 0.20 s without windows.
+
+**Decision: the windows of links are off unless `--schedule-links` is given.** They miss W4 anyway, they cost the rate of a lake's main traffic, and no test of the whole system runs them, since
+those tests use loopback. The disk scheduler stays on. To become the default, the windows need that MTU case fixed, a promise test across namespaces, and a lower cost under jitter.

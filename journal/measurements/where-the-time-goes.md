@@ -76,3 +76,43 @@ The order of work that follows: a read that no single node can delay, with fewer
 
 The second question for 120 machines: on one machine every proof of a read is limited by the same 24 cores, so it cannot choose between
 [read rounds](../decisions/read-rounds.md) and views. Which is better when packets and stolen CPU set the latency, and where has the bottleneck moved?
+
+The build is `b2b8305`: read rounds, level leaders, hedged and spaced writes, and [link windows](../decisions/scheduler.md), which small objects do not use. All three ran in turn on
+the same machines, once each, without the step of 250,000/s. The hosts stole a mean of 0.47 to 0.70 cores from a server, least during the default's run, which favours it.
+
+| Part of the job | Limit | `ec9f65f` | **`b2b8305`** | `b2b8305` with views | `b2b8305`: servers' time in Tyto, packets, stolen, idle | Disks busy |
+|---|---|---|---|---|---|---|
+| Write 3 million objects: half, 90% and all clients finished | 6 s | 29, 30, 35 s | 30, 31, 33 s | 29, 29, 33 s | Not recorded | |
+| 30,000/s: GET p50, p99; PUT p50, p99 in ms | 5; 12 | 16, 86; 25, 116 | **12, 62; 22, 83** | 12, 86; 24, 122 | 13%, 18%, 14%, 55% | 26% |
+| 60,000/s | The same | 23, 227; 38, 234 | **15, 86; 31, 115** | 14, 121; 33, 157 | 16%, 22%, 14%, 47% | 37% |
+| 120,000/s, while shards split | The same | 37, 1,434; 65, 1,442 | **24, 162; 50, 201** | 19, 133; 47, 187 | 21%, 26%, 15%, 39% | 46% |
+| Closed loop, requests/s | 900,000 | 209,000 | **265,200** | 301,100 | 29%, 32%, 12%, 28% | 57% |
+| There: packets per request; the busiest server over the mean | 7.5; 1 | 11.4; 2.4 | 11.6; 1.35 | 10.0; 1.7 | | |
+| Packets per request at 30,000/s; shards | | 28; 36 | 33; 72 | 26; 66 | | |
+| `hot-key`: GET p50, p99 in ms. The overwrites fell behind in all | 5 | 94, 272 | 50, 168 | 31, 163 | 9%, 13%, 12%, 66% | 16% |
+| Read back about 4.3 million keys: half, 90%, all | 7 s | 22, 23, 31 s | 17, 22, 25 s | 17, 18, 28 s | Not recorded | |
+
+No step had an error or a wrong answer, and none was within the limits (43 ms for GET, 94 ms for PUT).
+
+| Stage in the gateway: typical, slowest 1%, in ms | 30,000/s | Closed loop | `hot-key` | Views at 30,000/s |
+|---|---|---|---|---|
+| **GET** | 8.6, 62 | 43, 181 | 49, 162 | 6.2, 57 |
+| Waiting for the lookup | 6.4, 37 | 35, 154 | 48, 159 | 2.2, 5.9 |
+| Waiting for witnesses | | | | 2.1, 48 |
+| Waiting for the bytes | 1.9, 23 | 6.7, 21 | 0.6, 1.6 | 1.6, 3.2 |
+| **PUT** | 19, 83 | 77, 239 | 28, 87 | 16, 55 |
+| Waiting for the append | 9.0, 50 | 40, 130 | 8.3, 43 | 6.7, 23 |
+| Waiting for the commit | 9.8, 32 | 35, 92 | 19, 43 | 8.8, 31 |
+
+### Why the last ones are last, and what stands in the way
+
+- **The slowest gateways are now the slow machines themselves.** At 30,000/s the median gateway had a GET p99 of 31 ms, within the limit. The four slowest had 81 to 117 ms, had lost
+  1.4 to 2.3 cores to their hosts, and led no shard. The generator sends them their full share, as a balancer that ignores latency does, so the servers cannot route around them.
+- **The load is level, and the price is packets.** Twice the shards mean twice the rounds: 3.3 of the 6.8 calls per request at 30,000/s. The peak is 3.4 times below the limit. The servers handle 25,000 packets
+  a second there, and the network's round trip rises with that count, although a quarter of the CPU time is idle.
+- **The bytes still need a second call** in about 60% of the GETs (0.5 to 0.6 calls per request).
+- **A lookup waits far longer than a call takes**: 35 ms at the peak, and 48 ms for `hot-key` on machines that are two thirds idle. The likely cause is the gateway's batching, not separated here.
+- **The first load did not gain**: 3 million PUTs into a new bucket still take five times the limit.
+- **Views give 14% more peak and a worse tail** at low rates, where a slow witness is 48 of the slowest requests' 57 ms. One run does not show the 15% that would pay for their cost in availability, so `quorum` stays the default.
+
+Next to try: fewer shards with reads at followers (`--shard-split-load 20000 --roster-read-rate 2000`), a lookup that can avoid a slow leader, a hedge for witnesses, and a balancer that follows latency.

@@ -163,6 +163,11 @@ func TestManyShardsOutlastTheLossAndReturnOfAZone(t *testing.T) {
 		}
 		defer cluster.runShardClients(gateways, shardCount)()
 		cluster.network.Partition(lostNodes, otherNodes)
+		var closings sync.WaitGroup
+		for _, name := range lostNodes {
+			closings.Go(cluster.nodes[name].Close) // A node that is cut off would dial all others.
+		}
+		closings.Wait()
 		configs := cluster.stopNodes(lostNodes)
 		time.Sleep(10 * time.Second)
 		leaderCount := 0
@@ -170,6 +175,7 @@ func TestManyShardsOutlastTheLossAndReturnOfAZone(t *testing.T) {
 			leaderCount += len(running.GetStore().ListLedReplicas())
 		}
 		require.GreaterOrEqual(t, leaderCount, len(cluster.getView("a1").Snapshot().Shards)*99/100, "only leaders that are being moved may be missing")
+		t.Log("shards with a leader 10 s after the loss:", leaderCount)
 		cluster.network.Heal()
 		start := time.Now()
 		for _, config := range configs {

@@ -66,6 +66,10 @@ Release 0.3 took 0.27 at 713 replicas. For seconds after a load, compaction's sc
 A zone fell silent and returned 10 s later. None of 8,444 requests to random shards failed, the slowest took 0.95 s, and the cluster was healthy 3.5 s after the return.
 The last splits leave many shards with the same voters, so a node there has fewer peers than after a long life. With all 119, it would make 119 calls a second.
 
+With `-many-shards-nodes 999 -many-shards 128`, which gives 195 shards, the same loss of 333 nodes failed none of 998 requests, the slowest took 0.75 s, and the cluster was healthy 3.5 s after the return.
+That takes about 36 GiB. Two earlier attempts ran out of memory at the loss: the zone's nodes were stopped one by one, and each that was still running probably dialed all others to confirm its access keys.
+999 nodes with 7,400 shards were not run.
+
 Faults on 36 processes, with disks in memory, 40,000 requests a second of a peak of about 64,000, and a bucket that is 4 s old. Each cell is the slowest request through the other zones in one run, in ms. None failed or was wrong.
 
 | fault | GET | PUT | LIST |
@@ -75,7 +79,8 @@ Faults on 36 processes, with disks in memory, 40,000 requests a second of a peak
 | A zone is cut off | 815 | 477 | 745 |
 | Two nodes that lead shards stop gracefully | 109; 101 | 129; 59 | 84; 69 |
 
-The last row did not check that those shards were the busy ones.
+The last row did not check that those shards were the busy ones. On nine processes that shared four cores of a busy machine, at 1,500 requests a second, the slowest request took 19 to 76 ms during splits,
+against 6 to 24 ms without. In rolling restarts it took 206 to 287 ms (three runs). That was not attributed: the start of a process on the same cores, without any handover, gave up to 187 ms.
 
 ## What stands in the way
 

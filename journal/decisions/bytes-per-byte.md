@@ -3,7 +3,7 @@
 ## Problem
 
 The target was 1.5 times the release's rate for 1 MiB PUTs, `large`, `full` and `scan`, on nine nodes with disks in memory. All four are limited by CPU.
-**It is missed:** the gains are about 1.0 to 1.4 times. Passes that this design cannot remove take three quarters of what is left.
+**It is missed:** PUTs gain nothing beyond the noise, and the others 1.15 to 1.3 times. Passes that this design cannot remove take three quarters of what is left.
 
 ## Passes over each byte
 
@@ -54,6 +54,20 @@ The first five rows are the limit: 12.0 ms per MB, against 16.9 for the whole re
 
 The last pair was disturbed. The release's first run also paid for the machine's first touch of its memory, and spent 65% of its time in file writes.
 The candidate includes other changes to reads and small writes, which `full` depends on. No run had an error or a wrong answer.
+
+A second comparison, after all changes below, with steps of 4 s and the machine's memory touched beforehand:
+
+| | release, three runs | now, three runs | ratio of medians | ratio in the undisturbed second pair |
+|---|---|---|---|---|
+| 1 MiB PUT, MB/s | 1,018, 1,347, 1,324 | 1,232, 1,420, 1,120 | 0.93 | 1.05 |
+| `large`, MB/s read plus written | 2,260, 2,598, 2,902 | 3,137, 3,015, 2,231 | 1.16 | 1.16 |
+| `full`, requests/s | 16,000, 26,700, 23,800 | 25,300, 31,500, 27,300 | 1.15 | 1.18 |
+| `scan`, requests/s | 2,398, 2,600, 2,698 | 3,411, 3,658, 2,823 | 1.31 | 1.41 |
+| CPU of a PUT, ms per MB | 19.3, 17.0, 17.5 | 16.4, 15.6, 17.1 | 0.94 | 0.92 |
+| Seconds of waiting for the host, of about 51 s | 257, 16, 87 | 76, 9, 132 | | |
+
+In all three runs, the PUTs left two to five of the 24 cores idle or stolen, against one to four in the release. The relay's extra hop, with only two batches in flight for each gateway,
+may be a cause. More append streams were not tried.
 
 ## Attempts
 

@@ -119,6 +119,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The fixes for ordinary use, tested on real processes](reviews/plain-use-fixes-on-real-processes.md)
 - [Faults that only repetition found](reviews/rare-faults.md)
 - [Review of the read leases](reviews/read-leases-review.md)
+- [Review of read rounds and views](reviews/read-rounds-and-views.md)
 - [Four observations about deleted extents](reviews/reclamation-faults.md)
 - [Restoring the strictness of the tests](reviews/restored-test-strictness.md)
 - [Review of the consensus and coherence code](reviews/review-consensus.md)

@@ -200,9 +200,10 @@ func TestClientsMergeResultsAndCheckEachOther(t *testing.T) {
 			_, config := startFakeServer(t, workload)
 			var requestCount atomic.Int64
 			config.OnResult = func(Result) { requestCount.Add(1) }
-			if workload == "mixed" {
+			switch workload {
+			case "mixed":
 				config.Mix = "4:4:1"
-			} else if workload == "scan" {
+			case "scan":
 				config.Mix, config.Sizes = "2:1:0", "21KB" // The footer starts inside a block of the content.
 			}
 			report, err := runClientSteps(t, config, 3, Step{Duration: 2 * time.Second})

@@ -20,7 +20,7 @@ failpoint `skip-extent-fsync`, and 143 of 2,008 with `acknowledge-three-copies`.
 | A TCP proxy before each RPC port resets, stalls, flips a bit or drops bytes: 461 times, and 304 with the race detector | 7 large PUTs get 503. No damaged byte is stored or returned, and no race |
 | `tyto bench` with 4 KiB to 6 MiB and pauses, with the race detector | No error, no race |
 | 2 rolling upgrades from 0.3 under small and large load, each followed by a drain | No request fails on another node, or during the first 6 s of the drain |
-| Parts of 260 MiB: one replaced by a short one, one not selected; a repeated completion, a self-copy, compaction and a restart | Ranges and part numbers are correct, and the unused parts are freed |
+| Parts of 260 MiB: one replaced by a short one, one not selected; a repeated completion, a self-copy, compaction and a restart | Ranges and part numbers are correct, and the unused parts are freed. The answers stay correct with the layout cache of `158a9ff`, also across its windows |
 | 4,000 uploads complete while compaction moves their parts | All readable after the old extents are deleted |
 
 ## Findings, neither of which is fixed
@@ -39,7 +39,9 @@ still gave 0.2 to 1.4 s, so that is not the whole cause. The scheduler now needs
 |---|---|
 | `coherence/cache_test.go` | As strict. `storeVersion` returns the second read's entry, and a new test covers the first |
 | `simulation/deletion_hold_test.go` | Stricter: a hold that keeps an intact node now fails |
-| `metadata/client` (cancellation, upload), `compaction/fixture_test.go`, `httpserver/server_test.go` | As strict, for the documented new behavior |
+| `TestUploadWithManyPartsIsReadInPages` | As strict: the read by range still compares every segment, and that by index compares an exact summary |
+| `TestClientsWithoutProgressTimeOut` | The same assertions, with `ClosedWindowTimeout` at 1 s. By default a client that reads nothing now stays for 16 minutes, not 30 s |
+| `TestFullQueueShedsWritesAtOnce`, `TestQueuedCommandIsPolledBeforeItIsSent` | As strict. The first still requires the exact number of refusals |
 | `promises/copies_test.go` | Exempts only bodies that it finds in a sufficient set of fragments |
 | The models in `internal/flow` | They catch 12 of 13 mutants. The slowdown rule of `finishPiece` has no test. The latency bound of the disk "high latency" also holds without pieces. `TestDelayThatOthersCauseDoesNotStarveAConnection` requires a share of 0.02 where the code gets 0.67 to 0.98, so it catches the removal of probes only narrowly, at 0.019 |
 

@@ -34,6 +34,8 @@ type FragmentReader struct {
 	Class     rpc.Class
 	// HedgeDelay is the time after which further fragments are requested. It doubles each time.
 	HedgeDelay time.Duration
+	// Limiter may be nil if the reads are throttled.
+	Limiter *DecodeLimiter
 	// IsSlow, if not nil, reports the disks to ask last.
 	IsSlow func(topology.DiskID) bool
 	// OnResult, if not nil, receives the outcome for the disk that has the range. isLate means that a decode was faster.
@@ -172,6 +174,9 @@ type fragmentFetch struct {
 	contents                      [][]byte
 	inputIndexes                  []uint32
 	inputBuffers                  []rpc.ResponseBuffer
+	maxInputLatency               time.Duration
+	// releaseLimit ends the decode's use of the Limiter. It is nil until the decode starts.
+	releaseLimit func()
 	// answered counts the fragments whose files are absent, corrupt or received, and corruptCount the corrupt ones.
 	answered        []*Fragment
 	corruptCount    int
@@ -183,23 +188,22 @@ type fragmentResult struct {
 	fragment *Fragment
 	content  []byte
 	buffer   rpc.ResponseBuffer
+	latency  time.Duration
 	err      error
 }
 
 func (r *FragmentReader) fetchContent(ctx context.Context, piece fragmentRange) ([]byte, error) {
 	f := &fragmentFetch{FragmentReader: r, piece: piece, results: make(chan fragmentResult, len(r.Fragments))}
 	f.holders = r.rankFragments(func(fragment *Fragment) bool { return fragment.Index == piece.index })
+	defer f.releaseInputs()
 	if len(f.holders) > 0 && !r.Client.IsReachable(f.holders[0].Disk) {
-		f.requestMoreInputs()
+		if err := f.startRequiredDecode(ctx); err != nil {
+			return nil, err
+		}
 	}
-	delay := r.HedgeDelay
+	delay, isLate := r.HedgeDelay, false
 	timer := time.NewTimer(delay)
 	defer timer.Stop()
-	defer func() {
-		for index := range f.inputBuffers {
-			f.inputBuffers[index].Release()
-		}
-	}()
 	for {
 		if hasSent, err := f.sendRequests(ctx); err != nil {
 			return nil, err
@@ -208,17 +212,54 @@ func (r *FragmentReader) fetchContent(ctx context.Context, piece fragmentRange) 
 		} else if hasSent {
 			timer.Reset(delay)
 		}
+		var hedgeSlots chan struct{}
+		if isLate && f.inputTarget == 0 {
+			hedgeSlots = r.Limiter.hedgeSlots
+		}
 		select {
 		case result := <-f.results:
 			if content, err := f.addResult(result); content != nil || err != nil {
 				return content, err
 			}
 		case <-timer.C:
-			delay *= 2
-			f.requestMoreInputs()
+			if delay, isLate = 2*delay, true; f.inputTarget > 0 || r.Limiter == nil {
+				f.requestMoreInputs()
+			}
+		case hedgeSlots <- struct{}{}:
+			f.startHedgedDecode()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+	}
+}
+
+// startRequiredDecode is for a range whose own disks have failed or are unreachable.
+func (f *fragmentFetch) startRequiredDecode(ctx context.Context) (err error) {
+	if f.releaseLimit, err = f.Limiter.reserveInputs(ctx, int64(f.Set.DataCount)*int64(f.piece.length)); err == nil {
+		f.requestMoreInputs()
+	}
+	return err
+}
+
+// startHedgedDecode takes over a hedge slot.
+func (f *fragmentFetch) startHedgedDecode() {
+	startTime := time.Now()
+	f.releaseLimit = func() {
+		isFinished := len(f.inputIndexes) == int(f.Set.DataCount)
+		if !isFinished {
+			f.maxInputLatency = time.Since(startTime)
+		}
+		f.Limiter.releaseHedgeSlot(f.maxInputLatency, isFinished)
+	}
+	f.requestMoreInputs()
+}
+
+func (f *fragmentFetch) releaseInputs() {
+	for index := range f.inputBuffers {
+		f.inputBuffers[index].Release()
+	}
+	if f.releaseLimit != nil {
+		f.releaseLimit()
 	}
 }
 
@@ -236,7 +277,7 @@ func (f *fragmentFetch) sendRequests(ctx context.Context) (hasSent bool, err err
 		f.pendingHolder, f.holders = f.holders[0], f.holders[1:]
 		hasSent, err = true, f.sendRequest(ctx, f.pendingHolder)
 	} else if f.pendingHolder == nil && f.inputTarget == 0 {
-		f.requestMoreInputs()
+		err = f.startRequiredDecode(ctx)
 	}
 	for ; err == nil && f.activeInputCount < f.inputTarget && len(f.inputs) > 0; f.inputs = f.inputs[1:] {
 		f.activeInputCount++
@@ -257,12 +298,12 @@ func (f *fragmentFetch) sendRequest(ctx context.Context, fragment *Fragment) err
 	if fragment.Index == f.piece.index {
 		request.Slice = f.piece.slice
 	}
-	results, length, slice := f.results, f.piece.length, request.Slice
+	results, length, slice, startTime := f.results, f.piece.length, request.Slice, time.Now()
 	ReadFragmentMethod.WithClass(f.Class).GoWithBuffer(f.Client.transport, f.Client.FindAddress(fragment.Disk), request, BackgroundReadTimeout, func(response *FragmentResponse, buffer rpc.ResponseBuffer, err error) {
 		if slice != nil && len(response.GetData()) == int(slice.Length)+SliceOverhead {
 			length = len(response.Data)
 		}
-		results <- fragmentResult{fragment, response.GetData(), buffer, checkFragmentLength(fragment, response, length, CheckStatus(fragment.Disk, response.GetStatus(), err))}
+		results <- fragmentResult{fragment, response.GetData(), buffer, time.Since(startTime), checkFragmentLength(fragment, response, length, CheckStatus(fragment.Disk, response.GetStatus(), err))}
 	})
 	return nil
 }
@@ -294,6 +335,7 @@ func (f *fragmentFetch) addResult(result fragmentResult) ([]byte, error) {
 		f.activeInputCount--
 		return nil, nil
 	}
+	f.maxInputLatency = max(f.maxInputLatency, result.latency)
 	f.contents[result.fragment.Index], f.inputIndexes = result.content, append(f.inputIndexes, result.fragment.Index)
 	if f.inputBuffers = append(f.inputBuffers, result.buffer); len(f.inputIndexes) < int(f.Set.DataCount) {
 		return nil, nil

@@ -27,15 +27,15 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 	if encoding == nil {
 		return false, nil
 	}
-	class, meanLatency, margin := rpc.ClassData, &r.smallLatency, smallHedgeMargin
+	class, meanLatency, margin, limiter := rpc.ClassData, &r.smallLatency, smallHedgeMargin, r.smallDecodes
 	if blocks.count > extent.MaxSmallSize/extent.BlockSize {
-		class, meanLatency, margin = rpc.ClassBulk, &r.bulkLatency, bulkHedgeMargin
+		class, meanLatency, margin, limiter = rpc.ClassBulk, &r.bulkLatency, bulkHedgeMargin, r.bulkDecodes
 	}
 	startedAt, hedgeDelay := time.Now(), min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay)
 	var buffer rpc.ResponseBuffer
 	fragments := extent.FragmentReader{
 		Client: r.client, Set: encoding.Set, Fragments: encoding.Fragments, Class: class,
-		HedgeDelay: decodeDelayFactor * hedgeDelay,
+		HedgeDelay: decodeDelayFactor * hedgeDelay, Limiter: limiter,
 		IsSlow: func(disk topology.DiskID) bool {
 			return slices.Contains([]health.Condition{health.Slow, health.Down}, r.health.GetCondition(disk, startedAt))
 		},

@@ -59,6 +59,8 @@ type Reader struct {
 	latencies *health.ReadLatencies
 
 	smallLatency, bulkLatency flow.MovingMean
+	// These are separate, so that a small read does not queue behind large ones.
+	smallDecodes, bulkDecodes *extent.DecodeLimiter
 
 	fetches, fetchedBytes, hedges, corruptReads prometheus.Counter
 
@@ -109,6 +111,8 @@ func New(config Config) *Reader {
 		config: config, client: client, health: health.NewTracker(client, config.View), budget: semaphore.NewWeighted(config.Memory.GetBudget().LargeReads),
 		latencies: health.NewReadLatencies(), pins: pinTable{counts: make(map[extent.ID]int)},
 		locations:    newLocationCache(),
+		smallDecodes: extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
+		bulkDecodes:  extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
 		fetches:      extent.NewCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
 		fetchedBytes: extent.NewCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
 		hedges:       extent.NewCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),

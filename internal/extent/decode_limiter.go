@@ -1,0 +1,54 @@
+package extent
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// On busy disks every read is late, and each decode adds up to twelve reads to their queues. See journal/reviews/erasure-coding.md.
+const (
+	maxHedgedDecodes = 2
+	// A hedge whose inputs take longer than maxIdleLatency has found the other disks busy too. It keeps its slot for
+	// hedgePenaltyFactor times that latency.
+	maxIdleLatency     = 150 * time.Millisecond
+	hedgePenaltyFactor = 16
+	maxHedgePenalty    = 30 * time.Second
+)
+
+// DecodeLimiter bounds the decodes of a node's FragmentReaders, each of which reads DataCount times its range.
+// It is safe for concurrent use.
+type DecodeLimiter struct {
+	// hedgeSlots has an element for each decode of a range whose own disk may still answer.
+	hedgeSlots chan struct{}
+	// inputBytes has the inputs of the other decodes.
+	inputBytes    *semaphore.Weighted
+	maxInputBytes int64
+}
+
+// NewDecodeLimiter returns a limiter under which the inputs of the decodes that are not hedges take at most maxInputBytes.
+func NewDecodeLimiter(maxInputBytes int64) *DecodeLimiter {
+	return &DecodeLimiter{hedgeSlots: make(chan struct{}, maxHedgedDecodes), inputBytes: semaphore.NewWeighted(maxInputBytes), maxInputBytes: maxInputBytes}
+}
+
+// reserveInputs waits until byteCount fits, or until no other decode runs. A nil l has no limit.
+func (l *DecodeLimiter) reserveInputs(ctx context.Context, byteCount int64) (release func(), err error) {
+	if l == nil {
+		return func() {}, nil
+	}
+	byteCount = min(byteCount, l.maxInputBytes)
+	if err := l.inputBytes.Acquire(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	return func() { l.inputBytes.Release(byteCount) }, nil
+}
+
+// releaseHedgeSlot takes the latency of the slowest input that the hedge has used, or has awaited if it did not finish.
+func (l *DecodeLimiter) releaseHedgeSlot(inputLatency time.Duration, isFinished bool) {
+	if isFinished && inputLatency <= maxIdleLatency {
+		<-l.hedgeSlots
+	} else {
+		time.AfterFunc(min(hedgePenaltyFactor*inputLatency, maxHedgePenalty), func() { <-l.hedgeSlots })
+	}
+}

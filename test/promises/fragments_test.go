@@ -10,19 +10,25 @@ import (
 	"strconv"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/erasure"
 )
 
-// fragmentPattern matches the name of a finished fragment, as docs/erasure-coding.md describes it: set, K and index.
-var fragmentPattern = regexp.MustCompile(`^(.*-(\d+)\+\d+)\.(\d+)$`)
+// fragmentPattern matches the name of a finished fragment, as docs/erasure-coding.md describes it: set, K, M and index.
+var fragmentPattern = regexp.MustCompile(`^(.*-(\d+)\+(\d+))\.(\d+)$`)
 
 const sectorSize, sectorChecksumSize = 4096, 4
 
 // fragmentSet has the files of one attempt.
 type fragmentSet struct {
-	dataCount int
-	paths     map[int]string
-	// indexesByZone has one index for each disk with a fragment.
-	indexesByZone map[string][]int
+	dataCount, parityCount int
+	// files has at most one on each disk.
+	files []fragmentFile
+}
+
+type fragmentFile struct {
+	path, zone string
+	index      int
 }
 
 // waitForEncodedBytes makes sure that a run with -encode has erasure-coded something.
@@ -43,15 +49,9 @@ func (s *scenario) waitForEncodedBytes() {
 func (s *scenario) findEncodedBodies(bodies [][]byte) []bool {
 	isFound := make([]bool, len(bodies))
 	for _, set := range s.listFragmentSets() {
-		if !set.survivesZoneAndTwoDisks() {
+		content, isIntact := set.readContent()
+		if !set.survivesZoneAndTwoDisks(isIntact) {
 			continue
-		}
-		var content []byte
-		for index := range set.dataCount {
-			file, _ := os.ReadFile(set.paths[index]) // Compaction may have deleted it.
-			for sector := range slices.Chunk(file, sectorSize) {
-				content = append(content, sector[:max(0, len(sector)-sectorChecksumSize)]...)
-			}
 		}
 		for index, body := range bodies {
 			isFound[index] = isFound[index] || bytes.Contains(content, body)
@@ -60,16 +60,38 @@ func (s *scenario) findEncodedBodies(bodies [][]byte) []bool {
 	return isFound
 }
 
-func (f *fragmentSet) survivesZoneAndTwoDisks() bool {
+// readContent returns the content of the data fragments, and for each file whether it has its part of their encoding.
+func (f *fragmentSet) readContent() (content []byte, isIntact []bool) {
+	actual, expected := make([][]byte, len(f.files)), make([][]byte, f.dataCount+f.parityCount)
+	for position, file := range f.files {
+		sectors, _ := os.ReadFile(file.path) // Compaction may have deleted it.
+		for sector := range slices.Chunk(sectors, sectorSize) {
+			actual[position] = append(actual[position], sector[:max(0, len(sector)-sectorChecksumSize)]...)
+		}
+		if file.index < f.dataCount {
+			expected[file.index] = actual[position]
+		}
+	}
+	for index := f.dataCount; index < len(expected); index++ {
+		expected[index] = make([]byte, len(expected[0]))
+	}
+	code, err := erasure.GetCode(f.dataCount, f.parityCount)
+	isEncoded := err == nil && code.Encode(expected) == nil
+	for position, file := range f.files {
+		isIntact = append(isIntact, isEncoded && bytes.Equal(actual[position], expected[file.index]))
+	}
+	return slices.Concat(expected[:f.dataCount]...), isIntact
+}
+
+func (f *fragmentSet) survivesZoneAndTwoDisks(isIntact []bool) bool {
 	return !slices.ContainsFunc(zones, func(lostZone string) bool {
-		var remaining []int
-		for zone, indexes := range f.indexesByZone {
-			if zone != lostZone {
-				remaining = append(remaining, indexes...)
+		remainingIndexes := map[int]bool{}
+		for position, file := range f.files {
+			if file.zone != lostZone && isIntact[position] {
+				remainingIndexes[file.index] = true
 			}
 		}
-		slices.Sort(remaining)
-		return len(slices.Compact(remaining)) < f.dataCount+2
+		return len(remainingIndexes) < f.dataCount+2
 	})
 }
 
@@ -88,10 +110,11 @@ func (s *scenario) listFragmentSets() map[string]*fragmentSet {
 				name := match[1]
 				if isOnDisk[name] = true; sets[name] == nil {
 					dataCount, _ := strconv.Atoi(match[2]) // The pattern admits only digits.
-					sets[name] = &fragmentSet{dataCount: dataCount, paths: map[int]string{}, indexesByZone: map[string][]int{}}
+					parityCount, _ := strconv.Atoi(match[3])
+					sets[name] = &fragmentSet{dataCount: dataCount, parityCount: parityCount}
 				}
-				index, _ := strconv.Atoi(match[3])
-				sets[name].paths[index], sets[name].indexesByZone[node.Zone] = path, append(sets[name].indexesByZone[node.Zone], index)
+				index, _ := strconv.Atoi(match[4])
+				sets[name].files = append(sets[name].files, fragmentFile{path, node.Zone, index})
 			}
 		}
 	}

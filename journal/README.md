@@ -112,6 +112,7 @@ Each entry records what was known when it was written: the problem, the options 
 
 - [Changed tests, and the reproductions of fixed bugs](reviews/changed-tests-and-old-reproductions.md)
 - [Twenty contradictions in the documents](reviews/contradictions.md)
+- [Independent test of erasure coding](reviews/erasure-coding.md)
 - [Review of forced recovery by exclusion](reviews/forced-recovery-design.md)
 - [Forced recovery on real processes](reviews/forced-recovery-on-real-processes.md)
 - [Three extent faults that had been fixed on an inferred cause](reviews/inferred-extent-faults.md)

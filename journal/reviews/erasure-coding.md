@@ -48,5 +48,6 @@ The disks could supply 120 MB/s. Replicas reach less of that than fragments now 
 | The disks of each node come to share a device | Readable with a zone down. The extents stay under-replicated, and are not rewritten with a narrower code. |
 | No flag | No fragment directory, and no byte is moved. |
 | 120 simulation seeds with `-encode`, and 12 after the fix | All pass. |
+| One round of the promise test with `-encode -power-loss`, after the fix | No violation in 57 faults, of which 9 were power losses. |
 
 Not tried: 24 or more real nodes, disks that are not in memory, and more than 400 MB. The times to find a lost or reverted row grow with the number of files.

@@ -28,7 +28,7 @@ A listing costs about 2% of the total, or 260 µs for a page. It was not worth a
 
 Two runs of one build differ by more than any of these changes. So the experiments switch a variant in all nodes of a running cluster every
 230 ms, by the wall clock, and each node logs its CPU time, context switches, requests and GET latencies for each period. Those latencies start
-when the gateway has read the request. Commit `cc58c12`, on the branch `experiment/stages-switches`, has the switches and `scripts/xp.sh`.
+when the gateway has read the request. Commit `cc58c12` has the switches and `scripts/xp.sh`.
 
 ## Each change by itself
 

@@ -44,7 +44,8 @@ func (c *channel) initialize(transport *Transport, role endpoint, class Class) {
 	c.transport, c.endpoint, c.class, c.settings = transport, role, class, &settingsByClass[class]
 	_, c.isServer = role.(*server)
 	// A response of ClassData is usually cached, and would keep a pooled buffer of up to twice its size.
-	c.reader.isPooling = class == ClassBulk || class == ClassData && c.isServer
+	c.reader.isPoolingPages = class == ClassData && c.isServer
+	c.reader.isPooling = class == ClassBulk || c.reader.isPoolingPages
 	c.reader.needsCiphertext = func(id MethodID) bool {
 		method := (*transport.handlers.Load())[id]
 		return c.isServer && method != nil && method.needsCiphertext

@@ -53,7 +53,7 @@ type connection struct {
 
 	// isWriting is set while one goroutine has the right to write.
 	isWriting atomic.Bool
-	// wake passes that right to the writer. Only its holder sends, so a send never blocks.
+	// wake passes that right to the writer. Only its holder sends, and close after it has ended ctx.
 	wake chan struct{}
 	// isCorked is set while the reader has requests to process. It then writes the queues itself before it
 	// waits for more, so that the replies to a batch of requests cost no wake-up and one system call.
@@ -240,6 +240,7 @@ func (c *connection) close(cause error) {
 		c.peer.removeConnection(c, cause)
 	}
 	c.cancel()
+	c.wakeWriter()
 	c.transport.removeConnection(c)
 	for _, closed := range c.clients {
 		closed.close(cause)

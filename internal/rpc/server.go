@@ -102,11 +102,16 @@ type blockingRequest struct {
 	handler *handler
 	header  frameHeader
 	payload []byte
-	ctx     context.Context
-	cancel  context.CancelFunc
+	// heldBytes is the memory of payload, and at least one chunk if that is pooled.
+	heldBytes int
+	ctx       context.Context
+	cancel    context.CancelFunc
 }
 
 func (s *server) startBlockingRequest(request *blockingRequest) {
+	if request.heldBytes = len(request.payload); request.header.buffer != nil {
+		request.heldBytes = max(request.heldBytes, chunkBytes)
+	}
 	s.mutex.Lock()
 	isFull := len(s.running) >= maxRunningHandlers || s.runningBytes >= s.settings.queueBytes
 	if s.err != nil || isFull && s.class != ClassControl {
@@ -118,7 +123,7 @@ func (s *server) startBlockingRequest(request *blockingRequest) {
 	request.ctx, request.cancel = context.WithCancel(context.Background())
 	s.running[request] = struct{}{}
 	s.runningByID[request.header.callID] = request
-	s.runningBytes += len(request.payload)
+	s.runningBytes += request.heldBytes
 	s.mutex.Unlock()
 	s.transport.workers.submit(request)
 }
@@ -130,7 +135,7 @@ func (r *blockingRequest) run() {
 	s.mutex.Lock()
 	delete(s.running, r)
 	delete(s.runningByID, r.header.callID)
-	s.runningBytes -= len(r.payload)
+	s.runningBytes -= r.heldBytes
 	s.mutex.Unlock()
 	s.reply(r.header, response, err, writeDirectly)
 }

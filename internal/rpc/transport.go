@@ -61,6 +61,8 @@ type Transport struct {
 	handlers          atomic.Pointer[map[MethodID]*handler] // Copied on write, under mutex.
 	peers             atomic.Pointer[map[string]*peer]      // Copied on write, under mutex.
 	lastConnectionID  atomic.Uint64
+	// lastSendTime is that of the latest call of noteSend, measured from startTime.
+	lastSendTime atomic.Int64
 	// healed is not nil while the transport is isolated, and is closed when that ends.
 	healed  atomic.Pointer[chan struct{}]
 	delays  atomic.Pointer[map[string]time.Duration]
@@ -108,7 +110,7 @@ func NewTransport(config Config) (*Transport, error) {
 	t.handlers.Store(&map[MethodID]*handler{})
 	t.peers.Store(&map[string]*peer{})
 	t.lastConnectionID.Store(rand.Uint64() >> 1)
-	t.workers = workerPool{goroutines: &t.goroutines, closed: t.closed, requests: make(chan *blockingRequest)}
+	t.workers.goroutines = &t.goroutines
 	t.waiters.New = func() any { return make(waiter, 1) }
 	t.goroutines.Go(t.runLivenessChecks)
 	return t, nil
@@ -132,6 +134,7 @@ func (t *Transport) Close() {
 	t.mutex.Unlock()
 	if !wasClosed {
 		close(t.closed)
+		t.workers.close()
 		if t.listener != nil {
 			_ = t.listener.Close() // Nothing is buffered, so nothing can be lost.
 		}

@@ -2,29 +2,50 @@ package rpc
 
 import (
 	"slices"
+	"time"
 )
 
 // writeMode says which goroutine writes a frame to an idle socket.
 type writeMode bool
 
 const (
-	// writeInBackground is for a sender that may hold a mutex or have more to send.
+	// writeInBackground is for a sender that may hold a mutex or have more to send. Only a frame that starts a
+	// burst is written by its sender.
 	writeInBackground writeMode = false
 	// writeDirectly is for a sender that is about to wait. It saves the writer's wake-up.
 	writeDirectly writeMode = true
 )
+
+// burstGap is the pause that ends a burst of frames. It is several times the duration of a write, so a node that has
+// frames to coalesce leaves them to the writers, whose threads are then awake anyway.
+const burstGap = 100 * time.Microsecond
+
+// noteSend reports whether a frame starts a burst of the transport.
+func (t *Transport) noteSend() (isFirst bool) {
+	now := time.Since(t.startTime)
+	return now-time.Duration(t.lastSendTime.Swap(int64(now))) >= burstGap
+}
 
 // startWrite has the queued bytes written. It never blocks.
 func (c *connection) startWrite(mode writeMode) {
 	if !c.acquireWriteRight() {
 		return
 	}
-	if mode == writeDirectly && c.writeWithoutBlocking() {
+	isDirect := mode == writeDirectly || c.isShared && c.transport.noteSend()
+	if isDirect && c.writeWithoutBlocking() {
 		if c.isWriting.Store(false); !c.acquireWriteRight() {
 			return
 		}
 	}
-	c.wake <- struct{}{}
+	c.wakeWriter()
+}
+
+// wakeWriter never blocks. The channel is full only if the connection has closed.
+func (c *connection) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
 }
 
 // acquireWriteRight sets isWriting if it is clear and any bytes are queued. Whoever clears isWriting calls it
@@ -65,10 +86,7 @@ func (c *connection) runWriter() {
 			return
 		}
 		if c.isWriting.Store(false); !c.acquireWriteRight() {
-			select {
-			case <-c.wake:
-			case <-c.ctx.Done():
-			}
+			<-c.wake
 		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -218,6 +219,7 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 		go o.certificate.reloadPeriodically(ctx, o.config.Logger)
 	}
 	setTimerSlack(serverTimerSlack)
+	go xp.Run(setTimerSlack)
 	go paceGarbageCollector(ctx, uint64(max(minServerGarbageBytes, o.config.CacheBytes/garbageCacheDivisor)))
 
 	for startNode := node.Start; ; {

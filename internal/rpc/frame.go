@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // MaxMessageBytes is the largest serialized request or response.
@@ -163,7 +165,7 @@ func (r *frameReader) fillBuffer(destination []byte) error {
 // pages, that field suits direct I/O without a copy. The allocator aligns large objects to pages.
 // The capacity has room for the last tag of sealed data.
 func (r *frameReader) allocatePayload(header *frameHeader, size int) []byte {
-	if size <= pageBytes || size <= chunkBytes && !r.isPoolingPages {
+	if size <= pageBytes || size <= chunkBytes && !(r.isPoolingPages && !xp.C.Load()) {
 		return make([]byte, size)
 	}
 	end := (size + pageBytes - 1) / pageBytes * pageBytes

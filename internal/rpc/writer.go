@@ -2,6 +2,10 @@ package rpc
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // writeMode says which goroutine writes a frame to an idle socket.
@@ -14,12 +18,15 @@ const (
 	writeDirectly writeMode = true
 )
 
+var lastSend atomic.Int64
+
 // startWrite has the queued bytes written. It never blocks.
 func (c *connection) startWrite(mode writeMode) {
 	if !c.acquireWriteRight() {
 		return
 	}
-	if mode == writeDirectly && c.writeWithoutBlocking() {
+	now := int64(time.Since(c.transport.startTime))
+	if (mode == writeDirectly || c.isShared && xp.A.Load() && now-lastSend.Swap(now) > 100000) && c.writeWithoutBlocking() {
 		if c.isWriting.Store(false); !c.acquireWriteRight() {
 			return
 		}

@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // EnableDrainReports lets Read report that it has drained a TCP socket. A short read alone does not show that,
@@ -16,15 +18,26 @@ func EnableDrainReports(descriptor uintptr) {
 // send a pure ACK just before the response.
 func DelayAcknowledgments(descriptor uintptr) {
 	var isQuick int32
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
-		uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0) // It affects only performance.
+	_, _, _ = func() (uintptr, uintptr, unix.Errno) {
+		if xp.B.Load() {
+			return unix.Syscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+				uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+		}
+		return unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+			uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+	}() // It affects only performance.
 }
 
 // Poll returns those of events, and the failure events, that are pending on the socket.
 func Poll(descriptor uintptr, events int16) int16 {
 	for {
 		request, timeout := unix.PollFd{Fd: int32(descriptor), Events: events}, unix.Timespec{}
-		switch _, _, errno := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0); errno {
+		switch _, _, errno := func() (uintptr, uintptr, unix.Errno) {
+			if xp.B.Load() {
+				return unix.Syscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+			}
+			return unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&request)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		}(); errno {
 		case unix.EINTR:
 		case 0:
 			return request.Revents
@@ -48,15 +61,25 @@ func receiveBytes(descriptor uintptr, destination []byte) (count int, isDrained 
 	vector := newVector(destination)
 	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
 	message.SetControllen(int(unsafe.Sizeof(control)))
-	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT)
+	result, _, errno := func() (uintptr, uintptr, unix.Errno) {
+		if xp.B.Load() {
+			return unix.Syscall6(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT, 0, 0, 0)
+		}
+		return unix.RawSyscall6(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT, 0, 0, 0)
+	}()
 	hasReport := control.header.Level == unix.IPPROTO_TCP && control.header.Type == unix.TCP_CM_INQ
-	return int(result), hasReport && control.unreadBytes == 0, errno
+	return int(result), hasReport && !xp.D.Load() && control.unreadBytes == 0, errno
 }
 
 func sendBytes(descriptor uintptr, head, body []byte) int {
 	vectors := [...]unix.Iovec{newVector(head), newVector(body)}
 	message := unix.Msghdr{Iov: &vectors[0], Iovlen: 2}
-	count, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+	count, _, errno := func() (uintptr, uintptr, unix.Errno) {
+		if xp.B.Load() {
+			return unix.Syscall6(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0, 0)
+		}
+		return unix.RawSyscall6(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0, 0)
+	}()
 	if errno != 0 {
 		return 0
 	}

@@ -37,9 +37,14 @@ type endMarker struct{}
 // newRegisterModel returns the model of a key whose history is operations.
 func newRegisterModel(operations []*Operation) porcupine.Model {
 	readCounts := map[string]int{}
+	// replacers has the successful write whose IfMatch names a value. As with remainingReads, no order in which
+	// another write replaces that value can succeed.
+	replacers := map[string]*Operation{}
 	for _, operation := range operations {
 		if operation.isSuccessfulRead() {
 			readCounts[operation.Response.Value]++
+		} else if operation.Response.Outcome == OK && operation.Request.IfMatch != "" {
+			replacers[operation.Request.IfMatch] = operation
 		}
 	}
 	return (&porcupine.NondeterministicModel{
@@ -50,9 +55,11 @@ func newRegisterModel(operations []*Operation) porcupine.Model {
 			if !isOperation || current.ended {
 				return []any{registerState{ended: true}}
 			}
+			replacer := replacers[current.value]
+			mayReplace := current.remainingReads == 0 && (replacer == nil || replacer == operation)
 			for _, next := range current.computeSuccessors(operation) {
 				switch {
-				case next.value != current.value && current.remainingReads > 0:
+				case next.value != current.value && !mayReplace:
 					continue
 				case next.value != current.value:
 					next.remainingReads = readCounts[next.value]

@@ -96,6 +96,7 @@ Each entry records what was known when it was written: the problem, the options 
 
 - [What the fixes since b42705b cost together](measurements/cost-of-all-fixes.md)
 - [The cost of a request outside the read protocol](measurements/cost-per-request.md)
+- [The default path against 0.3](measurements/default-path-against-0.3.md)
 - [The disk as the limit](measurements/disk-limit.md)
 - [Measuring builds against each other](measurements/measurement.md)
 - [The cost of applying and listing](measurements/metadata-costs.md)

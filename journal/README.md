@@ -222,6 +222,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The status was healthy after a restore, while objects were unreadable](bugs/healthy-after-restore.md)
 - [Status was healthy while restored nodes lacked their copies of an open extent](bugs/healthy-with-rolled-back-open-extent.md)
 - [Two histories with equal terms passed as one](bugs/histories-with-equal-terms.md)
+- [A linearizability check that timed out](bugs/history-check-timeout.md)
 - [Two independent rebuilds both acknowledged writes](bugs/independent-rebuilds-both-serve.md)
 - [`tyto inspect` exited with 0 for an object without an intact replica](bugs/inspect-exits-0-without-intact-replica.md)
 - [An isolated node stayed ready](bugs/isolated-node-stays-ready.md)

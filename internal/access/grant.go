@@ -39,3 +39,28 @@ func FormatGrant(grant *topology.Grant) string {
 	}
 	return text
 }
+
+func getMode(grant *topology.Grant) mode {
+	if grant.Writable {
+		return modeReadWrite
+	}
+	return modeRead
+}
+
+func matchesBucket(grant *topology.Grant, bucket string) bool {
+	return grant.Bucket == bucket || grant.Bucket == AllBuckets
+}
+
+// matchesGrant reports whether grant permits request, whose action needs minMode. Every grant in a bucket may read the
+// bucket's settings, and only one without a prefix may change them.
+func matchesGrant(grant *topology.Grant, request *Request, minMode mode) bool {
+	switch {
+	case !matchesBucket(grant, request.Bucket) || getMode(grant) < minMode:
+		return false
+	case request.IsListing:
+		return strings.HasPrefix(request.Prefix, grant.Prefix)
+	case request.Key == "" && minMode == modeRead:
+		return true
+	}
+	return strings.HasPrefix(request.Key, grant.Prefix)
+}

@@ -4,7 +4,6 @@ package access
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/topology"
@@ -23,19 +22,27 @@ func (p Principal) IsExpired() bool {
 	return p.Key.ExpiresUnixSeconds != 0 && p.Time.Unix() >= p.Key.ExpiresUnixSeconds
 }
 
-// AllowsKey reports whether p may read, or also write, key in bucket. It then may do the
-// same with every key that starts with key.
-func (p Principal) AllowsKey(bucket, key string, isWrite bool) bool {
-	return len(p.Key.Grants) == 0 || slices.ContainsFunc(p.Key.Grants, func(grant *topology.Grant) bool {
-		return matchesBucket(grant, bucket, isWrite) && strings.HasPrefix(key, grant.Prefix)
-	})
+// Request is one action on one resource.
+type Request struct {
+	Action Action
+	// Key is empty if the resource is the bucket. Both are empty for ListAllMyBuckets.
+	Bucket, Key string
+	// IsListing is set if the response can name every key that starts with Prefix.
+	IsListing bool
+	Prefix    string
 }
 
-// AllowsAnyKey reports whether p may read, or also write, some key in bucket.
-func (p Principal) AllowsAnyKey(bucket string, isWrite bool) bool {
-	return len(p.Key.Grants) == 0 || slices.ContainsFunc(p.Key.Grants, func(grant *topology.Grant) bool { return matchesBucket(grant, bucket, isWrite) })
+// Allows reports whether p may perform request.
+func (p Principal) Allows(request *Request) bool {
+	minMode := knownActions[request.Action].mode
+	if minMode == 0 {
+		return false
+	}
+	return len(p.Key.Grants) == 0 || request.Action == ListAllMyBuckets ||
+		slices.ContainsFunc(p.Key.Grants, func(grant *topology.Grant) bool { return matchesGrant(grant, request, minMode) })
 }
 
-func matchesBucket(grant *topology.Grant, bucket string, isWrite bool) bool {
-	return (grant.Bucket == bucket || grant.Bucket == AllBuckets) && (grant.Writable || !isWrite)
+// HasGrantIn reports whether the grants of p cover any key of bucket.
+func (p Principal) HasGrantIn(bucket string) bool {
+	return len(p.Key.Grants) == 0 || slices.ContainsFunc(p.Key.Grants, func(grant *topology.Grant) bool { return matchesBucket(grant, bucket) })
 }

@@ -17,19 +17,16 @@ const (
 	expectedSourceOwnerHeader = "x-amz-source-expected-bucket-owner"
 )
 
-// scope says which grant an operation needs. It needs a writable one if it can change anything.
+// scope says which resource the action of an operation is checked against.
 type scope uint8
 
 const (
-	// scopeKey needs a grant that covers the key. For a bucket, whose key is empty, that is a grant
-	// without a prefix.
-	scopeKey scope = iota
-	// scopePrefix needs a grant that covers every key with the prefix of the listing.
+	// scopeTarget is the object or bucket that the path names, in the version of the parameter versionId.
+	scopeTarget scope = iota
+	// scopePrefix is the bucket, with the prefix of a listing.
 	scopePrefix
-	// scopeAnyPrefix needs any grant in the bucket.
-	scopeAnyPrefix
-	// scopeFiltered needs no grant; the handler omits what the access key cannot read.
-	scopeFiltered
+	// scopeEntries is each object that the body names; the handler calls authorizeObject.
+	scopeEntries
 )
 
 // authenticate verifies the signature, which does not cover the body; see openBody.
@@ -84,21 +81,29 @@ func (c *call) confirmAccess() error {
 // authorize checks the target of the request. Copy sources and the keys of DeleteObjects are checked
 // where they are parsed.
 func (c *call) authorize() error {
+	request := access.Request{Action: c.operation.action.SelectForVersion(c.getParameter("versionId")), Bucket: c.bucket, Key: c.key}
 	isAllowed := false
-	switch isWrite := c.operation.isWrite(); c.operation.scope {
-	case scopeKey:
-		isAllowed = c.principal.AllowsKey(c.bucket, c.key, isWrite)
+	switch c.operation.scope {
+	case scopeTarget:
+		isAllowed = c.principal.Allows(&request)
 	case scopePrefix:
-		isAllowed = c.principal.AllowsKey(c.bucket, c.getParameter("prefix"), isWrite)
-	case scopeAnyPrefix:
-		isAllowed = c.principal.AllowsAnyKey(c.bucket, isWrite)
-	case scopeFiltered:
-		isAllowed = true
+		request.IsListing, request.Prefix = true, c.getParameter("prefix")
+		isAllowed = c.principal.Allows(&request)
+	case scopeEntries:
+		isAllowed = c.principal.HasGrantIn(c.bucket)
 	}
 	if !isAllowed {
 		return errAccessDenied
 	}
 	return c.checkExpectedOwners()
+}
+
+// authorizeObject checks an object that a header or the body names. versionID may be empty.
+func (c *call) authorizeObject(action access.Action, bucket, key, versionID string) error {
+	if !c.principal.Allows(&access.Request{Action: action.SelectForVersion(versionID), Bucket: bucket, Key: key}) {
+		return errAccessDenied
+	}
+	return nil
 }
 
 func (c *call) checkExpectedOwners() error {

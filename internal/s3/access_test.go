@@ -155,3 +155,10 @@ func TestSplittingASignedHeaderDoesNotChangeTheCopySource(t *testing.T) {
 	require.Equal(t, http.StatusOK, server.receive(conn, http.MethodPut).status)
 	require.Equal(t, "secret,public", store.takeCalls()[0][0].(object.CopyInput).Source.Key)
 }
+
+func TestEveryOperationDeclaresAKnownAction(t *testing.T) {
+	for _, declared := range operations[1:] {
+		require.True(t, declared.action.IsKnown(), "%s has the action %q", declared.name, declared.action)
+	}
+	require.False(t, access.Principal{Key: unrestrictedKey}.Allows(&access.Request{Action: unknownOperation.action, Bucket: "lake"}))
+}

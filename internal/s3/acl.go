@@ -11,14 +11,14 @@ const ownerACL = ownerElement + `<AccessControlList><Grant><Grantee xmlns:xsi="h
 func init() {
 	registerFeature(feature{
 		operations: slices.Concat(
-			listProbeOperations(resourceObject, probe{name: "GetObjectAcl", selector: "acl", root: "AccessControlPolicy", content: ownerACL}),
+			listProbeOperations(resourceObject, probe{name: "GetObjectAcl", action: "s3:GetObjectAcl", selector: "acl", root: "AccessControlPolicy", content: ownerACL}),
 			listProbeOperations(resourceBucket,
-				probe{name: "GetBucketAcl", selector: "acl", root: "AccessControlPolicy", content: ownerACL},
-				probe{name: "GetBucketOwnershipControls", selector: "ownershipControls", root: "OwnershipControls", content: "<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>"},
+				probe{name: "GetBucketAcl", action: "s3:GetBucketAcl", selector: "acl", root: "AccessControlPolicy", content: ownerACL},
+				probe{name: "GetBucketOwnershipControls", action: "s3:GetBucketOwnershipControls", selector: "ownershipControls", root: "OwnershipControls", content: "<Rule><ObjectOwnership>BucketOwnerEnforced</ObjectOwnership></Rule>"},
 			),
 			[]*operation{
-				{name: "PutObjectAcl", resource: resourceObject, method: "PUT", selector: "acl", parameters: versionParameter, handle: (*call).putACL},
-				{name: "PutBucketAcl", resource: resourceBucket, method: "PUT", selector: "acl", handle: (*call).putACL},
+				{name: "PutObjectAcl", action: "s3:PutObjectAcl", resource: resourceObject, method: "PUT", selector: "acl", parameters: versionParameter, handle: (*call).putACL},
+				{name: "PutBucketAcl", action: "s3:PutBucketAcl", resource: resourceBucket, method: "PUT", selector: "acl", handle: (*call).putACL},
 			}),
 		// All buckets and objects have one owner, so these values ask for what the store does anyway.
 		headers: []headerRule{

@@ -15,11 +15,11 @@ const maxBucketPageSize = 10000
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "CreateBucket", resource: resourceBucket, method: "PUT", handle: (*call).createBucket},
-			{name: "DeleteBucket", resource: resourceBucket, method: "DELETE", handle: (*call).deleteBucket},
-			{name: "HeadBucket", resource: resourceBucket, method: "HEAD", scope: scopeAnyPrefix, handle: (*call).headBucket},
-			{name: "GetBucketLocation", resource: resourceBucket, method: "GET", selector: "location", scope: scopeAnyPrefix, handle: (*call).getBucketLocation},
-			{name: "ListBuckets", resource: resourceService, method: "GET", scope: scopeFiltered, parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, handle: (*call).listBuckets},
+			{name: "CreateBucket", action: "s3:CreateBucket", resource: resourceBucket, method: "PUT", handle: (*call).createBucket},
+			{name: "DeleteBucket", action: "s3:DeleteBucket", resource: resourceBucket, method: "DELETE", handle: (*call).deleteBucket},
+			{name: "HeadBucket", action: "s3:ListBucket", resource: resourceBucket, method: "HEAD", handle: (*call).headBucket},
+			{name: "GetBucketLocation", action: "s3:GetBucketLocation", resource: resourceBucket, method: "GET", selector: "location", handle: (*call).getBucketLocation},
+			{name: "ListBuckets", action: "s3:ListAllMyBuckets", resource: resourceService, method: "GET", parameters: []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, handle: (*call).listBuckets},
 		},
 	})
 }
@@ -109,7 +109,7 @@ func (c *call) listBuckets() error {
 	count, token := 0, ""
 	for _, bucket := range buckets {
 		if bucket.Name <= startAfter || !strings.HasPrefix(bucket.Name, prefix) ||
-			!c.principal.AllowsAnyKey(bucket.Name, false) || (region != "" && region != c.server.config.Region) {
+			!c.principal.HasGrantIn(bucket.Name) || (region != "" && region != c.server.config.Region) {
 			continue
 		}
 		if count == pageSize {

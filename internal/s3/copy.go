@@ -13,7 +13,7 @@ const copySourceHeader = "x-amz-copy-source"
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "CopyObject", resource: resourceObject, method: "PUT", isCopy: true, handle: (*call).copyObject},
+			{name: "CopyObject", action: "s3:PutObject", resource: resourceObject, method: "PUT", isCopy: true, handle: (*call).copyObject},
 		},
 		headers: []headerRule{
 			{names: []string{copySourceHeader}, isAllowed: hasCopySource},
@@ -72,8 +72,8 @@ func (c *call) parseCopySource() (source object.CopySource, err error) {
 	if err != nil || source.Bucket == "" || source.Key == "" {
 		return source, object.NewArgumentError(copySourceHeader, encoded, "%s is %q; expected BUCKET/KEY, percent-encoded.", copySourceHeader, encoded)
 	}
-	if !c.principal.AllowsKey(source.Bucket, source.Key, false) {
-		return source, errAccessDenied
+	if err := c.authorizeObject("s3:GetObject", source.Bucket, source.Key, versionID); err != nil {
+		return source, err
 	}
 	source.Conditions = c.parseConditions(&sourceConditionHeaders)
 	return source, checkVersionID(versionID)

@@ -5,7 +5,7 @@ import "net/http"
 func init() {
 	registerFeature(feature{
 		operations: listProbeOperations(resourceBucket,
-			probe{name: "GetBucketCors", selector: "cors", absenceErr: newAbsenceError("NoSuchCORSConfiguration", "CORS configuration")},
+			probe{name: "GetBucketCors", action: "s3:GetBucketCORS", selector: "cors", absenceErr: newAbsenceError("NoSuchCORSConfiguration", "CORS configuration")},
 		),
 		statusByCode: map[string]int{
 			"NoSuchCORSConfiguration": http.StatusNotFound,

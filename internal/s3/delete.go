@@ -10,8 +10,8 @@ import (
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "DeleteObject", resource: resourceObject, method: "DELETE", parameters: versionParameter, handle: (*call).deleteObject},
-			{name: "DeleteObjects", resource: resourceBucket, method: "POST", selector: "delete", scope: scopeAnyPrefix, handle: (*call).deleteObjects},
+			{name: "DeleteObject", action: "s3:DeleteObject", resource: resourceObject, method: "DELETE", parameters: versionParameter, handle: (*call).deleteObject},
+			{name: "DeleteObjects", action: "s3:DeleteObject", resource: resourceBucket, method: "POST", selector: "delete", scope: scopeEntries, handle: (*call).deleteObjects},
 		},
 	})
 }
@@ -40,8 +40,8 @@ type deleteRequestEntry struct {
 
 // checkDeletion returns the reason for not attempting entry, or nil.
 func (c *call) checkDeletion(entry *deleteRequestEntry) error {
-	if !c.principal.AllowsKey(c.bucket, entry.Key.value, true) {
-		return errAccessDenied
+	if err := c.authorizeObject(c.operation.action, c.bucket, entry.Key.value, entry.VersionID.value); err != nil {
+		return err
 	}
 	if err := rejectOtherElements(entry.Others); err != nil {
 		return err

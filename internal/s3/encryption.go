@@ -5,7 +5,7 @@ import "net/http"
 func init() {
 	registerFeature(feature{
 		operations: listProbeOperations(resourceBucket,
-			probe{name: "GetBucketEncryption", selector: "encryption", absenceErr: newAbsenceError("ServerSideEncryptionConfigurationNotFoundError", "encryption configuration")},
+			probe{name: "GetBucketEncryption", action: "s3:GetEncryptionConfiguration", selector: "encryption", absenceErr: newAbsenceError("ServerSideEncryptionConfigurationNotFoundError", "encryption configuration")},
 		),
 		statusByCode: map[string]int{
 			"ServerSideEncryptionConfigurationNotFoundError": http.StatusNotFound,

@@ -19,9 +19,9 @@ var readParameters = []string{
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "GetObject", resource: resourceObject, method: "GET", parameters: readParameters, handle: (*call).getObject},
-			{name: "HeadObject", resource: resourceObject, method: "HEAD", parameters: readParameters, handle: (*call).getObject},
-			{name: "GetObjectAttributes", resource: resourceObject, method: "GET", selector: "attributes", parameters: versionParameter, handle: (*call).getObjectAttributes},
+			{name: "GetObject", action: "s3:GetObject", resource: resourceObject, method: "GET", parameters: readParameters, handle: (*call).getObject},
+			{name: "HeadObject", action: "s3:GetObject", resource: resourceObject, method: "HEAD", parameters: readParameters, handle: (*call).getObject},
+			{name: "GetObjectAttributes", action: "s3:GetObject", resource: resourceObject, method: "GET", selector: "attributes", parameters: versionParameter, handle: (*call).getObjectAttributes},
 		},
 		headers: []headerRule{
 			{names: []string{"x-amz-object-attributes", "x-amz-max-parts", "x-amz-part-number-marker"}},

@@ -5,7 +5,7 @@ import "net/http"
 func init() {
 	registerFeature(feature{
 		operations: listProbeOperations(resourceBucket,
-			probe{name: "GetBucketLifecycleConfiguration", selector: "lifecycle", absenceErr: newAbsenceError("NoSuchLifecycleConfiguration", "lifecycle configuration")},
+			probe{name: "GetBucketLifecycleConfiguration", action: "s3:GetLifecycleConfiguration", selector: "lifecycle", absenceErr: newAbsenceError("NoSuchLifecycleConfiguration", "lifecycle configuration")},
 		),
 		statusByCode: map[string]int{
 			"NoSuchLifecycleConfiguration": http.StatusNotFound,

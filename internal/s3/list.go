@@ -16,9 +16,9 @@ const continuationTokenVersion = "1"
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "ListObjects", resource: resourceBucket, method: "GET", scope: scopePrefix, parameters: listParameters("max-keys", "marker"), handle: (*call).listObjectsV1},
-			{name: "ListObjectsV2", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner", metadataParameter), handle: (*call).listObjectsV2},
-			{name: "ListMultipartUploads", resource: resourceBucket, method: "GET", selector: "uploads", scope: scopePrefix, parameters: listParameters("max-uploads", "key-marker", "upload-id-marker"), handle: (*call).listUploads},
+			{name: "ListObjects", action: "s3:ListBucket", resource: resourceBucket, method: "GET", scope: scopePrefix, parameters: listParameters("max-keys", "marker"), handle: (*call).listObjectsV1},
+			{name: "ListObjectsV2", action: "s3:ListBucket", resource: resourceBucket, method: "GET", selector: "list-type", scope: scopePrefix, parameters: listParameters("max-keys", "start-after", "continuation-token", "fetch-owner", metadataParameter), handle: (*call).listObjectsV2},
+			{name: "ListMultipartUploads", action: "s3:ListBucketMultipartUploads", resource: resourceBucket, method: "GET", selector: "uploads", scope: scopePrefix, parameters: listParameters("max-uploads", "key-marker", "upload-id-marker"), handle: (*call).listUploads},
 		},
 		headers: []headerRule{
 			// This permits the server to list further attributes, and requires none.

@@ -17,12 +17,12 @@ var partParameter = []string{"partNumber"}
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "CreateMultipartUpload", resource: resourceObject, method: "POST", selector: "uploads", handle: (*call).createUpload},
-			{name: "UploadPart", resource: resourceObject, method: "PUT", selector: "uploadId", parameters: partParameter, handle: (*call).uploadPart},
-			{name: "UploadPartCopy", resource: resourceObject, method: "PUT", selector: "uploadId", isCopy: true, parameters: partParameter, handle: (*call).uploadPartCopy},
-			{name: "CompleteMultipartUpload", resource: resourceObject, method: "POST", selector: "uploadId", handle: (*call).completeUpload},
-			{name: "AbortMultipartUpload", resource: resourceObject, method: "DELETE", selector: "uploadId", handle: (*call).abortUpload},
-			{name: "ListParts", resource: resourceObject, method: "GET", selector: "uploadId", parameters: []string{"max-parts", "part-number-marker"}, handle: (*call).listParts},
+			{name: "CreateMultipartUpload", action: "s3:PutObject", resource: resourceObject, method: "POST", selector: "uploads", handle: (*call).createUpload},
+			{name: "UploadPart", action: "s3:PutObject", resource: resourceObject, method: "PUT", selector: "uploadId", parameters: partParameter, handle: (*call).uploadPart},
+			{name: "UploadPartCopy", action: "s3:PutObject", resource: resourceObject, method: "PUT", selector: "uploadId", isCopy: true, parameters: partParameter, handle: (*call).uploadPartCopy},
+			{name: "CompleteMultipartUpload", action: "s3:PutObject", resource: resourceObject, method: "POST", selector: "uploadId", handle: (*call).completeUpload},
+			{name: "AbortMultipartUpload", action: "s3:AbortMultipartUpload", resource: resourceObject, method: "DELETE", selector: "uploadId", handle: (*call).abortUpload},
+			{name: "ListParts", action: "s3:ListMultipartUploadParts", resource: resourceObject, method: "GET", selector: "uploadId", parameters: []string{"max-parts", "part-number-marker"}, handle: (*call).listParts},
 		},
 		headers: []headerRule{
 			{names: []string{"x-amz-copy-source-range"}, isAllowed: allowOperations("UploadPartCopy")},

@@ -8,11 +8,11 @@ func init() {
 	registerFeature(feature{
 		operations: append(
 			listProbeOperations(resourceObject,
-				probe{name: "GetObjectLegalHold", selector: "legal-hold", absenceErr: errNoObjectLock},
-				probe{name: "GetObjectRetention", selector: "retention", absenceErr: errNoObjectLock},
+				probe{name: "GetObjectLegalHold", action: "s3:GetObjectLegalHold", selector: "legal-hold", absenceErr: errNoObjectLock},
+				probe{name: "GetObjectRetention", action: "s3:GetObjectRetention", selector: "retention", absenceErr: errNoObjectLock},
 			),
 			listProbeOperations(resourceBucket,
-				probe{name: "GetObjectLockConfiguration", selector: "object-lock", absenceErr: newAbsenceError("ObjectLockConfigurationNotFoundError", "object lock configuration")},
+				probe{name: "GetObjectLockConfiguration", action: "s3:GetBucketObjectLockConfiguration", selector: "object-lock", absenceErr: newAbsenceError("ObjectLockConfigurationNotFoundError", "object lock configuration")},
 			)...),
 		headers: []headerRule{
 			{names: []string{"x-amz-bucket-object-lock-enabled"}, values: []string{"false", "False"}},

@@ -4,12 +4,14 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/object"
 )
 
 // probe is a read of a setting that no request can change, so every bucket or object has the same answer.
 type probe struct {
 	name, selector string
+	action         access.Action
 	// root and content are the document of a successful response.
 	root, content string
 	// absenceErr is the response instead, where S3 reports an absent setting as an error.
@@ -30,18 +32,18 @@ func newAbsenceError(code, setting string) *object.Error {
 func init() {
 	registerFeature(feature{
 		operations: listProbeOperations(resourceBucket,
-			probe{name: "GetBucketAbac", selector: "abac", root: "AbacStatus", content: "<Status>Disabled</Status>"},
-			probe{name: "GetBucketAccelerateConfiguration", selector: "accelerate", root: "AccelerateConfiguration"},
-			probe{name: "GetBucketLogging", selector: "logging", root: "BucketLoggingStatus"},
-			probe{name: "GetBucketNotificationConfiguration", selector: "notification", root: "NotificationConfiguration"},
-			probe{name: "GetBucketRequestPayment", selector: "requestPayment", root: "RequestPaymentConfiguration", content: "<Payer>BucketOwner</Payer>"},
-			probe{name: "GetBucketReplication", selector: "replication", absenceErr: newAbsenceError("ReplicationConfigurationNotFoundError", "replication configuration")},
-			probe{name: "GetBucketTagging", selector: "tagging", absenceErr: newAbsenceError("NoSuchTagSet", "tags")},
-			probe{name: "GetBucketWebsite", selector: "website", absenceErr: newAbsenceError("NoSuchWebsiteConfiguration", "website configuration")},
-			probe{name: "ListBucketAnalyticsConfigurations", selector: "analytics", root: "ListBucketAnalyticsConfigurationResult", content: emptyList, isList: true},
-			probe{name: "ListBucketIntelligentTieringConfigurations", selector: "intelligent-tiering", root: "ListBucketIntelligentTieringConfigurationsOutput", content: emptyList, isList: true},
-			probe{name: "ListBucketInventoryConfigurations", selector: "inventory", root: "ListInventoryConfigurationsResult", content: emptyList, isList: true},
-			probe{name: "ListBucketMetricsConfigurations", selector: "metrics", root: "ListMetricsConfigurationsResult", content: emptyList, isList: true},
+			probe{name: "GetBucketAbac", action: "s3:GetBucketAbac", selector: "abac", root: "AbacStatus", content: "<Status>Disabled</Status>"},
+			probe{name: "GetBucketAccelerateConfiguration", action: "s3:GetAccelerateConfiguration", selector: "accelerate", root: "AccelerateConfiguration"},
+			probe{name: "GetBucketLogging", action: "s3:GetBucketLogging", selector: "logging", root: "BucketLoggingStatus"},
+			probe{name: "GetBucketNotificationConfiguration", action: "s3:GetBucketNotification", selector: "notification", root: "NotificationConfiguration"},
+			probe{name: "GetBucketRequestPayment", action: "s3:GetBucketRequestPayment", selector: "requestPayment", root: "RequestPaymentConfiguration", content: "<Payer>BucketOwner</Payer>"},
+			probe{name: "GetBucketReplication", action: "s3:GetReplicationConfiguration", selector: "replication", absenceErr: newAbsenceError("ReplicationConfigurationNotFoundError", "replication configuration")},
+			probe{name: "GetBucketTagging", action: "s3:GetBucketTagging", selector: "tagging", absenceErr: newAbsenceError("NoSuchTagSet", "tags")},
+			probe{name: "GetBucketWebsite", action: "s3:GetBucketWebsite", selector: "website", absenceErr: newAbsenceError("NoSuchWebsiteConfiguration", "website configuration")},
+			probe{name: "ListBucketAnalyticsConfigurations", action: "s3:GetAnalyticsConfiguration", selector: "analytics", root: "ListBucketAnalyticsConfigurationResult", content: emptyList, isList: true},
+			probe{name: "ListBucketIntelligentTieringConfigurations", action: "s3:GetIntelligentTieringConfiguration", selector: "intelligent-tiering", root: "ListBucketIntelligentTieringConfigurationsOutput", content: emptyList, isList: true},
+			probe{name: "ListBucketInventoryConfigurations", action: "s3:GetInventoryConfiguration", selector: "inventory", root: "ListInventoryConfigurationsResult", content: emptyList, isList: true},
+			probe{name: "ListBucketMetricsConfigurations", action: "s3:GetMetricsConfiguration", selector: "metrics", root: "ListMetricsConfigurationsResult", content: emptyList, isList: true},
 		),
 		statusByCode: map[string]int{
 			"NoSuchConfiguration":                   http.StatusNotFound,
@@ -54,9 +56,9 @@ func init() {
 
 func listProbeOperations(target resource, probes ...probe) (list []*operation) {
 	for _, probe := range probes {
-		added := &operation{name: probe.name, resource: target, method: http.MethodGet, selector: probe.selector, scope: scopeAnyPrefix, handle: probe.serveCall, isProbe: true}
+		added := &operation{name: probe.name, action: probe.action, resource: target, method: http.MethodGet, selector: probe.selector, handle: probe.serveCall, isProbe: true}
 		if target == resourceObject {
-			added.scope, added.parameters = scopeKey, slices.Concat(versionParameter, probe.parameters)
+			added.parameters = slices.Concat(versionParameter, probe.parameters)
 		} else if probe.isList {
 			added.parameters = []string{"id", "continuation-token"}
 		}

@@ -9,7 +9,7 @@ import (
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "PutObject", resource: resourceObject, method: "PUT", handle: (*call).putObject},
+			{name: "PutObject", action: "s3:PutObject", resource: resourceObject, method: "PUT", handle: (*call).putObject},
 		},
 		headers: []headerRule{
 			{names: []string{"x-amz-storage-class"}, values: []string{storageClass}},

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
@@ -25,7 +26,9 @@ const (
 
 // operation describes one S3 operation.
 type operation struct {
-	name     string
+	name string
+	// action is the permission that the operation needs. Without one, every request for it is denied.
+	action   access.Action
 	resource resource
 	method   string
 	// selector is the query parameter that distinguishes the operation, or "" for the method's default.

@@ -11,9 +11,9 @@ import (
 func init() {
 	registerFeature(feature{
 		operations: []*operation{
-			{name: "GetObjectTagging", resource: resourceObject, method: "GET", selector: "tagging", parameters: versionParameter, handle: (*call).getObjectTagging},
-			{name: "PutObjectTagging", resource: resourceObject, method: "PUT", selector: "tagging", parameters: versionParameter, handle: (*call).putObjectTagging},
-			{name: "DeleteObjectTagging", resource: resourceObject, method: "DELETE", selector: "tagging", parameters: versionParameter, handle: (*call).deleteObjectTagging},
+			{name: "GetObjectTagging", action: "s3:GetObjectTagging", resource: resourceObject, method: "GET", selector: "tagging", parameters: versionParameter, handle: (*call).getObjectTagging},
+			{name: "PutObjectTagging", action: "s3:PutObjectTagging", resource: resourceObject, method: "PUT", selector: "tagging", parameters: versionParameter, handle: (*call).putObjectTagging},
+			{name: "DeleteObjectTagging", action: "s3:DeleteObjectTagging", resource: resourceObject, method: "DELETE", selector: "tagging", parameters: versionParameter, handle: (*call).deleteObjectTagging},
 		},
 		headers: []headerRule{
 			{names: []string{"x-amz-tagging"}},

@@ -9,8 +9,8 @@ var versionParameter = []string{"versionId"}
 
 func init() {
 	registerFeature(feature{
-		operations: append(listProbeOperations(resourceBucket, probe{name: "GetBucketVersioning", selector: "versioning", root: "VersioningConfiguration"}),
-			&operation{name: "ListObjectVersions", resource: resourceBucket, method: "GET", selector: "versions", scope: scopePrefix, parameters: listParameters("max-keys", "key-marker", "version-id-marker", metadataParameter), handle: (*call).listObjectVersions}),
+		operations: append(listProbeOperations(resourceBucket, probe{name: "GetBucketVersioning", action: "s3:GetBucketVersioning", selector: "versioning", root: "VersioningConfiguration"}),
+			&operation{name: "ListObjectVersions", action: "s3:ListBucketVersions", resource: resourceBucket, method: "GET", selector: "versions", scope: scopePrefix, parameters: listParameters("max-keys", "key-marker", "version-id-marker", metadataParameter), handle: (*call).listObjectVersions}),
 		parameterChecks: map[string]parameterCheck{"versionId": checkVersionParameter},
 	})
 }

@@ -1,0 +1,84 @@
+package access
+
+import "strings"
+
+// Action is the IAM name of a permission, such as "s3:GetObject". An action that IsKnown rejects is always denied.
+type Action string
+
+// The actions that the evaluator or more than one operation names.
+const (
+	GetObject        Action = "s3:GetObject"
+	PutObject        Action = "s3:PutObject"
+	DeleteObject     Action = "s3:DeleteObject"
+	GetObjectTagging Action = "s3:GetObjectTagging"
+	PutObjectTagging Action = "s3:PutObjectTagging"
+	ListBucket       Action = "s3:ListBucket"
+	ListAllMyBuckets Action = "s3:ListAllMyBuckets"
+)
+
+// mode is how much a grant permits. Each includes the lower ones.
+type mode uint8
+
+const (
+	modeRead mode = iota + 1
+	modeReadPut
+	modeReadWrite
+)
+
+// actionNamesByMode lists the actions by the lowest mode that permits them. It includes actions of S3 that no operation
+// has, so that a policy can name them. Whatever can remove stored data, also indirectly, needs modeReadWrite: a
+// lifecycle rule can expire an object by its tags.
+var actionNamesByMode = map[mode]string{
+	modeRead: `GetObject GetObjectVersion GetObjectAttributes GetObjectVersionAttributes GetObjectTagging GetObjectVersionTagging
+		GetObjectAcl GetObjectVersionAcl GetObjectLegalHold GetObjectRetention GetObjectTorrent GetObjectVersionTorrent
+		GetObjectVersionForReplication ListObjectAnnotations ListMultipartUploadParts
+		ListAllMyBuckets ListBucket ListBucketVersions ListBucketMultipartUploads
+		GetAccelerateConfiguration GetAnalyticsConfiguration GetBucketAbac GetBucketAcl GetBucketCORS GetBucketLocation
+		GetBucketLogging GetBucketNotification GetBucketObjectLockConfiguration GetBucketOwnershipControls GetBucketPolicy
+		GetBucketPolicyStatus GetBucketPublicAccessBlock GetBucketRequestPayment GetBucketTagging GetBucketVersioning
+		GetBucketWebsite GetEncryptionConfiguration GetIntelligentTieringConfiguration GetInventoryConfiguration
+		GetLifecycleConfiguration GetMetricsConfiguration GetReplicationConfiguration GetAccountPublicAccessBlock`,
+	modeReadPut: `PutObject PutObjectAcl PutObjectVersionAcl AbortMultipartUpload CreateBucket`,
+	modeReadWrite: `DeleteObject DeleteObjectVersion PutObjectTagging PutObjectVersionTagging DeleteObjectTagging
+		DeleteObjectVersionTagging PutObjectLegalHold PutObjectRetention BypassGovernanceRetention RestoreObject
+		ReplicateObject ReplicateDelete ReplicateTags ObjectOwnerOverrideToBucketOwner
+		DeleteBucket DeleteBucketPolicy DeleteBucketWebsite PutAccelerateConfiguration PutAnalyticsConfiguration PutBucketAbac
+		PutBucketAcl PutBucketCORS PutBucketLogging PutBucketNotification PutBucketObjectLockConfiguration
+		PutBucketOwnershipControls PutBucketPolicy PutBucketPublicAccessBlock PutBucketRequestPayment PutBucketTagging
+		PutBucketVersioning PutBucketWebsite PutEncryptionConfiguration PutIntelligentTieringConfiguration
+		PutInventoryConfiguration PutLifecycleConfiguration PutMetricsConfiguration PutReplicationConfiguration
+		PutAccountPublicAccessBlock`,
+}
+
+type actionProperties struct {
+	// index is the action's position in an actionSet.
+	index uint8
+	mode  mode
+}
+
+// knownActions is constant.
+var knownActions = indexActions()
+
+func indexActions() map[Action]actionProperties {
+	actions := map[Action]actionProperties{}
+	for minMode, names := range actionNamesByMode {
+		for name := range strings.FieldsSeq(names) {
+			actions[Action("s3:"+name)] = actionProperties{index: uint8(len(actions)), mode: minMode}
+		}
+	}
+	return actions
+}
+
+// IsKnown reports whether a policy or a grant can permit the action.
+func (a Action) IsKnown() bool { return knownActions[a].mode != 0 }
+
+// SelectForVersion returns the action that a request needs instead of a if versionID is not empty.
+func (a Action) SelectForVersion(versionID string) Action {
+	if versionID == "" {
+		return a
+	}
+	if versioned := Action(strings.Replace(string(a), "Object", "ObjectVersion", 1)); versioned.IsKnown() {
+		return versioned
+	}
+	return a
+}

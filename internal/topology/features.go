@@ -34,6 +34,8 @@ const (
 	FeatureQuiescence
 	// FeatureLongLayouts is the segment rows of long parts, and moves that name their rows.
 	FeatureLongLayouts
+	// FeatureVersioning is the version fields of records, commands and queries, and the tables of versions.
+	FeatureVersioning
 	featureCount
 )
 
@@ -49,6 +51,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureReadRounds:          4,
 	FeatureErasureCoding:       4,
 	FeatureQuiescence:          4,
+	FeatureVersioning:          4,
 }
 
 // GetVersion returns the first protocol version that has the feature.

@@ -64,3 +64,15 @@ func hasSameConfiguration(left, right *metadata.Bucket) bool {
 	return left.GetId() == right.GetId() &&
 		(bytes.Equal(left.GetConfiguration(), right.GetConfiguration()) || failpoint.IsEnabled("confirm-only-bucket-id"))
 }
+
+// ConfigureBucket is UpdateBucketConfiguration for an update that modifies the decoded configuration.
+func (c *Client) ConfigureBucket(ctx context.Context, name string, update func(*metadata.BucketConfiguration) error) error {
+	return c.UpdateBucketConfiguration(ctx, name, func(current []byte) ([]byte, error) {
+		configuration := &metadata.BucketConfiguration{}
+		if err := configuration.UnmarshalVT(current); err != nil {
+			return nil, fmt.Errorf("decode the configuration of bucket %q: %w", name, err)
+		}
+		err := update(configuration)
+		return metadata.EncodeMessage(configuration), err
+	})
+}

@@ -1525,6 +1525,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_UndrainNode
 	//	*ChangeRequest_RemoveNode
 	//	*ChangeRequest_ReleaseDeletionHold
+	//	*ChangeRequest_SetGrants
 	Change isChangeRequest_Change `protobuf_oneof:"change"`
 	// With revoke_access_key: the operator states that no removed node is running.
 	AssumesRemovedNodesStopped bool `protobuf:"varint,6,opt,name=assumes_removed_nodes_stopped,json=assumesRemovedNodesStopped,proto3" json:"assumes_removed_nodes_stopped,omitempty"`
@@ -1623,6 +1624,15 @@ func (x *ChangeRequest) GetReleaseDeletionHold() uint32 {
 	return 0
 }
 
+func (x *ChangeRequest) GetSetGrants() *topology.AccessKey {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_SetGrants); ok {
+			return x.SetGrants
+		}
+	}
+	return nil
+}
+
 func (x *ChangeRequest) GetAssumesRemovedNodesStopped() bool {
 	if x != nil {
 		return x.AssumesRemovedNodesStopped
@@ -1661,6 +1671,11 @@ type ChangeRequest_ReleaseDeletionHold struct {
 	ReleaseDeletionHold uint32 `protobuf:"varint,20,opt,name=release_deletion_hold,json=releaseDeletionHold,proto3,oneof"`
 }
 
+type ChangeRequest_SetGrants struct {
+	// Has only the ID of a key and its new grants.
+	SetGrants *topology.AccessKey `protobuf:"bytes,21,opt,name=set_grants,json=setGrants,proto3,oneof"`
+}
+
 func (*ChangeRequest_AddAccessKey) isChangeRequest_Change() {}
 
 func (*ChangeRequest_RevokeAccessKey) isChangeRequest_Change() {}
@@ -1672,6 +1687,8 @@ func (*ChangeRequest_UndrainNode) isChangeRequest_Change() {}
 func (*ChangeRequest_RemoveNode) isChangeRequest_Change() {}
 
 func (*ChangeRequest_ReleaseDeletionHold) isChangeRequest_Change() {}
+
+func (*ChangeRequest_SetGrants) isChangeRequest_Change() {}
 
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2172,7 +2189,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x03\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
 	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
@@ -2181,7 +2198,9 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\fundrain_node\x18\x04 \x01(\rH\x00R\vundrainNode\x12!\n" +
 	"\vremove_node\x18\x05 \x01(\rH\x00R\n" +
 	"removeNode\x124\n" +
-	"\x15release_deletion_hold\x18\x14 \x01(\rH\x00R\x13releaseDeletionHold\x12A\n" +
+	"\x15release_deletion_hold\x18\x14 \x01(\rH\x00R\x13releaseDeletionHold\x129\n" +
+	"\n" +
+	"set_grants\x18\x15 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\tsetGrants\x12A\n" +
 	"\x1dassumes_removed_nodes_stopped\x18\x06 \x01(\bR\x1aassumesRemovedNodesStoppedB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
@@ -2286,18 +2305,19 @@ var file_internal_control_control_proto_depIdxs = []int32{
 	22, // 18: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
 	7,  // 19: tyto.control.DiscoveryResponse.map_offer:type_name -> tyto.control.MapOffer
 	30, // 20: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
-	5,  // 21: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
-	5,  // 22: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	26, // 23: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	23, // 24: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
-	7,  // 25: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
-	21, // 26: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
-	4,  // 27: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	30, // 21: tyto.control.ChangeRequest.set_grants:type_name -> tyto.topology.AccessKey
+	5,  // 22: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
+	5,  // 23: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
+	26, // 24: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	23, // 25: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	7,  // 26: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
+	21, // 27: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
+	4,  // 28: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_control_proto_init() }
@@ -2312,6 +2332,7 @@ func file_internal_control_control_proto_init() {
 		(*ChangeRequest_UndrainNode)(nil),
 		(*ChangeRequest_RemoveNode)(nil),
 		(*ChangeRequest_ReleaseDeletionHold)(nil),
+		(*ChangeRequest_SetGrants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -606,6 +606,21 @@ func (m *ChangeRequest_ReleaseDeletionHold) CloneVT() isChangeRequest_Change {
 	return r
 }
 
+func (m *ChangeRequest_SetGrants) CloneVT() isChangeRequest_Change {
+	if m == nil {
+		return (*ChangeRequest_SetGrants)(nil)
+	}
+	r := new(ChangeRequest_SetGrants)
+	if rhs := m.SetGrants; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topology.AccessKey }); ok {
+			r.SetGrants = vtpb.CloneVT()
+		} else {
+			r.SetGrants = proto.Clone(rhs).(*topology.AccessKey)
+		}
+	}
+	return r
+}
+
 func (m *ChangeResponse) CloneVT() *ChangeResponse {
 	if m == nil {
 		return (*ChangeResponse)(nil)
@@ -1627,6 +1642,37 @@ func (this *ChangeRequest_ReleaseDeletionHold) EqualVT(thatIface isChangeRequest
 	}
 	if this.ReleaseDeletionHold != that.ReleaseDeletionHold {
 		return false
+	}
+	return true
+}
+
+func (this *ChangeRequest_SetGrants) EqualVT(thatIface isChangeRequest_Change) bool {
+	that, ok := thatIface.(*ChangeRequest_SetGrants)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetGrants, that.SetGrants; p != q {
+		if p == nil {
+			p = &topology.AccessKey{}
+		}
+		if q == nil {
+			q = &topology.AccessKey{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*topology.AccessKey) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
 	}
 	return true
 }
@@ -3544,6 +3590,39 @@ func (m *ChangeRequest_ReleaseDeletionHold) MarshalToSizedBufferVT(dAtA []byte) 
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *ChangeRequest_SetGrants) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeRequest_SetGrants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetGrants != nil {
+		if vtmsg, ok := interface{}(m.SetGrants).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SetGrants)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *ChangeResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4611,6 +4690,24 @@ func (m *ChangeRequest_ReleaseDeletionHold) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleaseDeletionHold))
+	return n
+}
+func (m *ChangeRequest_SetGrants) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetGrants != nil {
+		if size, ok := interface{}(m.SetGrants).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SetGrants)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *ChangeResponse) SizeVT() (n int) {
@@ -8979,6 +9076,63 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Change = &ChangeRequest_ReleaseDeletionHold{ReleaseDeletionHold: v}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetGrants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*ChangeRequest_SetGrants); ok {
+				if unmarshal, ok := interface{}(oneof.SetGrants).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetGrants); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &topology.AccessKey{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Change = &ChangeRequest_SetGrants{SetGrants: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14198,6 +14352,63 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Change = &ChangeRequest_ReleaseDeletionHold{ReleaseDeletionHold: v}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetGrants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Change.(*ChangeRequest_SetGrants); ok {
+				if unmarshal, ok := interface{}(oneof.SetGrants).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetGrants); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &topology.AccessKey{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Change = &ChangeRequest_SetGrants{SetGrants: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

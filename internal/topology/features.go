@@ -36,6 +36,8 @@ const (
 	FeatureLongLayouts
 	// FeatureVersioning is the version fields of records, commands and queries, and the tables of versions.
 	FeatureVersioning
+	// FeatureAccessPolicies is session tokens, Grant.allows_put and changes of grants.
+	FeatureAccessPolicies
 	featureCount
 )
 
@@ -44,6 +46,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureClusterIncarnations: 4,
 	FeatureBucketConfiguration: 4,
 	FeatureRevocationFloor:     4,
+	FeatureAccessPolicies:      4,
 	FeatureViews:               4,
 	FeatureLongLayouts:         4,
 	FeatureAppendRelay:         4,

@@ -109,7 +109,7 @@ type Map struct {
 	DeletionHold *DeletionHold `protobuf:"bytes,31,opt,name=deletion_hold,json=deletionHold,proto3" json:"deletion_hold,omitempty"`
 	// The IDs of the latest revoked access keys, oldest first. A node adds those that it knows and that access_keys lists.
 	RevokedAccessKeys []string `protobuf:"bytes,32,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
-	// Increases with every revocation. A shard refuses requests that were authenticated with a lower one than its floor.
+	// Increases with every revocation and change of grants. A shard refuses requests that were authenticated with a lower one than its floor.
 	RevocationVersion uint64 `protobuf:"varint,40,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1123,9 +1123,11 @@ func (x *AccessKey) GetExpiresUnixSeconds() int64 {
 type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A bucket name, or "*" for every bucket.
-	Bucket        string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Prefix        string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Writable      bool   `protobuf:"varint,3,opt,name=writable,proto3" json:"writable,omitempty"`
+	Bucket   string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Prefix   string `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Writable bool   `protobuf:"varint,3,opt,name=writable,proto3" json:"writable,omitempty"`
+	// Without writable: the grant may store objects, but not delete any. An older build treats it as read-only.
+	AllowsPut     bool `protobuf:"varint,4,opt,name=allows_put,json=allowsPut,proto3" json:"allows_put,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1179,13 @@ func (x *Grant) GetPrefix() string {
 func (x *Grant) GetWritable() bool {
 	if x != nil {
 		return x.Writable
+	}
+	return false
+}
+
+func (x *Grant) GetAllowsPut() bool {
+	if x != nil {
+		return x.AllowsPut
 	}
 	return false
 }
@@ -1334,11 +1343,13 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x120\n" +
 	"\x14created_unix_seconds\x18\x04 \x01(\x03R\x12createdUnixSeconds\x12,\n" +
 	"\x06grants\x18\x05 \x03(\v2\x14.tyto.topology.GrantR\x06grants\x120\n" +
-	"\x14expires_unix_seconds\x18\x06 \x01(\x03R\x12expiresUnixSeconds\"S\n" +
+	"\x14expires_unix_seconds\x18\x06 \x01(\x03R\x12expiresUnixSeconds\"r\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1a\n" +
-	"\bwritable\x18\x03 \x01(\bR\bwritable\"\xa7\x02\n" +
+	"\bwritable\x18\x03 \x01(\bR\bwritable\x12\x1d\n" +
+	"\n" +
+	"allows_put\x18\x04 \x01(\bR\tallowsPut\"\xa7\x02\n" +
 	"\bLiveness\x12Z\n" +
 	"\x11down_milliseconds\x18\x01 \x03(\v2-.tyto.topology.Liveness.DownMillisecondsEntryR\x10downMilliseconds\x12>\n" +
 	"\aleaders\x18\x02 \x03(\v2$.tyto.topology.Liveness.LeadersEntryR\aleaders\x1aC\n" +

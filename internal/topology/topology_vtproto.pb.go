@@ -417,6 +417,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.Bucket = m.Bucket
 	r.Prefix = m.Prefix
 	r.Writable = m.Writable
+	r.AllowsPut = m.AllowsPut
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1089,6 +1090,9 @@ func (this *Grant) EqualVT(that *Grant) bool {
 		return false
 	}
 	if this.Writable != that.Writable {
+		return false
+	}
+	if this.AllowsPut != that.AllowsPut {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2216,6 +2220,16 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsPut {
+		i--
+		if m.AllowsPut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Writable {
 		i--
 		if m.Writable {
@@ -2743,6 +2757,9 @@ func (m *Grant) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Writable {
+		n += 2
+	}
+	if m.AllowsPut {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5838,6 +5855,26 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Writable = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsPut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsPut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9221,6 +9258,26 @@ func (m *Grant) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Writable = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsPut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsPut = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

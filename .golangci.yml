@@ -38,7 +38,7 @@ linters:
             - github.com/tyto-store/tyto/internal/rpc
         storage:
           list-mode: lax
-          files: ["**/internal/journal/**", "**/internal/extent/*.go", "**/internal/coherence/**", "**/internal/witness/**", "**/internal/views/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/journal/**", "**/internal/extent/*.go", "**/internal/coherence/**", "**/internal/witness/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/erasure
@@ -88,7 +88,6 @@ linters:
             - github.com/tyto-store/tyto/internal/blockcache
             - github.com/tyto-store/tyto/internal/coherence
             - github.com/tyto-store/tyto/internal/witness
-            - github.com/tyto-store/tyto/internal/views
             - github.com/tyto-store/tyto/internal/metadata
         metadata-state:
           list-mode: lax

@@ -63,25 +63,6 @@ quorum_reads expected_version FOLLOWER WITHOUT_Q2_RECEIPT
 quorum_reads stored_index FOLLOWER WITHOUT_Q3_LEADER_FIRST
 quorum_reads expected_version LEADER WITHOUT_Q4_REMOVAL
 quorum_reads expected_version LEADER WITHOUT_Q4_FILL_CHECK
-views - ROUNDS
-views - FAILOVER
-views - HOLDER
-views leased_version HOLDER EXPECT_NO_HIT
-views answer>=expected_version ROUNDS WITHOUT_V1_LATER_PROBE
-views answer>=expected_version ROUNDS WITHOUT_V1_ALL_WITNESSES
-views answer>=expected_version ROUNDS WITHOUT_V1_SAME_VIEW
-views answer>=expected_version ROUNDS WITHOUT_V1_PROCESS_ID
-views answer>=expected_version FAILOVER WITHOUT_V2_QUORUM
-views answer>=expected_version FAILOVER WITHOUT_V2_SAME_VIEW
-views answer>=expected_version FAILOVER WITHOUT_V3_LOGGED_GROUP
-views answer>=expected_version FAILOVER WITHOUT_V3_ORDER
-views answer>=expected_version FAILOVER WITHOUT_V3_CLOSURE
-views answer>=expected_version FAILOVER WITHOUT_V4_WRITE_WAIT
-views answer>=expected_version FAILOVER WITHOUT_V4_QUORUM_READ_WAIT
-views answer>=expected_version FAILOVER WITHOUT_V4_REVOCATION
-views answer>=expected_version HOLDER WITHOUT_V5_WAIT
-views answer>=expected_version HOLDER WITHOUT_V5_NEWEST_GROUP
-views answer>=expected_version HOLDER WITHOUT_V5_LATER_RENEWAL
 roster - DEFAULT
 roster expected_version==0 EXPECT_NO_HIT
 roster voter_applied WITHOUT_I15_ROUND_ORDER

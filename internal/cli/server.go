@@ -93,7 +93,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.memoryLimit, "memory-limit", "", "memory of the node; the caches and buffers shrink to fit (default: 90% of the cgroup's or machine's)")
 	flags.BoolVar(&options.hugePages, "huge-pages", false, "keep the caches in transparent huge pages, which saves CPU; not for a virtual machine whose memory is backed on first use")
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(),
-		"how a cached record is proven current: quorum or views, which need no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")
+		"how a cached record is proven current: quorum, which needs no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")
 	flags.Float64Var(&config.RosterReadRate, "roster-read-rate", 0,
 		"read requests a second from which all voters of a shard answer reads; -1 for never (default: 10000; 200 with --coherence lease or validate; never on 18 nodes or fewer)")
 	flags.BoolVar(&config.TrustsClocks, "trust-clocks", false, "serve leased reads without asking another zone for the time; unsafe on virtual machines")

@@ -108,10 +108,8 @@ type SessionUpdate struct {
 	InvalidatedHashes []uint64 `protobuf:"fixed64,5,rep,packed,name=invalidated_hashes,json=invalidatedHashes,proto3" json:"invalidated_hashes,omitempty"`
 	// The duration of the session lease on the leader's clock, or 0 if this is not a renewal.
 	LeaseNanoseconds int64 `protobuf:"varint,6,opt,name=lease_nanoseconds,json=leaseNanoseconds,proto3" json:"lease_nanoseconds,omitempty"`
-	// In a renewal: the gateway's view in which its key leases count from now on, or 0 if they end by time.
-	ViewNumber    uint64 `protobuf:"varint,7,opt,name=view_number,json=viewNumber,proto3" json:"view_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SessionUpdate) Reset() {
@@ -186,13 +184,6 @@ func (x *SessionUpdate) GetLeaseNanoseconds() int64 {
 	return 0
 }
 
-func (x *SessionUpdate) GetViewNumber() uint64 {
-	if x != nil {
-		return x.ViewNumber
-	}
-	return 0
-}
-
 var File_internal_coherence_coherence_proto protoreflect.FileDescriptor
 
 const file_internal_coherence_coherence_proto_rawDesc = "" +
@@ -204,7 +195,7 @@ const file_internal_coherence_coherence_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x03 \x01(\x04R\tsessionId\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xfa\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xdf\x01\n" +
 	"\rSessionUpdate\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12\x12\n" +
@@ -213,9 +204,7 @@ const file_internal_coherence_coherence_proto_rawDesc = "" +
 	"session_id\x18\x03 \x01(\x04R\tsessionId\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12-\n" +
 	"\x12invalidated_hashes\x18\x05 \x03(\x06R\x11invalidatedHashes\x12+\n" +
-	"\x11lease_nanoseconds\x18\x06 \x01(\x03R\x10leaseNanoseconds\x12\x1f\n" +
-	"\vview_number\x18\a \x01(\x04R\n" +
-	"viewNumberB/Z-github.com/tyto-store/tyto/internal/coherenceb\x06proto3"
+	"\x11lease_nanoseconds\x18\x06 \x01(\x03R\x10leaseNanosecondsJ\x04\b\a\x10\bB/Z-github.com/tyto-store/tyto/internal/coherenceb\x06proto3"
 
 var (
 	file_internal_coherence_coherence_proto_rawDescOnce sync.Once

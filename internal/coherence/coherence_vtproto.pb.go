@@ -50,7 +50,6 @@ func (m *SessionUpdate) CloneVT() *SessionUpdate {
 	r.SessionId = m.SessionId
 	r.Sequence = m.Sequence
 	r.LeaseNanoseconds = m.LeaseNanoseconds
-	r.ViewNumber = m.ViewNumber
 	if rhs := m.InvalidatedHashes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -123,9 +122,6 @@ func (this *SessionUpdate) EqualVT(that *SessionUpdate) bool {
 		}
 	}
 	if this.LeaseNanoseconds != that.LeaseNanoseconds {
-		return false
-	}
-	if this.ViewNumber != that.ViewNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -222,11 +218,6 @@ func (m *SessionUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ViewNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ViewNumber))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.LeaseNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseNanoseconds))
 		i--
@@ -310,9 +301,6 @@ func (m *SessionUpdate) SizeVT() (n int) {
 	}
 	if m.LeaseNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseNanoseconds))
-	}
-	if m.ViewNumber != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ViewNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -599,25 +587,6 @@ func (m *SessionUpdate) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaseNanoseconds |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ViewNumber", wireType)
-			}
-			m.ViewNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ViewNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -925,25 +894,6 @@ func (m *SessionUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaseNanoseconds |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ViewNumber", wireType)
-			}
-			m.ViewNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ViewNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

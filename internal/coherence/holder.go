@@ -25,8 +25,6 @@ type session struct {
 	term, id uint64
 	// expiry ends the session lease, and renewalTime is when a hit should renew it. Both are clock.Instants.
 	expiry, renewalTime atomic.Int64
-	// viewNumber is the newest view of any renewal.
-	viewNumber atomic.Uint64
 	// processed is the sequence number up to which there is no gap; newest is the highest one seen.
 	processed, newest uint64
 	leases            map[uint64]*Lease
@@ -72,7 +70,6 @@ func (h *Holder) Renew(update *SessionUpdate, sendTime, leaderExpiry clock.Insta
 	if current == nil || current.processed < update.Sequence && !failpoint.IsEnabled("renew-after-gap") {
 		return
 	}
-	current.viewNumber.Store(max(current.viewNumber.Load(), update.ViewNumber))
 	// I6: the leader's clock may run fast and this one slow, so the drift margin applies twice.
 	duration := clock.SubtractDriftMargin(clock.SubtractDriftMargin(time.Duration(update.LeaseNanoseconds)))
 	if failpoint.IsEnabled("omit-drift-margin") {

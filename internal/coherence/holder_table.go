@@ -37,7 +37,6 @@ type leaderSession struct {
 	// unsentCount is the length of the queue's suffix that takeInvalidations will send.
 	unsentCount int
 	pace        sessionPace
-	viewSession
 }
 
 type queuedInvalidation struct {
@@ -45,8 +44,7 @@ type queuedInvalidation struct {
 	// deadline is the session's expiry when the invalidation was issued, or 0 once it blocks nothing.
 	// Later renewals do not extend it, because a gateway cannot use them before it has processed the
 	// invalidation (I8).
-	deadline  clock.Instant
-	issueTime clock.Instant
+	deadline clock.Instant
 }
 
 // revocation exists while some gateway may still serve a key under an invalidated lease.
@@ -169,7 +167,7 @@ func (t *holderTable) invalidateAll(now clock.Instant) {
 }
 
 func (t *holderTable) enqueue(session *leaderSession, hash uint64, now clock.Instant) {
-	invalidation := queuedInvalidation{hash: hash, issueTime: now}
+	invalidation := queuedInvalidation{hash: hash}
 	switch {
 	case now < session.expiry:
 		invalidation.deadline = session.expiry

@@ -87,10 +87,6 @@ func (l *Leader) isCurrentLocked(item *ValidationItem) bool {
 // for the reply (nil if the session table is full) and the invalidations to send: those of evicted
 // leases, or the probe of a slow gateway.
 func (l *Leader) Renew(address string, state *SessionState, items []ValidationItem, leaseExpiry clock.Instant) (*SessionUpdate, []Invalidation) {
-	return l.renew(address, state, items, leaseExpiry, HolderView{})
-}
-
-func (l *Leader) renew(address string, state *SessionState, items []ValidationItem, leaseExpiry clock.Instant, view HolderView) (*SessionUpdate, []Invalidation) {
 	now := l.clock.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -121,9 +117,6 @@ func (l *Leader) renew(address string, state *SessionState, items []ValidationIt
 	update.LeaseNanoseconds = int64(leaseExpiry.Sub(now))
 	if failpoint.IsEnabled("outlast-leader-lease") {
 		update.LeaseNanoseconds += int64(time.Second)
-	}
-	if view.Number != 0 {
-		session.recordViewRenewal(update, view, now)
 	}
 	return update, l.holders.takeInvalidations()
 }

@@ -19,19 +19,12 @@ const (
 	// ModeValidate validates every read with the shard leader, which answers
 	// under its leader lease.
 	ModeValidate
-	// ModeViews has the leases of ModeLease, but ends them by messages to
-	// witnesses, so it makes no assumption about clocks. Its peak is 14 to 24%
-	// above that of ModeQuorum. It is not the default, because a failover also
-	// needs one witness of every group of three, and slow machines lengthen its
-	// tail. Use it where CPU limits the read rate.
-	// journal/decisions/views.md has the figures.
-	ModeViews
 )
 
 // NeedsClocks reports whether leases end by time in the mode.
 func (m Mode) NeedsClocks() bool { return m == ModeLease || m == ModeValidate }
 
-var modeNames = [...]string{ModeLease: "lease", ModeValidate: "validate", ModeQuorum: "quorum", ModeViews: "views"}
+var modeNames = [...]string{ModeLease: "lease", ModeValidate: "validate", ModeQuorum: "quorum"}
 
 // ParseMode returns the mode called name.
 func ParseMode(name string) (Mode, error) {
@@ -40,7 +33,7 @@ func ParseMode(name string) (Mode, error) {
 			return Mode(mode), nil
 		}
 	}
-	return 0, fmt.Errorf("invalid coherence mode %q: expected lease, validate, views or quorum", name)
+	return 0, fmt.Errorf("invalid coherence mode %q: expected lease, validate or quorum", name)
 }
 
 // String returns the name that ParseMode accepts.
@@ -56,4 +49,4 @@ func (m *Mode) Set(name string) error {
 }
 
 // Type names the flag's value in usage text.
-func (*Mode) Type() string { return "lease|validate|views|quorum" }
+func (*Mode) Type() string { return "lease|validate|quorum" }

@@ -71,8 +71,6 @@ type AnswerLease struct {
 	IsQuorum bool
 	// IsWitnessed is set if the server, which has checked the lease by its own clock, is in another zone.
 	IsWitnessed bool
-	// ViewNumber, unless 0, overrides the other fields: the reply is current if that view is confirmed.
-	ViewNumber uint64
 }
 
 // Action tells the caller of a Queue what to do next.

@@ -49,10 +49,8 @@ type election struct {
 	resignedTerm uint64
 	// leaselessTerm is a term such that no lease of it or an earlier term is valid.
 	leaselessTerm uint64
-	// revokedTerm is like leaselessTerm, and also covers the leases that no clock ends.
-	revokedTerm  uint64
-	successor    topology.StoreID
-	slowHandover slowHandover
+	successor     topology.StoreID
+	slowHandover  slowHandover
 }
 
 // extendDeadlines adds the part of pause that followed renewedAt. A queued message or a timer can precede the first tick.
@@ -223,9 +221,6 @@ func (g *group) handleResignation(from topology.StoreID, message *Message) {
 	g.election.resignedTerm, g.election.successor = message.Term, message.Successor
 	if message.HaveLeasesEnded {
 		g.election.leaselessTerm = message.Term
-	}
-	if message.AreLeasesRevoked {
-		g.election.revokedTerm = message.Term
 	}
 	if message.IsSlow {
 		g.recordSlowHandover(from)

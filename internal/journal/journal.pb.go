@@ -778,8 +778,6 @@ type Message struct {
 	Successor uint64 `protobuf:"varint,18,opt,name=successor,proto3" json:"successor,omitempty"`
 	// In a resignation: no lease of this or an earlier term is valid.
 	HaveLeasesEnded bool `protobuf:"varint,19,opt,name=have_leases_ended,json=haveLeasesEnded,proto3" json:"have_leases_ended,omitempty"`
-	// In a resignation: that also holds for the leases that no clock ends.
-	AreLeasesRevoked bool `protobuf:"varint,60,opt,name=are_leases_revoked,json=areLeasesRevoked,proto3" json:"are_leases_revoked,omitempty"`
 	// In a heartbeat response.
 	Latencies *StoreLatencies `protobuf:"bytes,20,opt,name=latencies,proto3" json:"latencies,omitempty"`
 	// In a resignation: the leader is slower than its followers.
@@ -979,13 +977,6 @@ func (x *Message) GetSuccessor() uint64 {
 func (x *Message) GetHaveLeasesEnded() bool {
 	if x != nil {
 		return x.HaveLeasesEnded
-	}
-	return false
-}
-
-func (x *Message) GetAreLeasesRevoked() bool {
-	if x != nil {
-		return x.AreLeasesRevoked
 	}
 	return false
 }
@@ -1914,7 +1905,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\n" +
 	"from_store\x18\x01 \x01(\x04R\tfromStore\x12\x19\n" +
 	"\bto_store\x18\x02 \x01(\x04R\atoStore\x121\n" +
-	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xce\v\n" +
+	"\bmessages\x18\x03 \x03(\v2\x15.tyto.journal.MessageR\bmessages\"\xa6\v\n" +
 	"\aMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x12.tyto.journal.KindR\x04kind\x12\x1b\n" +
@@ -1937,8 +1928,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"\x13silence_nanoseconds\x18\x10 \x01(\x03R\x12silenceNanoseconds\x12.\n" +
 	"\x05state\x18\x11 \x01(\v2\x18.tyto.journal.ShardStateR\x05state\x12\x1c\n" +
 	"\tsuccessor\x18\x12 \x01(\x04R\tsuccessor\x12*\n" +
-	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\x12,\n" +
-	"\x12are_leases_revoked\x18< \x01(\bR\x10areLeasesRevoked\x12:\n" +
+	"\x11have_leases_ended\x18\x13 \x01(\bR\x0fhaveLeasesEnded\x12:\n" +
 	"\tlatencies\x18\x14 \x01(\v2\x1c.tyto.journal.StoreLatenciesR\tlatencies\x12\x17\n" +
 	"\ais_slow\x18\x15 \x01(\bR\x06isSlow\x12\x1f\n" +
 	"\vlease_nonce\x18\x19 \x01(\x10R\n" +
@@ -1965,7 +1955,7 @@ const file_internal_journal_journal_proto_rawDesc = "" +
 	"earlyNonce\x1a:\n" +
 	"\fBootIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xfe\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b<\x10=\"\xfe\x01\n" +
 	"\x06Marker\x12>\n" +
 	"\breplicas\x18\x01 \x03(\v2\".tyto.journal.Marker.ReplicasEntryR\breplicas\x12!\n" +
 	"\flast_segment\x18\x02 \x01(\x04R\vlastSegment\x12\x15\n" +

@@ -265,7 +265,6 @@ func (m *Message) CloneVT() *Message {
 	r.State = m.State.CloneVT()
 	r.Successor = m.Successor
 	r.HaveLeasesEnded = m.HaveLeasesEnded
-	r.AreLeasesRevoked = m.AreLeasesRevoked
 	r.Latencies = m.Latencies.CloneVT()
 	r.IsSlow = m.IsSlow
 	r.LeaseNonce = m.LeaseNonce
@@ -1040,9 +1039,6 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.EarlyNonce != that.EarlyNonce {
-		return false
-	}
-	if this.AreLeasesRevoked != that.AreLeasesRevoked {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1995,18 +1991,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AreLeasesRevoked {
-		i--
-		if m.AreLeasesRevoked {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.EarlyNonce != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlyNonce))
@@ -3385,9 +3369,6 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.EarlyNonce != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlyNonce))
-	}
-	if m.AreLeasesRevoked {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5889,26 +5870,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AreLeasesRevoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9815,26 +9776,6 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 60:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AreLeasesRevoked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AreLeasesRevoked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

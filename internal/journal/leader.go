@@ -21,8 +21,6 @@ type leadership struct {
 	// The leader serves once serveAfter has passed and it has applied firstIndex (I4).
 	serveAfter clock.Instant
 	firstIndex uint64
-	// It also waits for viewClosure.
-	viewClosure viewClosure
 
 	sentRound clock.Instant
 	// maxRoundLead is the most that a round was named ahead of the clock, to keep the names distinct.
@@ -105,7 +103,6 @@ func (g *group) startLeadership() {
 func (g *group) endLeadership() {
 	l := g.leadership
 	g.leadership = nil
-	l.viewClosure.abandon()
 	g.wakeForRelease()
 	if g.election.lastContact, g.election.lastMessageTime = g.store.now, g.store.now; g.grantsLeases() {
 		g.election.lastLeaseContact = g.store.now
@@ -144,7 +141,7 @@ func (g *group) isEstablished() bool {
 	l := g.leadership
 	haveLeasesEnded := g.store.now >= l.serveAfter || failpoint.IsEnabled("serve-during-earlier-lease")
 	hasApplied := g.state.AppliedIndex >= l.firstIndex || failpoint.IsEnabled("serve-before-first-entry")
-	return hasApplied && g.replica != nil && g.closeInheritedViews() && haveLeasesEnded
+	return haveLeasesEnded && hasApplied && g.replica != nil
 }
 
 func (g *group) isLive(f *follower) bool { return g.store.now < f.liveUntil }
@@ -362,8 +359,7 @@ func (g *group) announceResignation(successor topology.StoreID) {
 	isRevoked := l.suspension != nil && l.suspension.areLeasesRevoked
 	message := &Message{
 		ShardId: g.id, Kind: Kind_KIND_RESIGNATION, Term: l.term, Successor: successor, IsSlow: l.isHandingOverAsSlow,
-		HaveLeasesEnded:  now >= l.serveAfter && (isRevoked || now >= g.getLeasesEnd()),
-		AreLeasesRevoked: isRevoked || failpoint.IsEnabled("resignation-ends-views"),
+		HaveLeasesEnded: now >= l.serveAfter && (isRevoked || now >= g.getLeasesEnd()),
 	}
 	g.sendDeferredAppends()
 	g.election.successor = successor

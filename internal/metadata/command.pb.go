@@ -8,7 +8,6 @@ package metadata
 
 import (
 	extent "github.com/tyto-store/tyto/internal/extent"
-	views "github.com/tyto-store/tyto/internal/views"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -246,8 +245,8 @@ type CommandBatch struct {
 	Watermark uint64 `protobuf:"varint,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Encoded Command messages, so that a replica can decode each into the same memory.
 	Commands [][]byte `protobuf:"bytes,5,rep,name=commands,proto3" json:"commands,omitempty"`
-	// A leader proposes this in a batch without commands. It needs FeatureViews.
-	WitnessGroups *views.GroupList `protobuf:"bytes,20,opt,name=witness_groups,json=witnessGroups,proto3" json:"witness_groups,omitempty"`
+	// Development builds logged this in a batch without commands. It has no effect.
+	WitnessGroups []byte `protobuf:"bytes,20,opt,name=witness_groups,json=witnessGroups,proto3" json:"witness_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,7 +316,7 @@ func (x *CommandBatch) GetCommands() [][]byte {
 	return nil
 }
 
-func (x *CommandBatch) GetWitnessGroups() *views.GroupList {
+func (x *CommandBatch) GetWitnessGroups() []byte {
 	if x != nil {
 		return x.WitnessGroups
 	}
@@ -724,15 +723,15 @@ var File_internal_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/command.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1einternal/metadata/record.proto\x1a\x1ainternal/views/views.proto\"\xf1\x01\n" +
+	"\x1finternal/metadata/command.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1einternal/metadata/record.proto\"\xda\x01\n" +
 	"\fCommandBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x02 \x01(\x06R\tsessionId\x12#\n" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
-	"\bcommands\x18\x05 \x03(\fR\bcommands\x12<\n" +
-	"\x0ewitness_groups\x18\x14 \x01(\v2\x15.tyto.views.GroupListR\rwitnessGroups\"\xc7\x06\n" +
+	"\bcommands\x18\x05 \x03(\fR\bcommands\x12%\n" +
+	"\x0ewitness_groups\x18\x14 \x01(\fR\rwitnessGroups\"\xc7\x06\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -834,31 +833,29 @@ func file_internal_metadata_command_proto_rawDescGZIP() []byte {
 var file_internal_metadata_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_metadata_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_metadata_command_proto_goTypes = []any{
-	(Operation)(0),          // 0: tyto.metadata.Operation
-	(Status)(0),             // 1: tyto.metadata.Status
-	(*CommandBatch)(nil),    // 2: tyto.metadata.CommandBatch
-	(*Command)(nil),         // 3: tyto.metadata.Command
-	(*Revocations)(nil),     // 4: tyto.metadata.Revocations
-	(*ActivityTime)(nil),    // 5: tyto.metadata.ActivityTime
-	(*SegmentMove)(nil),     // 6: tyto.metadata.SegmentMove
-	(*views.GroupList)(nil), // 7: tyto.views.GroupList
-	(*Conditions)(nil),      // 8: tyto.metadata.Conditions
-	(*Part)(nil),            // 9: tyto.metadata.Part
-	(*extent.Segment)(nil),  // 10: tyto.extent.Segment
+	(Operation)(0),         // 0: tyto.metadata.Operation
+	(Status)(0),            // 1: tyto.metadata.Status
+	(*CommandBatch)(nil),   // 2: tyto.metadata.CommandBatch
+	(*Command)(nil),        // 3: tyto.metadata.Command
+	(*Revocations)(nil),    // 4: tyto.metadata.Revocations
+	(*ActivityTime)(nil),   // 5: tyto.metadata.ActivityTime
+	(*SegmentMove)(nil),    // 6: tyto.metadata.SegmentMove
+	(*Conditions)(nil),     // 7: tyto.metadata.Conditions
+	(*Part)(nil),           // 8: tyto.metadata.Part
+	(*extent.Segment)(nil), // 9: tyto.extent.Segment
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
-	7,  // 0: tyto.metadata.CommandBatch.witness_groups:type_name -> tyto.views.GroupList
-	0,  // 1: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
-	8,  // 2: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
-	9,  // 3: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
-	6,  // 4: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
-	5,  // 5: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
-	10, // 6: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	0, // 0: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
+	7, // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
+	8, // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
+	6, // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
+	5, // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
+	9, // 5: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }

@@ -9,7 +9,6 @@ import (
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	extent "github.com/tyto-store/tyto/internal/extent"
-	views "github.com/tyto-store/tyto/internal/views"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
@@ -42,11 +41,9 @@ func (m *CommandBatch) CloneVT() *CommandBatch {
 		r.Commands = tmpContainer
 	}
 	if rhs := m.WitnessGroups; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *views.GroupList }); ok {
-			r.WitnessGroups = vtpb.CloneVT()
-		} else {
-			r.WitnessGroups = proto.Clone(rhs).(*views.GroupList)
-		}
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.WitnessGroups = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -225,11 +222,7 @@ func (this *CommandBatch) EqualVT(that *CommandBatch) bool {
 			return false
 		}
 	}
-	if equal, ok := interface{}(this.WitnessGroups).(interface{ EqualVT(*views.GroupList) bool }); ok {
-		if !equal.EqualVT(that.WitnessGroups) {
-			return false
-		}
-	} else if !proto.Equal(this.WitnessGroups, that.WitnessGroups) {
+	if string(this.WitnessGroups) != string(that.WitnessGroups) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -467,25 +460,10 @@ func (m *CommandBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WitnessGroups != nil {
-		if vtmsg, ok := interface{}(m.WitnessGroups).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.WitnessGroups)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
+	if len(m.WitnessGroups) > 0 {
+		i -= len(m.WitnessGroups)
+		copy(dAtA[i:], m.WitnessGroups)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessGroups)))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -902,14 +880,8 @@ func (m *CommandBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.WitnessGroups != nil {
-		if size, ok := interface{}(m.WitnessGroups).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.WitnessGroups)
-		}
+	l = len(m.WitnessGroups)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1198,7 +1170,7 @@ func (m *CommandBatch) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WitnessGroups", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1208,34 +1180,24 @@ func (m *CommandBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
+			m.WitnessGroups = append(m.WitnessGroups[:0], dAtA[iNdEx:postIndex]...)
 			if m.WitnessGroups == nil {
-				m.WitnessGroups = &views.GroupList{}
-			}
-			if unmarshal, ok := interface{}(m.WitnessGroups).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessGroups); err != nil {
-					return err
-				}
+				m.WitnessGroups = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2348,7 +2310,7 @@ func (m *CommandBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WitnessGroups", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2358,35 +2320,22 @@ func (m *CommandBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.WitnessGroups == nil {
-				m.WitnessGroups = &views.GroupList{}
-			}
-			if unmarshal, ok := interface{}(m.WitnessGroups).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessGroups); err != nil {
-					return err
-				}
-			}
+			m.WitnessGroups = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

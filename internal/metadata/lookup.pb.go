@@ -9,7 +9,6 @@ package metadata
 import (
 	coherence "github.com/tyto-store/tyto/internal/coherence"
 	routing "github.com/tyto-store/tyto/internal/metadata/routing"
-	views "github.com/tyto-store/tyto/internal/views"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -36,10 +35,8 @@ type LookupRequest struct {
 	// The gateway cannot verify a lease of this node.
 	NeedsQuorum    bool `protobuf:"varint,5,opt,name=needs_quorum,json=needsQuorum,proto3" json:"needs_quorum,omitempty"`
 	AllowsFollower bool `protobuf:"varint,6,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
-	// Its lease ID overrides needs_quorum.
-	View          *views.Claim `protobuf:"bytes,14,opt,name=view,proto3" json:"view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -112,13 +109,6 @@ func (x *LookupRequest) GetAllowsFollower() bool {
 		return x.AllowsFollower
 	}
 	return false
-}
-
-func (x *LookupRequest) GetView() *views.Claim {
-	if x != nil {
-		return x.View
-	}
-	return nil
 }
 
 type LookupItem struct {
@@ -454,15 +444,14 @@ var File_internal_metadata_lookup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a'internal/metadata/routing/routing.proto\x1a\x1ainternal/views/views.proto\"\xa3\x02\n" +
+	"\x1einternal/metadata/lookup.proto\x12\rtyto.metadata\x1a\"internal/coherence/coherence.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a'internal/metadata/routing/routing.proto\"\x82\x02\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\troute_key\x18\x02 \x01(\fR\brouteKey\x126\n" +
 	"\asession\x18\x03 \x01(\v2\x1c.tyto.coherence.SessionStateR\asession\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.tyto.metadata.LookupItemR\x05items\x12!\n" +
 	"\fneeds_quorum\x18\x05 \x01(\bR\vneedsQuorum\x12'\n" +
-	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollower\x12%\n" +
-	"\x04view\x18\x0e \x01(\v2\x11.tyto.views.ClaimR\x04view\"\xba\x02\n" +
+	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollowerJ\x04\b\x0e\x10\x0f\"\xba\x02\n" +
 	"\n" +
 	"LookupItem\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12+\n" +
@@ -519,27 +508,25 @@ var file_internal_metadata_lookup_proto_goTypes = []any{
 	(*LookupResult)(nil),            // 3: tyto.metadata.LookupResult
 	(*InvalidateRequest)(nil),       // 4: tyto.metadata.InvalidateRequest
 	(*coherence.SessionState)(nil),  // 5: tyto.coherence.SessionState
-	(*views.Claim)(nil),             // 6: tyto.views.Claim
-	(*routing.Hint)(nil),            // 7: tyto.metadata.routing.Hint
-	(*coherence.SessionUpdate)(nil), // 8: tyto.coherence.SessionUpdate
-	(*LeaseProof)(nil),              // 9: tyto.metadata.LeaseProof
-	(Status)(0),                     // 10: tyto.metadata.Status
+	(*routing.Hint)(nil),            // 6: tyto.metadata.routing.Hint
+	(*coherence.SessionUpdate)(nil), // 7: tyto.coherence.SessionUpdate
+	(*LeaseProof)(nil),              // 8: tyto.metadata.LeaseProof
+	(Status)(0),                     // 9: tyto.metadata.Status
 }
 var file_internal_metadata_lookup_proto_depIdxs = []int32{
-	5,  // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
-	1,  // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
-	6,  // 2: tyto.metadata.LookupRequest.view:type_name -> tyto.views.Claim
-	7,  // 3: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
-	3,  // 4: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
-	8,  // 5: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
-	9,  // 6: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
-	10, // 7: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
-	8,  // 8: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5, // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
+	1, // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
+	6, // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
+	3, // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
+	7, // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
+	8, // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
+	9, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
+	7, // 7: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_lookup_proto_init() }

@@ -40,11 +40,8 @@ type LeaseProof struct {
 	RebuildIds []uint64 `protobuf:"fixed64,6,rep,packed,name=rebuild_ids,json=rebuildIds,proto3" json:"rebuild_ids,omitempty"`
 	// The revocation floor of the shard.
 	RevocationFloor uint64 `protobuf:"varint,15,opt,name=revocation_floor,json=revocationFloor,proto3" json:"revocation_floor,omitempty"`
-	// If not 0, the gateway may send it in later claims of the request's view. If it equals the claim's, the leader has run
-	// no round, and the answer counts only if that view is confirmed.
-	ViewLeaseId   uint64 `protobuf:"fixed64,14,opt,name=view_lease_id,json=viewLeaseId,proto3" json:"view_lease_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseProof) Reset() {
@@ -126,18 +123,11 @@ func (x *LeaseProof) GetRevocationFloor() uint64 {
 	return 0
 }
 
-func (x *LeaseProof) GetViewLeaseId() uint64 {
-	if x != nil {
-		return x.ViewLeaseId
-	}
-	return 0
-}
-
 var File_internal_metadata_proof_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_proof_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/metadata/proof.proto\x12\rtyto.metadata\x1a\x1einternal/witness/witness.proto\"\xab\x02\n" +
+	"\x1dinternal/metadata/proof.proto\x12\rtyto.metadata\x1a\x1einternal/witness/witness.proto\"\x8d\x02\n" +
 	"\n" +
 	"LeaseProof\x12/\n" +
 	"\aarrival\x18\x01 \x01(\v2\x15.tyto.witness.ReadingR\aarrival\x12\x14\n" +
@@ -147,8 +137,7 @@ const file_internal_metadata_proof_proto_rawDesc = "" +
 	"\x06roster\x18\x05 \x03(\rR\x06roster\x12\x1f\n" +
 	"\vrebuild_ids\x18\x06 \x03(\x06R\n" +
 	"rebuildIds\x12)\n" +
-	"\x10revocation_floor\x18\x0f \x01(\x04R\x0frevocationFloor\x12\"\n" +
-	"\rview_lease_id\x18\x0e \x01(\x06R\vviewLeaseIdB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x10revocation_floor\x18\x0f \x01(\x04R\x0frevocationFloorJ\x04\b\x0e\x10\x0fB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_proof_proto_rawDescOnce sync.Once

@@ -30,7 +30,6 @@ func (m *LeaseProof) CloneVT() *LeaseProof {
 	r.DurationNanoseconds = m.DurationNanoseconds
 	r.IsQuorum = m.IsQuorum
 	r.RevocationFloor = m.RevocationFloor
-	r.ViewLeaseId = m.ViewLeaseId
 	if rhs := m.Arrival; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *witness.Reading }); ok {
 			r.Arrival = vtpb.CloneVT()
@@ -99,9 +98,6 @@ func (this *LeaseProof) EqualVT(that *LeaseProof) bool {
 			return false
 		}
 	}
-	if this.ViewLeaseId != that.ViewLeaseId {
-		return false
-	}
 	if this.RevocationFloor != that.RevocationFloor {
 		return false
 	}
@@ -149,12 +145,6 @@ func (m *LeaseProof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationFloor))
 		i--
 		dAtA[i] = 0x78
-	}
-	if m.ViewLeaseId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ViewLeaseId))
-		i--
-		dAtA[i] = 0x71
 	}
 	if len(m.RebuildIds) > 0 {
 		for iNdEx := len(m.RebuildIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -265,9 +255,6 @@ func (m *LeaseProof) SizeVT() (n int) {
 	}
 	if len(m.RebuildIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RebuildIds)*8)) + len(m.RebuildIds)*8
-	}
-	if m.ViewLeaseId != 0 {
-		n += 9
 	}
 	if m.RevocationFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationFloor))
@@ -526,16 +513,6 @@ func (m *LeaseProof) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIds", wireType)
 			}
-		case 14:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ViewLeaseId", wireType)
-			}
-			m.ViewLeaseId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ViewLeaseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)
@@ -827,16 +804,6 @@ func (m *LeaseProof) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RebuildIds", wireType)
 			}
-		case 14:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ViewLeaseId", wireType)
-			}
-			m.ViewLeaseId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ViewLeaseId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RevocationFloor", wireType)

@@ -9,7 +9,6 @@ package metadata
 import (
 	extent "github.com/tyto-store/tyto/internal/extent"
 	routing "github.com/tyto-store/tyto/internal/metadata/routing"
-	views "github.com/tyto-store/tyto/internal/views"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -375,10 +374,8 @@ type ReadRequest struct {
 	// A follower may answer. Only for QUERY_OBJECT_PAGE.
 	AllowsFollower bool   `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
 	RequestId      []byte `protobuf:"bytes,25,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Its lease ID overrides needs_quorum.
-	View          *views.Claim `protobuf:"bytes,30,opt,name=view,proto3" json:"view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -554,13 +551,6 @@ func (x *ReadRequest) GetAllowsFollower() bool {
 func (x *ReadRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
-	}
-	return nil
-}
-
-func (x *ReadRequest) GetView() *views.Claim {
-	if x != nil {
-		return x.View
 	}
 	return nil
 }
@@ -865,7 +855,7 @@ var File_internal_metadata_service_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\x1a\x1ainternal/views/views.proto\"m\n" +
+	"\x1finternal/metadata/service.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1finternal/metadata/command.proto\x1a\x1dinternal/metadata/proof.proto\x1a\x1einternal/metadata/record.proto\x1a'internal/metadata/routing/routing.proto\"m\n" +
 	"\rCommitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12#\n" +
 	"\rrebuilds_hash\x18\x02 \x01(\x06R\frebuildsHash\x12!\n" +
@@ -880,7 +870,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x10revocation_floor\x18\x0f \x01(\x04R\x0frevocationFloor\"D\n" +
 	"\rShardRebuilds\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12!\n" +
-	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xda\x05\n" +
+	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xb9\x05\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -907,8 +897,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
 	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x19 \x01(\fR\trequestId\x12%\n" +
-	"\x04view\x18\x1e \x01(\v2\x11.tyto.views.ClaimR\x04view\"g\n" +
+	"request_id\x18\x19 \x01(\fR\trequestIdJ\x04\b\x1e\x10\x1f\"g\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
@@ -993,12 +982,11 @@ var file_internal_metadata_service_proto_goTypes = []any{
 	nil,                    // 9: tyto.metadata.ReadResponse.RowLocatorsEntry
 	(Status)(0),            // 10: tyto.metadata.Status
 	(*routing.Hint)(nil),   // 11: tyto.metadata.routing.Hint
-	(*views.Claim)(nil),    // 12: tyto.views.Claim
-	(*Upload)(nil),         // 13: tyto.metadata.Upload
-	(*Part)(nil),           // 14: tyto.metadata.Part
-	(*Object)(nil),         // 15: tyto.metadata.Object
-	(*LeaseProof)(nil),     // 16: tyto.metadata.LeaseProof
-	(*extent.Segment)(nil), // 17: tyto.extent.Segment
+	(*Upload)(nil),         // 12: tyto.metadata.Upload
+	(*Part)(nil),           // 13: tyto.metadata.Part
+	(*Object)(nil),         // 14: tyto.metadata.Object
+	(*LeaseProof)(nil),     // 15: tyto.metadata.LeaseProof
+	(*extent.Segment)(nil), // 16: tyto.extent.Segment
 }
 var file_internal_metadata_service_proto_depIdxs = []int32{
 	10, // 0: tyto.metadata.CommitResponse.statuses:type_name -> tyto.metadata.Status
@@ -1006,22 +994,21 @@ var file_internal_metadata_service_proto_depIdxs = []int32{
 	3,  // 2: tyto.metadata.CommitResponse.rebuilds:type_name -> tyto.metadata.ShardRebuilds
 	0,  // 3: tyto.metadata.ReadRequest.query:type_name -> tyto.metadata.Query
 	5,  // 4: tyto.metadata.ReadRequest.frames:type_name -> tyto.metadata.FrameQuery
-	12, // 5: tyto.metadata.ReadRequest.view:type_name -> tyto.views.Claim
-	10, // 6: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
-	11, // 7: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
-	7,  // 8: tyto.metadata.ReadResponse.rows:type_name -> tyto.metadata.KeyValue
-	13, // 9: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
-	14, // 10: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
-	15, // 11: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
-	8,  // 12: tyto.metadata.ReadResponse.relocations:type_name -> tyto.metadata.ReadResponse.RelocationsEntry
-	9,  // 13: tyto.metadata.ReadResponse.row_locators:type_name -> tyto.metadata.ReadResponse.RowLocatorsEntry
-	16, // 14: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
-	17, // 15: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 5: tyto.metadata.ReadResponse.status:type_name -> tyto.metadata.Status
+	11, // 6: tyto.metadata.ReadResponse.hint:type_name -> tyto.metadata.routing.Hint
+	7,  // 7: tyto.metadata.ReadResponse.rows:type_name -> tyto.metadata.KeyValue
+	12, // 8: tyto.metadata.ReadResponse.upload:type_name -> tyto.metadata.Upload
+	13, // 9: tyto.metadata.ReadResponse.parts:type_name -> tyto.metadata.Part
+	14, // 10: tyto.metadata.ReadResponse.completed:type_name -> tyto.metadata.Object
+	8,  // 11: tyto.metadata.ReadResponse.relocations:type_name -> tyto.metadata.ReadResponse.RelocationsEntry
+	9,  // 12: tyto.metadata.ReadResponse.row_locators:type_name -> tyto.metadata.ReadResponse.RowLocatorsEntry
+	15, // 13: tyto.metadata.ReadResponse.proof:type_name -> tyto.metadata.LeaseProof
+	16, // 14: tyto.metadata.ReadResponse.RelocationsEntry.value:type_name -> tyto.extent.Segment
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_service_proto_init() }

@@ -71,7 +71,7 @@ func (s *services) startStorage() {
 	})
 	s.metadataClient = metadataclient.New(metadataclient.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
-		RecordCacheBytes: uint64(budget.RecordCache), BlockCache: byteCache, Witness: s.metadataServer.GetWitness(),
+		RecordCacheBytes: uint64(budget.RecordCache), BlockCache: byteCache,
 		Logger: logger, Registerer: registerer,
 	})
 	var throttle *flow.Throttle

@@ -22,8 +22,8 @@ const (
 	FeatureRevocationFloor
 	// FeatureRequestIDs is the client's request ID in the result of a conditional write.
 	FeatureRequestIDs
-	// FeatureViews is the witnesses, the logged groups and their closure by a new leader.
-	FeatureViews
+	// FeatureLookupRelays is the lookup of a popular key through another gateway.
+	FeatureLookupRelays
 	// FeatureReadRounds is the confirmation of reads without heartbeats, and reads at followers by a read index.
 	FeatureReadRounds
 	// FeatureErasureCoding is Row.encoding, the files of fragments and their requests.
@@ -47,7 +47,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureBucketConfiguration: 4,
 	FeatureRevocationFloor:     4,
 	FeatureAccessPolicies:      4,
-	FeatureViews:               4,
+	FeatureLookupRelays:        4,
 	FeatureLongLayouts:         4,
 	FeatureAppendRelay:         4,
 	FeatureRequestIDs:          4,

@@ -1,8 +1,10 @@
 # Leases that end by a change of view
 
+**Not in the product.** Commit `e64e8bd` has its code, its model and its manual. [Removal](#removal) says why.
+
 **Problem.** Since `quorum` became the default, the gateways' caches save no message: every read calls a leader, which runs a round with its followers.
 Leases avoid both, but they end by time, and [two stopped clocks](../bugs/two-stopped-clocks-stale-read.md) give a stale read.
-[docs/views.md](../../docs/views.md) describes the result, `--coherence views`.
+The result was `--coherence views`.
 
 ## The limit
 
@@ -96,7 +98,7 @@ One run of each mode on the same machines of 4 cores. Their hosts withheld 0.55 
 ## Decision
 
 `quorum` stays the default. Views had to beat it by 15%. They do at the peak of 36 nodes, but gain 14% on 120 machines, where their tail is worse at low rates, and the tail sets the main figure.
-They also cost [availability](../../docs/views.md#availability): a zone and two nodes of 120 block the failovers with a probability of 1.3%, where quorum reads lose 0.5% of the shards.
+They also cost availability: a zone and two nodes of 120 block the failovers with a probability of 1.3%, where quorum reads lose 0.5% of the shards.
 The mode stays as a switch, for clusters that are limited by CPU.
 
 With views as the default, the simulation (114 seeds), the promise test on 18 nodes, the tests of zone losses and failovers, and a rolling upgrade from 0.3 passed unchanged.
@@ -112,3 +114,18 @@ Those runs preceded the fixes for the independent test, which found the two outa
 | Even with no proof, the p99 at 30,000/s is 13 to 18 ms on 36 nodes. | About 600 µs of CPU per request in every variant. | None in this protocol. |
 | For one hot key, a leader's round is shared by all gateways, and probes are not. | 12 nodes at 8,500/s: 0.77 calls per request for probes, against 0.35 for rounds. | Use a view for a hot key only if a round is due anyway. |
 | Groups of three fail together too often on large clusters. | A tenth of 1,000 nodes at once silences one with a probability of 28%. | Groups of four or five above a few hundred nodes. |
+
+## Removal
+
+The mode had one known stale read: a forced recovery excludes a leader, a gateway and all of its witnesses, and a clock among them has stopped
+([review](../reviews/read-rounds-and-views.md)). No change within the design closes it:
+
+- The excluded side is a minority of the shard's voters, and cannot tell the recovery from a partition. Only its timers end its reads.
+- The surviving side could wait for one witness of each group. But forced recovery exists for the case in which those nodes never return.
+- A proof that needs no such wait must meet every majority of the shard's voters. That is a quorum read.
+
+Two processes of one witness break it in the same way, and every simultaneous failure of a group blocks all failovers. The gain that would have paid for this
+is confined to the peak. At 30,000/s on 36 nodes it made more calls than quorum reads for the same p99, and on 120 machines its p99 was higher at two of three rates.
+So the mode was deleted. [lookup-waits.md](lookup-waits.md) compares it with the quorum reads that followed.
+
+A log that contains a list of groups still replays: the entry has no effect.

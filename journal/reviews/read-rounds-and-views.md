@@ -9,7 +9,7 @@ It found no wrong answer within the guarantees. Every finding came from reading 
 |---|---|---|---|
 | The sessions of a dissolved group kept naming it. After the holder and its three witnesses had failed, 20 s apart, every PUT of the leased key got 503. | `views` | 12 nodes in virtual time; passes without the lease | Fixed: `TestWitnessesThatFailOneAfterAnotherBlockNoWrite` |
 | A new leader that already waited for a silent group kept waiting in a new incarnation. | `views` | Metadata servers with `SetIncarnation`, not a whole `tyto recover` | Fixed: `TestForcedRecoveryEndsTheWaitForASilentGroup` |
-| After a forced recovery, an excluded leader with a stopped clock, a gateway and its witnesses gave a stale GET and LIST. | `views` | As above | Not changed, since the recovery overrides that wait. It is now an [assumption](../../docs/views.md#assumptions). |
+| After a forced recovery, an excluded leader with a stopped clock, a gateway and its witnesses gave a stale GET and LIST. | `views` | As above | Not changed, since the recovery overrides that wait. It is now an assumption. The mode was later [deleted](../decisions/views.md#removal). |
 | After the first fix, the mutant `remove-group-without-closure` survived 30 of 30 runs. | test | | `TestV3RemovedGroupWithoutASessionLosesItsLease` |
 | A busy leader deferred its appends to followers that read by index. | default | Reading only; it affects speed | Fixed |
 

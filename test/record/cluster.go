@@ -80,7 +80,7 @@ func (n *node) startProcess() {
 		}
 	}
 	if *coherenceMode == "mixed" {
-		arguments = append(arguments, "--coherence", []string{"lease", "lease", "validate", "views", "quorum", "views", "lease"}[n.index%7])
+		arguments = append(arguments, "--coherence", []string{"lease", "lease", "validate", "quorum", "quorum", "quorum", "lease"}[n.index%7])
 	} else if *coherenceMode != "default" {
 		arguments = append(arguments, "--coherence", *coherenceMode)
 	}

@@ -60,7 +60,7 @@ type settings struct {
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
-	modes := []coherence.Mode{coherence.ModeLease, coherence.ModeLease, coherence.ModeValidate, coherence.ModeViews, coherence.ModeQuorum}
+	modes := []coherence.Mode{coherence.ModeQuorum, coherence.ModeLease, coherence.ModeValidate, coherence.ModeQuorum, coherence.ModeQuorum}
 	if *coherenceFlag != "" {
 		mode, err := coherence.ParseMode(*coherenceFlag)
 		if err != nil {

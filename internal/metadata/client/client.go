@@ -20,7 +20,6 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
-	"github.com/tyto-store/tyto/internal/views"
 )
 
 // Config configures a Client. Logger and Registerer may be nil.
@@ -33,8 +32,6 @@ type Config struct {
 	// because a paused virtual machine then serves stale versions. Turn it on only if every node is a physical
 	// machine. journal/decisions/stopped-clocks.md has the figures.
 	TrustsClocks bool
-	// Witness is that of the local node, or nil.
-	Witness *views.Witness
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
 	RecordCacheBytes uint64
 	// BlockCache receives the bodies of hot objects that arrive with their records. It may be nil.
@@ -79,17 +76,13 @@ func New(config Config) *Client {
 		prefetchedEntries: semaphore.NewWeighted(maxPrefetchedEntries),
 	}
 	client.Extents, client.Root, client.Reclaimer = table.NewExtents(client), table.NewRoot(client), reclaim.New(client, config.View)
-	var viewProver *views.Prover
-	if config.Coherence == coherence.ModeViews {
-		viewProver = views.NewProver(views.ProverConfig{Transport: config.Transport, Cluster: config.View, Witness: config.Witness, Registerer: config.Registerer})
-	}
 	client.lookups = lookup.New(lookup.Config{
-		Transport: config.Transport, View: config.View, Router: client.router, Views: viewProver,
+		Transport: config.Transport, View: config.View, Router: client.router,
 		Prover: lookup.NewLeaseProver(lookup.LeaseProverConfig{
 			Transport: config.Transport, View: config.View, Clock: config.Clock,
 			Coherence: config.Coherence, TrustsClocks: config.TrustsClocks, Registerer: config.Registerer,
 		}),
-		UsesKeyLeases: config.Coherence == coherence.ModeLease || viewProver != nil, RecordCacheBytes: config.RecordCacheBytes, BlockCache: config.BlockCache,
+		UsesKeyLeases: config.Coherence == coherence.ModeLease, RecordCacheBytes: config.RecordCacheBytes, BlockCache: config.BlockCache,
 		ObserveRebuilds: func(ids []uint64) { client.rebuilds.addRebuilds(ids) }, Registerer: config.Registerer,
 	})
 	return client

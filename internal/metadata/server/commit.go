@@ -3,7 +3,6 @@ package server
 import (
 	"slices"
 
-	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -56,9 +55,6 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		// Gateways of every version treat this error as final. NotLeaderError would make them refuse reads too.
 		finish(nil, journal.ErrOverloaded)
 		return
-	}
-	if summary.AffectsAllKeys && s.views.isEnabled && !failpoint.IsEnabled("view-outlasts-revocation") {
-		summary.KeyHashes = append(summary.KeyHashes, coherence.AllKeys) // A hit would not see the new floor.
 	}
 	s.gate.propose(shard.replica, term, summary.KeyHashes, request.Batch, finish)
 }

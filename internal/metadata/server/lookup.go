@@ -103,7 +103,7 @@ func (s *lookupServer) serve(peer rpc.Peer, request *metadata.LookupRequest, rep
 		s.server.countSharedRead(call.shard)
 	}
 	if call.mode == journal.ReadQuorum {
-		if !call.isTimedRenewal() {
+		if !call.needsSession() {
 			call.serveByQuorum()
 			return
 		}
@@ -269,7 +269,6 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 	}
 	response := &metadata.LookupResponse{Results: make([]*metadata.LookupResult, len(l.results)), StampEpoch: l.stamp.Epoch, StampTime: uint64(l.stamp.Time), Proof: &l.proof}
 	if l.term != nil {
-		l.proof.ViewLeaseId = l.term.admitClaim(l.request.View)
 		response.Session = l.renewSession()
 	}
 	for index := range l.results {
@@ -282,25 +281,17 @@ func (l *lookup) finish(err error) (*metadata.LookupResponse, error) {
 	return response, nil
 }
 
-// isTimedRenewal reports whether the request asks for a session lease that ends by time, and may get one.
-func (l *lookup) isTimedRenewal() bool {
-	return l.grantsLeases && l.request.Session != nil && l.request.View == nil
+// needsSession reports whether the request asks for a session lease, and may get one.
+func (l *lookup) needsSession() bool {
+	return l.grantsLeases && l.request.Session != nil
 }
 
 // renewSession grants the requested key leases that it can. It returns nil if the gateway gets no session.
-func (l *lookup) renewSession() (update *coherence.SessionUpdate) {
-	var invalidations []coherence.Invalidation
-	switch claim := l.request.View; {
-	case l.isTimedRenewal():
-		update, invalidations = l.term.Renew(l.peer.Address, l.request.Session, l.validations, l.leaseExpiry)
-	case l.proof.ViewLeaseId != 0 && l.request.Session != nil:
-		view := coherence.HolderView{Number: claim.ViewNumber, Group: metadata.ViewAsString(claim.Group)}
-		if update, invalidations = l.term.RenewInView(l.peer.Address, l.request.Session, l.validations, view); update == nil {
-			l.term.scheduleExpiry() // The table is full, and only a closure ends a session.
-		}
-	default:
+func (l *lookup) renewSession() *coherence.SessionUpdate {
+	if !l.needsSession() {
 		return nil
 	}
+	update, invalidations := l.term.Renew(l.peer.Address, l.request.Session, l.validations, l.leaseExpiry)
 	if len(invalidations) > 0 {
 		l.term.sendInvalidations(invalidations)
 	}

@@ -11,17 +11,14 @@ import (
 )
 
 // serveByQuorum reads the records and their blocks while the leader's round is in flight. Whichever of the two
-// ends last sends the reply, so a request that memory can answer needs no goroutine. A lease in the gateway's view replaces the round.
+// ends last sends the reply, so a request that memory can answer needs no goroutine.
 func (l *lookup) serveByQuorum() {
 	replica, term := l.shard.replica, l.term.Term()
-	l.pendingStepCount.Store(1)
-	if !l.term.hasLease(l.request.View) {
-		l.pendingStepCount.Store(2)
-		replica.ConfirmLeadership(term, func(err error) {
-			l.proofError = err
-			l.finishStep()
-		})
-	}
+	l.pendingStepCount.Store(2)
+	replica.ConfirmLeadership(term, func(err error) {
+		l.proofError = err
+		l.finishStep()
+	})
 	l.validate()
 	l.readError = replica.TryReadUnconfirmed(term, l.read)
 	var fetches []func(context.Context)

@@ -41,7 +41,7 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.Re
 		isShared := request.Query == metadata.Query_QUERY_OBJECT_PAGE
 		if isShared && request.AllowsFollower && shard.replica.LeaderTerm() == 0 {
 			err = scanAsFollower(shard.replica, s.getReadMode(request.NeedsQuorum), read)
-		} else if err = s.readAsLeader(ctx, shard, request, proof, read); isShared && err == nil {
+		} else if err = shard.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), read); isShared && err == nil {
 			s.countSharedRead(shard)
 		}
 	}
@@ -49,28 +49,6 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.Re
 		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NOT_LEADER, Hint: s.getHint(request.Key)}, nil
 	}
 	return response, err
-}
-
-// readAsLeader runs read with a proof of leadership, or under the lease of the gateway's view.
-func (s *Server) readAsLeader(ctx context.Context, shard *localShard, request *metadata.ReadRequest, proof *metadata.LeaseProof, read func(journal.ReadView) error) (err error) {
-	if request.View == nil {
-		return shard.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), read)
-	}
-	term := s.gate.findTerm(shard.replica)
-	switch {
-	case term == nil:
-		return &journal.NotLeaderError{}
-	case term.hasLease(request.View):
-		err = shard.replica.ReadUnconfirmed(ctx, term.Term(), read)
-	default:
-		err = shard.replica.Read(ctx, journal.ReadQuorum, read)
-	}
-	if err == nil && shard.replica.LeaderTerm() == term.Term() {
-		proof.ViewLeaseId = term.admitClaim(request.View)
-	} else if err == nil {
-		err = &journal.NotLeaderError{} // The round may have confirmed a later term.
-	}
-	return err
 }
 
 func scanAsFollower(replica *journal.Replica, mode journal.ReadMode, read func(journal.ReadView) error) error {

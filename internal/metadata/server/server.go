@@ -37,7 +37,6 @@ type Server struct {
 	clockSource *witness.Source
 	lookups     *lookupServer
 	gate        *writeGate
-	views       *viewService
 	records     recordCache
 	store       atomic.Pointer[journal.Store]
 
@@ -65,8 +64,7 @@ func New(config Config) *Server {
 		server.readMode = journal.ReadQuorum
 	}
 	server.shards.Store(new([]*localShard))
-	server.views = newViewService(server, config)
-	server.gate = newWriteGate(config, server.store.Load, server.views)
+	server.gate = newWriteGate(config, server.store.Load)
 	server.lookups = newLookupServer(server, config)
 	metadata.CommitMethod.HandleInline(config.Transport, server.serveCommit)
 	metadata.ReadMethod.Handle(config.Transport, server.serveRead)
@@ -98,7 +96,6 @@ func (s *Server) Close() {
 	routing.LocateMethod.RemoveHandler(s.transport)
 	s.lookups.close()
 	s.gate.close()
-	s.views.witness.Close()
 	s.clockSource.Close()
 }
 

@@ -72,15 +72,6 @@ func (s *Server) findShard(key []byte) *localShard {
 	return nil
 }
 
-// findShardByID returns the local replica of the shard, or nil.
-func (s *Server) findShardByID(id topology.ShardID) *localShard {
-	shards := *s.shards.Load()
-	if index := slices.IndexFunc(shards, func(shard *localShard) bool { return shard.replica.ShardID() == id }); index >= 0 {
-		return shards[index]
-	}
-	return nil
-}
-
 // GetFenceWatermark returns the highest state.Machine.GetFenceWatermark of the local replicas.
 func (s *Server) GetFenceWatermark() (watermark uint32) {
 	for _, shard := range *s.shards.Load() {

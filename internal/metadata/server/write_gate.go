@@ -30,7 +30,6 @@ type writeGate struct {
 	transport *rpc.Transport
 	clock     clock.Clock
 	getStore  func() *journal.Store
-	views     *viewService
 	// ctx ends when the gate is closed.
 	ctx   context.Context
 	close context.CancelFunc
@@ -54,18 +53,13 @@ type leaderTerm struct {
 	gate              *writeGate
 	shard             topology.ShardID
 	isExpiryScheduled atomic.Bool
-	viewGrantor
-	// ctx ends when the term's state is freed.
-	ctx    context.Context
-	cancel context.CancelFunc
 }
 
-func newWriteGate(config Config, getStore func() *journal.Store, views *viewService) *writeGate {
+func newWriteGate(config Config, getStore func() *journal.Store) *writeGate {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &writeGate{
 		ctx:               ctx,
 		close:             cancel,
-		views:             views,
 		transport:         config.Transport,
 		clock:             config.Clock,
 		getStore:          getStore,
@@ -92,8 +86,7 @@ func (g *writeGate) getTerm(id termID) *leaderTerm {
 	defer g.termsMutex.Unlock()
 	if g.terms[id] == nil {
 		term = &leaderTerm{Leader: coherence.NewLeader(id.term, g.clock, coherence.DefaultLimits), gate: g, shard: id.shard}
-		term.ctx, term.cancel = context.WithCancel(g.ctx)
-		term.leaseID, g.terms[id] = newLeaseID(), term
+		g.terms[id] = term
 		g.watchTerm(id, false)
 	}
 	return g.terms[id]
@@ -112,7 +105,6 @@ func (g *writeGate) watchTerm(id termID, wasAbsent bool) {
 		case replica == nil && wasAbsent, replica != nil && replica.Status().Term > id.term:
 			g.termsMutex.Lock()
 			defer g.termsMutex.Unlock()
-			g.terms[id].cancel()
 			delete(g.terms, id)
 		default:
 			g.watchTerm(id, replica == nil)
@@ -201,8 +193,7 @@ func (t *leaderTerm) scheduleExpiry() {
 		t.isExpiryScheduled.Store(false)
 		isBlocked := t.Expire()
 		t.resumeWaiters()
-		t.closeOverdueViews()
-		if isBlocked && t.ctx.Err() == nil {
+		if isBlocked && t.gate.ctx.Err() == nil {
 			t.scheduleExpiry()
 		}
 	})

@@ -4,16 +4,15 @@ import (
 	"encoding/binary"
 )
 
-// The first bytes of the shard-local keys. Each is followed by a 64-bit ID.
+// The first bytes of the shard-local keys. Each is followed by a 64-bit ID. Development builds have left an unused row under 'w'.
 const (
-	revocationPrefix    = 'r'
-	sessionPrefix       = 's'
-	closedBucketPrefix  = 'b'
-	fencePrefix         = 'f'
-	counterPrefix       = 'c'
-	requestPrefix       = 'q'
-	tombstonePrefix     = 't'
-	witnessGroupsPrefix = 'w'
+	revocationPrefix   = 'r'
+	sessionPrefix      = 's'
+	closedBucketPrefix = 'b'
+	fencePrefix        = 'f'
+	counterPrefix      = 'c'
+	requestPrefix      = 'q'
+	tombstonePrefix    = 't'
 )
 
 // The IDs under counterPrefix.

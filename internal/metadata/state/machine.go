@@ -12,7 +12,6 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/metadata/session"
-	"github.com/tyto-store/tyto/internal/views"
 )
 
 // MaxSessionsPerShard leaves room for two sessions from each of 1,000 nodes.
@@ -42,7 +41,6 @@ type Machine struct {
 	// committedFenceWatermark is a copy of fences.watermark for other goroutines.
 	committedFenceWatermark atomic.Uint32
 	revocations             atomic.Pointer[metadata.Revocations]
-	witnessGroups           atomic.Pointer[views.GroupList]
 }
 
 // Span returns the routing keys that the shard owns.
@@ -77,11 +75,6 @@ func Load(reader journal.Reader) (*Machine, error) {
 		return nil, err
 	}
 	state.revocations.Store(revocations)
-	witnessGroups, err := loadWitnessGroups(reader)
-	if err != nil {
-		return nil, err
-	}
-	state.witnessGroups.Store(witnessGroups)
 	return state, nil
 }
 
@@ -109,7 +102,7 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 		return nil, err
 	}
 	if len(commands.Commands) == 0 {
-		return nil, s.setWitnessGroups(batch, commands.WitnessGroups)
+		return &metadata.CommitResponse{}, nil // See CommandBatch.witness_groups.
 	}
 	response := &metadata.CommitResponse{Statuses: make([]metadata.Status, len(commands.Commands))}
 	entry := s.sessions.Open(commands.SessionId, commands.SessionFloor, commands.Watermark)

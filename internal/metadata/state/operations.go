@@ -43,7 +43,7 @@ type readEffect uint8
 const (
 	affectsNoKey readEffect = iota + 1
 	affectsOwnKey
-	// affectsAllKeys delays follower reads, and revokes only the key leases in views.
+	// affectsAllKeys delays follower reads, but revokes no key lease.
 	affectsAllKeys
 )
 
@@ -147,8 +147,6 @@ type BatchSummary struct {
 	CommandCount int
 	// KeyHashes identifies the objects that the batch may change.
 	KeyHashes []uint64
-	// AffectsAllKeys is true if the batch changes who may read, or under which configuration of a bucket.
-	AffectsAllKeys bool
 	// MinProtocolVersion is the version that every replica needs for the batch.
 	MinProtocolVersion uint32
 	// HasClientWrite is true if the batch changes an object or a bucket. The other commands concern the cluster map
@@ -172,7 +170,6 @@ func InspectBatch(encoded []byte) (summary BatchSummary, err error) {
 		if hash, mayChangeObject := operation.hashChangedObject(command); mayChangeObject {
 			summary.KeyHashes = append(summary.KeyHashes, hash)
 		}
-		summary.AffectsAllKeys = summary.AffectsAllKeys || operation.effect == affectsAllKeys
 		summary.MinProtocolVersion = max(summary.MinProtocolVersion, operation.minProtocolVersion, command.ProtocolVersion)
 		if len(command.Conditions.GetRequestId()) > 0 {
 			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureRequestIDs.GetVersion())
@@ -182,7 +179,7 @@ func InspectBatch(encoded []byte) (summary BatchSummary, err error) {
 		return nil
 	})
 	if err == nil && summary.CommandCount == 0 {
-		err = errors.New("command batch has no commands") // Only the leader itself may propose witness groups.
+		err = errors.New("command batch has no commands")
 	}
 	return summary, err
 }

@@ -61,9 +61,6 @@ func (b *lookupBatcher) validate(ctx context.Context, validation recordValidatio
 	batch, index, action := b.queue.Add(validation, now)
 	b.perform(action)
 	b.prepareProof(read, b.node)
-	if b.isLeader() && !validation.NeedsQuorum {
-		b.prepareViewProof(read)
-	}
 	select {
 	case <-batch.Done:
 	case <-stalled:
@@ -157,10 +154,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	request := &metadata.LookupRequest{ShardId: route.Shard().Id, RouteKey: route.Span.Start, Items: make([]*metadata.LookupItem, len(batch.Validations))}
 	request.AllowsFollower = !b.isLeader()
 	request.NeedsQuorum = !b.prover.AcceptsLeases() || b.isLeader() && (batch.NeedsQuorum || b.prover.NeedsQuorum(b.node, batch.SendTime))
-	if b.isLeader() {
-		request.View = b.buildClaim(batch.NeedsQuorum)
-	}
-	if b.usesLeases && b.isLeader() && !b.leader.IsForwarded() && (b.views == nil || request.View != nil) {
+	if b.usesLeases && b.isLeader() && !b.leader.IsForwarded() {
 		request.Session = b.getHolder(request.ShardId).GetState()
 	}
 	// A replica in this zone costs no cross-zone bytes. But a block costs a busy leader more than many records.
@@ -189,7 +183,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 
 func (b *lookupBatcher) applyResponse(batch *recordBatch, request *metadata.LookupRequest, response *metadata.LookupResponse, now clock.Instant) {
 	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
-	batch.Lease = b.applyViewProof(b.prover.ConvertProof(response.Proof, batch.SendTime), request.View, response.Proof)
+	batch.Lease = b.prover.ConvertProof(response.Proof, batch.SendTime)
 	b.observeRoster(response.Proof.GetRoster())
 	b.view.ObserveRevocationFloor(response.Proof.GetRevocationFloor())
 	b.observeRebuilds(response.Proof.GetRebuildIds())

@@ -21,7 +21,6 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
-	"github.com/tyto-store/tyto/internal/views"
 )
 
 const defaultRecordCacheBytes = 64 << 20
@@ -32,8 +31,6 @@ type Config struct {
 	View      *topology.View
 	Router    *routing.Router
 	Prover    Prover
-	// Views is nil unless the Reader uses leases in views.
-	Views *views.Prover
 	// UsesKeyLeases makes the Reader ask for leases on the keys that it reads often.
 	UsesKeyLeases bool
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
@@ -52,7 +49,6 @@ type Reader struct {
 	view            *topology.View
 	router          *routing.Router
 	prover          Prover
-	views           *views.Prover
 	observeRebuilds func(ids []uint64)
 
 	usesLeases bool
@@ -74,7 +70,6 @@ func New(config Config) *Reader {
 		view:            config.View,
 		router:          config.Router,
 		prover:          config.Prover,
-		views:           config.Views,
 		observeRebuilds: config.ObserveRebuilds,
 		usesLeases:      config.UsesKeyLeases,
 		gatewayID:       rand.Uint64(),
@@ -119,13 +114,13 @@ func (r *Reader) GetObject(ctx context.Context, key coherence.Key, byteRange coh
 				batcher := r.findKeyTargets(key).leaderBatcher
 				batcher.perform(batcher.queue.AddRenewal(now))
 			}
-			if r.isLeaseCurrent(&entry.Lease, &read) {
+			if expiry := entry.Lease.GetExpiry(); r.confirmTime(&read) < expiry {
 				r.hitCount.Inc()
 				return entry.Record, nil
 			}
 		}
 	}
-	validation := recordValidation{Key: key, Hash: hash, Cached: entry, Range: byteRange, NeedsQuorum: read.viewConfirmation != nil}
+	validation := recordValidation{Key: key, Hash: hash, Cached: entry, Range: byteRange}
 	batcher := r.findBatcher(&validation, now)
 	if batcher.leader.Route.IsRefusingCalls() {
 		return nil, metadata.ErrShardOutage

@@ -8,7 +8,6 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/topology"
-	"github.com/tyto-store/tyto/internal/views"
 	"github.com/tyto-store/tyto/internal/witness"
 )
 
@@ -31,9 +30,8 @@ type Prover interface {
 // arrival is the start of one read. It is not passed to the Prover, which would move it to the heap.
 type arrival struct {
 	time clock.Instant
-	// Each confirmation is nil until the read needs one.
-	confirmation     *witness.Confirmation
-	viewConfirmation *views.Confirmation
+	// confirmation is nil until the read needs one.
+	confirmation *witness.Confirmation
 }
 
 // prepareProof starts the confirmation that an answer of node will need, so that it runs beside the request.
@@ -55,9 +53,6 @@ func (r *Reader) confirmTime(read *arrival) clock.Instant {
 func (r *Reader) isCurrent(lease coherence.AnswerLease, read *arrival) bool {
 	if failpoint.IsEnabled("trust-leader-clock") {
 		return true
-	}
-	if lease.ViewNumber != 0 {
-		return r.confirmView(read, lease.ViewNumber)
 	}
 	return lease.IsQuorum || read.time < lease.Expiry && (lease.IsWitnessed || r.confirmTime(read) < lease.Expiry)
 }

@@ -12,10 +12,8 @@ import (
 func (r *Reader) Read(ctx context.Context, request *metadata.ReadRequest) (response *metadata.ReadResponse, err error) {
 	defer func() { r.view.ObserveRevocationFloor(response.GetProof().GetRevocationFloor()) }()
 	read, needsQuorum := arrival{time: r.prover.Now()}, false
-	// targets is nil unless the request is a listing.
-	var targets *readTargets
 	if request.Query == metadata.Query_QUERY_OBJECT_PAGE {
-		targets = r.findTargets(request.Key)
+		targets := r.findTargets(request.Key)
 		if response = targets.readAtFollower(ctx, request, &read); response != nil {
 			return response, response.Status.ToError()
 		}
@@ -26,11 +24,6 @@ func (r *Reader) Read(ctx context.Context, request *metadata.ReadRequest) (respo
 		if request.NeedsQuorum = needsQuorum || r.prover.NeedsQuorum(leader.Node, sendTime); !request.NeedsQuorum {
 			r.prepareProof(&read, leader.Node)
 		}
-		if request.View = nil; targets != nil {
-			if request.View = targets.buildClaim(needsQuorum); !needsQuorum {
-				targets.prepareViewProof(&read)
-			}
-		}
 		if response, err = metadata.ReadMethod.Call(ctx, r.transport, leader.GetCallAddress(), request); err != nil {
 			return err
 		}
@@ -39,9 +32,6 @@ func (r *Reader) Read(ctx context.Context, request *metadata.ReadRequest) (respo
 			return metadata.ErrNotLeader
 		}
 		lease := r.prover.ConvertProof(response.Proof, sendTime)
-		if request.View != nil {
-			lease = targets.applyViewProof(lease, request.View, response.Proof)
-		}
 		if needsQuorum = !r.isCurrent(lease, &read); needsQuorum {
 			return errLeaseUnverified
 		}

@@ -33,8 +33,6 @@ type readTargets struct {
 	batchers map[topology.NodeID]*lookupBatcher
 	// roster is never nil.
 	roster atomic.Pointer[knownRoster]
-	// viewLease may be nil.
-	viewLease atomic.Pointer[viewLease]
 }
 
 // knownRoster is immutable.
@@ -108,7 +106,7 @@ func (t *readTargets) readAtFollower(ctx context.Context, request *metadata.Read
 	ctx, cancel := context.WithTimeout(ctx, followerTimeout)
 	defer cancel()
 	t.prepareProof(read, batcher.node)
-	request.NeedsQuorum, request.AllowsFollower, request.View = !t.prover.AcceptsLeases(), true, nil
+	request.NeedsQuorum, request.AllowsFollower = !t.prover.AcceptsLeases(), true
 	response, err := metadata.ReadMethod.Call(ctx, t.transport, t.view.GetAddress(batcher.node), request)
 	if request.AllowsFollower = false; err != nil || response.Status.NeedsOtherLeader() || t.isRefusedLease(response.Proof) {
 		t.router.Observe(response.GetHint())

@@ -47,6 +47,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Leaving a silent leader](decisions/leader-discovery.md)
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
 - [Levelling the leaders by load](decisions/load-levelling.md)
+- [Why a lookup waits longer than a call](decisions/lookup-waits.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)
 - [The admin API, the console and the config file](decisions/operator-interfaces.md)
 - [Deleting a replica needs a proof](decisions/orphan-proofs.md)
@@ -88,7 +89,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Refusing the S3 requests that are not built](decisions/unknown-s3-requests.md)
 - [An unreadable sector is damage to one file](decisions/unreadable-sectors.md)
 - [Deciding a version's time in journal order](decisions/version-times.md)
-- [Leases that end by a change of view](decisions/views.md)
+- [Leases that end by a change of view](decisions/views.md) **(not in the product)**
 - [Widening the random fault checks](decisions/wider-fault-checks.md)
 - [Recovery after a whole zone is rolled back](decisions/zone-rollback.md)
 

@@ -187,6 +187,7 @@ func (s *Service) estimateDeadShare(row *extent.Row) (float64, error) {
 	frames := make([]*extent.Frame, len(sample.Frames))
 	for index, frame := range sample.Frames {
 		frames[index] = &extent.Frame{Owner: extent.Owner{BucketID: frame.BucketId, Key: string(frame.Key)}, Offset: frame.Offset}
+		copy(frames[index].Owner.WriteID[:], frame.WriteId)
 	}
 	isLive, err := s.config.Metadata.FindLiveFrames(ctx, extent.ID(row.Id), frames)
 	if err != nil {

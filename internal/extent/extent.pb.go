@@ -770,7 +770,9 @@ type SampledFrame struct {
 	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Offset   uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The bytes of the extent that the frame stands for.
-	Weight        uint64 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	Weight uint64 `protobuf:"varint,4,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Finds the frame among many versions of its key. A Batch and the samples of release 0.3 omit it.
+	WriteId       []byte `protobuf:"bytes,32,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *SampledFrame) GetWeight() uint64 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *SampledFrame) GetWriteId() []byte {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
 }
 
 var File_internal_extent_extent_proto protoreflect.FileDescriptor
@@ -896,12 +905,13 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\";\n" +
 	"\x06Sample\x121\n" +
-	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\"m\n" +
+	"\x06frames\x18\x01 \x03(\v2\x19.tyto.extent.SampledFrameR\x06frames\"\x88\x01\n" +
 	"\fSampledFrame\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06weight\x18\x04 \x01(\x04R\x06weight*;\n" +
+	"\x06weight\x18\x04 \x01(\x04R\x06weight\x12\x19\n" +
+	"\bwrite_id\x18  \x01(\fR\awriteId*;\n" +
 	"\x05State\x12\x0e\n" +
 	"\n" +
 	"STATE_OPEN\x10\x00\x12\x10\n" +

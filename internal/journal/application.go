@@ -76,6 +76,8 @@ type Reader interface {
 	// ScanLocal visits the shard-local keys that start with prefix, in ascending order. The slices
 	// are valid only during the visit.
 	ScanLocal(prefix []byte, visit func(key, value []byte) error) error
+	// ReadSnapshot calls read with a Reader that shows every table as of one moment.
+	ReadSnapshot(read func(Reader) error) error
 }
 
 // Batch collects the writes of consecutive commands, reads its own writes, and commits atomically.

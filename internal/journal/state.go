@@ -76,6 +76,15 @@ func (r *stateReader) ScanLocal(prefix []byte, visit func(key, value []byte) err
 	return scanSpan(r.source, bounds, func(key, value []byte) error { return visit(key[headerLength:], value) })
 }
 
+func (r *stateReader) ReadSnapshot(read func(Reader) error) error {
+	db, isShared := r.source.(*pebble.DB)
+	if !isShared {
+		return read(r) // Only the caller can change a batch.
+	}
+	snapshot := db.NewSnapshot()
+	return errors.Join(read(&stateReader{source: snapshot, shard: r.shard, load: r.load, compactor: r.compactor}), snapshot.Close())
+}
+
 // tableIterator hides the table's prefix.
 type tableIterator struct {
 	*pebble.Iterator

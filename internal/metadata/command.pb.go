@@ -29,9 +29,9 @@ const (
 	Operation_OPERATION_UNSPECIFIED Operation = 0
 	// value: Object. Also uses parts, extent_ids and conditions.
 	Operation_OPERATION_PUT_OBJECT Operation = 1
-	// Uses conditions.
+	// Uses conditions, and version_id or new_write_id.
 	Operation_OPERATION_DELETE_OBJECT Operation = 2
-	// value: the tags.
+	// value: the tags. Also uses version_id.
 	Operation_OPERATION_SET_TAGS Operation = 3
 	// value: Upload. Also uses upload_id.
 	Operation_OPERATION_CREATE_UPLOAD Operation = 4
@@ -48,12 +48,12 @@ const (
 	// Uses extent_ids and oldest_active_epoch.
 	Operation_OPERATION_FENCE_EXTENTS Operation = 10
 	// Uses moves and extent_ids. From protocol version 3, upload_id restricts it to the object and that upload.
-	// Without one, STATUS_CONFLICT means that it covered the object but not all of the key's uploads.
+	// Without one, STATUS_CONFLICT means that it covered the object but not all of the key's uploads or versions.
 	Operation_OPERATION_MOVE_SEGMENTS Operation = 11
 	// Deletes the key's layout rows if its object no longer has any.
 	Operation_OPERATION_DROP_LAYOUT Operation = 12
 	// value: Object with the expected write_id and revision, and the new headers, tags and
-	// modified_time. Also uses conditions.
+	// modified_time. Also uses conditions. With versioning it adds a version with new_write_id and the bytes of version_id.
 	Operation_OPERATION_SET_ATTRIBUTES Operation = 13
 	// value: Revocations, which the shard merges with its own.
 	Operation_OPERATION_RAISE_REVOCATION_FLOOR Operation = 15
@@ -360,8 +360,14 @@ type Command struct {
 	// The revocation version of the map with which the gateway has checked its client's access key, or 0 if the command
 	// has no client. Release 0.3 omits and ignores it.
 	RevocationVersion uint64 `protobuf:"varint,24,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The bucket's state under bucket_generation. This and the next two fields need topology.FeatureVersioning.
+	Versioning Versioning `protobuf:"varint,32,opt,name=versioning,proto3,enum=tyto.metadata.Versioning" json:"versioning,omitempty"`
+	// Selects a version in place of the current one.
+	VersionId []byte `protobuf:"bytes,33,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The write ID of a delete marker, or of a version that shares the bytes of another.
+	NewWriteId    []byte `protobuf:"bytes,34,opt,name=new_write_id,json=newWriteId,proto3" json:"new_write_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -539,6 +545,27 @@ func (x *Command) GetRevocationVersion() uint64 {
 		return x.RevocationVersion
 	}
 	return 0
+}
+
+func (x *Command) GetVersioning() Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Versioning_VERSIONING_UNSPECIFIED
+}
+
+func (x *Command) GetVersionId() []byte {
+	if x != nil {
+		return x.VersionId
+	}
+	return nil
+}
+
+func (x *Command) GetNewWriteId() []byte {
+	if x != nil {
+		return x.NewWriteId
+	}
+	return nil
 }
 
 // Revocations is the revocation floor of a shard.
@@ -723,7 +750,7 @@ var File_internal_metadata_command_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/metadata/command.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a\x1einternal/metadata/record.proto\"\xda\x01\n" +
+	"\x1finternal/metadata/command.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\x1a%internal/metadata/configuration.proto\x1a\x1einternal/metadata/record.proto\"\xda\x01\n" +
 	"\fCommandBatch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -731,7 +758,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
 	"\bcommands\x18\x05 \x03(\fR\bcommands\x12%\n" +
-	"\x0ewitness_groups\x18\x14 \x01(\fR\rwitnessGroups\"\xc7\x06\n" +
+	"\x0ewitness_groups\x18\x14 \x01(\fR\rwitnessGroups\"\xc3\a\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -763,7 +790,14 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x10protocol_version\x18\x15 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"time_floor\x18\x16 \x01(\x03R\ttimeFloor\x12-\n" +
-	"\x12revocation_version\x18\x18 \x01(\x04R\x11revocationVersion\"H\n" +
+	"\x12revocation_version\x18\x18 \x01(\x04R\x11revocationVersion\x129\n" +
+	"\n" +
+	"versioning\x18  \x01(\x0e2\x19.tyto.metadata.VersioningR\n" +
+	"versioning\x12\x1d\n" +
+	"\n" +
+	"version_id\x18! \x01(\fR\tversionId\x12 \n" +
+	"\fnew_write_id\x18\" \x01(\fR\n" +
+	"newWriteId\"H\n" +
 	"\vRevocations\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vaccess_keys\x18\x02 \x03(\tR\n" +
@@ -842,20 +876,22 @@ var file_internal_metadata_command_proto_goTypes = []any{
 	(*SegmentMove)(nil),    // 6: tyto.metadata.SegmentMove
 	(*Conditions)(nil),     // 7: tyto.metadata.Conditions
 	(*Part)(nil),           // 8: tyto.metadata.Part
-	(*extent.Segment)(nil), // 9: tyto.extent.Segment
+	(Versioning)(0),        // 9: tyto.metadata.Versioning
+	(*extent.Segment)(nil), // 10: tyto.extent.Segment
 }
 var file_internal_metadata_command_proto_depIdxs = []int32{
-	0, // 0: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
-	7, // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
-	8, // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
-	6, // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
-	5, // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
-	9, // 5: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: tyto.metadata.Command.operation:type_name -> tyto.metadata.Operation
+	7,  // 1: tyto.metadata.Command.conditions:type_name -> tyto.metadata.Conditions
+	8,  // 2: tyto.metadata.Command.parts:type_name -> tyto.metadata.Part
+	6,  // 3: tyto.metadata.Command.moves:type_name -> tyto.metadata.SegmentMove
+	5,  // 4: tyto.metadata.Command.idle_since:type_name -> tyto.metadata.ActivityTime
+	9,  // 5: tyto.metadata.Command.versioning:type_name -> tyto.metadata.Versioning
+	10, // 6: tyto.metadata.SegmentMove.segment:type_name -> tyto.extent.Segment
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_command_proto_init() }
@@ -863,6 +899,7 @@ func file_internal_metadata_command_proto_init() {
 	if File_internal_metadata_command_proto != nil {
 		return
 	}
+	file_internal_metadata_configuration_proto_init()
 	file_internal_metadata_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -14,11 +14,12 @@ var (
 	// bucket ID, so the caller must resolve the name and write the bytes again.
 	ErrBucketReplaced     = errors.New("bucket was deleted and created again")
 	ErrNoSuchKey          = errors.New("key does not exist")
+	ErrNoSuchVersion      = errors.New("version does not exist")
 	ErrPreconditionFailed = errors.New("condition does not hold")
 	ErrNoSuchUpload       = errors.New("upload does not exist")
 	// ErrPartChanged means that a part of a completion was uploaded again after it was listed.
 	ErrPartChanged = errors.New("part is absent or has another write ID")
-	// ErrObjectReplaced means that the version whose parts were requested is no longer current.
+	// ErrObjectReplaced means that the version whose parts were requested no longer exists.
 	ErrObjectReplaced = errors.New("object was overwritten or deleted")
 	ErrConflict       = errors.New("row does not have the expected version")
 	// ErrExtentFenced means that the bytes are in an extent that compaction may delete (I12). The

@@ -21,6 +21,10 @@ const (
 	LayoutTable
 	// AttachmentTable holds the rarely read part of a versioned row, under the same key.
 	AttachmentTable
+	// VersionTable holds delete markers and noncurrent versions, without their segments.
+	VersionTable
+	// ContentTable holds the parts of those versions, and the index of their IDs.
+	ContentTable
 	// UsedTableCount follows the last table. One whose rows can hold segments needs a row in state/reference_tables.go.
 	// journal/decisions/reserved-tables-and-fields.md assigns the free ones.
 	UsedTableCount

@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Object is the current version of a key. Fields 1 to 4 are all that a listing returns, and a
+// Object is a version of a key, or a delete marker. Fields 1 to 4 are all that a listing returns, and a
 // listing stops decoding after them.
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -50,7 +50,18 @@ type Object struct {
 	// An earlier version of the key may have had a modified_time in the same second. The shard sets it.
 	IsDateShared bool `protobuf:"varint,13,opt,name=is_date_shared,json=isDateShared,proto3" json:"is_date_shared,omitempty"`
 	// The Conditions.request_id of the command that stored this version, if any.
-	RequestId     []byte `protobuf:"bytes,14,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId []byte `protobuf:"bytes,14,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Increases with each version of the key. It is 0 if the bucket had no versioning. The shard sets this and the following fields.
+	VersionSequence uint64 `protobuf:"varint,15,opt,name=version_sequence,json=versionSequence,proto3" json:"version_sequence,omitempty"`
+	// write_id is the version's ID. Otherwise this is the key's null version.
+	HasVersionId   bool `protobuf:"varint,32,opt,name=has_version_id,json=hasVersionId,proto3" json:"has_version_id,omitempty"`
+	IsDeleteMarker bool `protobuf:"varint,33,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	// The modified_time of the version that replaced this one, or 0 if this is the key's newest.
+	NoncurrentTime int64 `protobuf:"varint,34,opt,name=noncurrent_time,json=noncurrentTime,proto3" json:"noncurrent_time,omitempty"`
+	// If deleting a newer version has made this one current again, a time at or after that of every such version.
+	PromotionTime int64 `protobuf:"varint,35,opt,name=promotion_time,json=promotionTime,proto3" json:"promotion_time,omitempty"`
+	// If set, ContentTable has the parts under this ID, and those in the record are a copy. Versions of one key can share it.
+	ContentId     []byte `protobuf:"bytes,36,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +190,48 @@ func (x *Object) GetIsDateShared() bool {
 func (x *Object) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
+	}
+	return nil
+}
+
+func (x *Object) GetVersionSequence() uint64 {
+	if x != nil {
+		return x.VersionSequence
+	}
+	return 0
+}
+
+func (x *Object) GetHasVersionId() bool {
+	if x != nil {
+		return x.HasVersionId
+	}
+	return false
+}
+
+func (x *Object) GetIsDeleteMarker() bool {
+	if x != nil {
+		return x.IsDeleteMarker
+	}
+	return false
+}
+
+func (x *Object) GetNoncurrentTime() int64 {
+	if x != nil {
+		return x.NoncurrentTime
+	}
+	return 0
+}
+
+func (x *Object) GetPromotionTime() int64 {
+	if x != nil {
+		return x.PromotionTime
+	}
+	return 0
+}
+
+func (x *Object) GetContentId() []byte {
+	if x != nil {
+		return x.ContentId
 	}
 	return nil
 }
@@ -649,7 +702,7 @@ var File_internal_metadata_record_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\xb0\x03\n" +
+	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\x9a\x05\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +
@@ -667,7 +720,14 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\x13external_part_count\x18\f \x01(\rR\x11externalPartCount\x12$\n" +
 	"\x0eis_date_shared\x18\r \x01(\bR\fisDateShared\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x0e \x01(\fR\trequestId\"\xd4\x02\n" +
+	"request_id\x18\x0e \x01(\fR\trequestId\x12)\n" +
+	"\x10version_sequence\x18\x0f \x01(\x04R\x0fversionSequence\x12$\n" +
+	"\x0ehas_version_id\x18  \x01(\bR\fhasVersionId\x12(\n" +
+	"\x10is_delete_marker\x18! \x01(\bR\x0eisDeleteMarker\x12'\n" +
+	"\x0fnoncurrent_time\x18\" \x01(\x03R\x0enoncurrentTime\x12%\n" +
+	"\x0epromotion_time\x18# \x01(\x03R\rpromotionTime\x12\x1d\n" +
+	"\n" +
+	"content_id\x18$ \x01(\fR\tcontentId\"\xd4\x02\n" +
 	"\x04Part\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

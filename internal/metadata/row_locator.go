@@ -6,7 +6,7 @@ import (
 	"github.com/tyto-store/tyto/internal/journal"
 )
 
-// RowLocator names one of a key's rows in the part table or the layout table: the table in one byte, and then what the
+// RowLocator names one of a key's rows in the part, layout or content table: the table in one byte, and then what the
 // row's key adds to the object's. It is empty for the object's own row.
 type RowLocator []byte
 
@@ -20,7 +20,7 @@ func NewRowLocator(table journal.Table, objectKey, rowKey []byte) RowLocator {
 
 // IsValid reports whether the other methods may be called.
 func (l RowLocator) IsValid() bool {
-	return len(l) > 1 && (l.GetTable() == PartTable || l.GetTable() == LayoutTable)
+	return len(l) > 1 && (l.GetTable() == PartTable || l.GetTable() == LayoutTable || l.GetTable() == ContentTable)
 }
 
 // GetTable returns the table of the row.

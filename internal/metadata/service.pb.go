@@ -48,7 +48,7 @@ const (
 	Query_QUERY_UPLOAD_PAGE Query = 7
 	// Uses upload_id, first_part (a part number) and limit. Returns upload and parts, or completed.
 	Query_QUERY_PART_PAGE Query = 8
-	// Uses write_id, first_part (an index), limit, offset and length. Returns parts.
+	// Uses write_id, content_id, first_part (an index), limit, offset and length. Returns parts.
 	Query_QUERY_LAYOUT Query = 9
 	// Uses extent_id, requires_fence and frames. Returns is_live and relocations.
 	Query_QUERY_LIVENESS Query = 10
@@ -64,6 +64,12 @@ const (
 	Query_QUERY_BUCKET_IS_CLOSED Query = 14
 	// Uses request_id. Returns completed, if the shard has a result. It needs topology.FeatureRequestIDs.
 	Query_QUERY_REQUEST_RESULT Query = 16
+	// Returns value: the Object with version_id or, without one, the newest, which can be a delete marker. This query and
+	// the next need topology.FeatureVersioning.
+	Query_QUERY_VERSION Query = 32
+	// Uses end_key, limit, prefix_size and delimiter. key can be a keys.EncodeVersion. Returns resume_key, and rows
+	// with an S3 key and an Object without parts, or with a common prefix and no value.
+	Query_QUERY_VERSION_PAGE Query = 33
 )
 
 // Enum value maps for Query.
@@ -86,6 +92,8 @@ var (
 		13: "QUERY_REFERENCED_EXTENTS",
 		14: "QUERY_BUCKET_IS_CLOSED",
 		16: "QUERY_REQUEST_RESULT",
+		32: "QUERY_VERSION",
+		33: "QUERY_VERSION_PAGE",
 	}
 	Query_value = map[string]int32{
 		"QUERY_UNSPECIFIED":        0,
@@ -105,6 +113,8 @@ var (
 		"QUERY_REFERENCED_EXTENTS": 13,
 		"QUERY_BUCKET_IS_CLOSED":   14,
 		"QUERY_REQUEST_RESULT":     16,
+		"QUERY_VERSION":            32,
+		"QUERY_VERSION_PAGE":       33,
 	}
 )
 
@@ -374,6 +384,8 @@ type ReadRequest struct {
 	// A follower may answer. Only for QUERY_OBJECT_PAGE.
 	AllowsFollower bool   `protobuf:"varint,21,opt,name=allows_follower,json=allowsFollower,proto3" json:"allows_follower,omitempty"`
 	RequestId      []byte `protobuf:"bytes,25,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	VersionId      []byte `protobuf:"bytes,32,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	ContentId      []byte `protobuf:"bytes,33,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -551,6 +563,20 @@ func (x *ReadRequest) GetAllowsFollower() bool {
 func (x *ReadRequest) GetRequestId() []byte {
 	if x != nil {
 		return x.RequestId
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetVersionId() []byte {
+	if x != nil {
+		return x.VersionId
+	}
+	return nil
+}
+
+func (x *ReadRequest) GetContentId() []byte {
+	if x != nil {
+		return x.ContentId
 	}
 	return nil
 }
@@ -870,7 +896,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x10revocation_floor\x18\x0f \x01(\x04R\x0frevocationFloor\"D\n" +
 	"\rShardRebuilds\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12!\n" +
-	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xb9\x05\n" +
+	"\fhistory_hash\x18\x02 \x01(\x06R\vhistoryHash\"\xf7\x05\n" +
 	"\vReadRequest\x12*\n" +
 	"\x05query\x18\x01 \x01(\x0e2\x14.tyto.metadata.QueryR\x05query\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12+\n" +
@@ -897,7 +923,11 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\fneeds_quorum\x18\x14 \x01(\bR\vneedsQuorum\x12'\n" +
 	"\x0fallows_follower\x18\x15 \x01(\bR\x0eallowsFollower\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x19 \x01(\fR\trequestIdJ\x04\b\x1e\x10\x1f\"g\n" +
+	"request_id\x18\x19 \x01(\fR\trequestId\x12\x1d\n" +
+	"\n" +
+	"version_id\x18  \x01(\fR\tversionId\x12\x1d\n" +
+	"\n" +
+	"content_id\x18! \x01(\fR\tcontentIdJ\x04\b\x1e\x10\x1f\"g\n" +
 	"\n" +
 	"FrameQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
@@ -934,7 +964,7 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value*\x97\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value*\xc2\x03\n" +
 	"\x05Query\x12\x15\n" +
 	"\x11QUERY_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16QUERY_REVOCATION_FLOOR\x10\x0f\x12\r\n" +
@@ -953,7 +983,9 @@ const file_internal_metadata_service_proto_rawDesc = "" +
 	"\x14QUERY_REFERENCE_PAGE\x10\f\x12\x1c\n" +
 	"\x18QUERY_REFERENCED_EXTENTS\x10\r\x12\x1a\n" +
 	"\x16QUERY_BUCKET_IS_CLOSED\x10\x0e\x12\x18\n" +
-	"\x14QUERY_REQUEST_RESULT\x10\x10B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
+	"\x14QUERY_REQUEST_RESULT\x10\x10\x12\x11\n" +
+	"\rQUERY_VERSION\x10 \x12\x16\n" +
+	"\x12QUERY_VERSION_PAGE\x10!B.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
 
 var (
 	file_internal_metadata_service_proto_rawDescOnce sync.Once

@@ -29,6 +29,7 @@ func (s *sampler) add(owner *extent.Owner, offset, size uint64) {
 	run := s.frames[len(s.frames)-1]
 	if run.Weight += size; rand.Uint64N(run.Weight) < size {
 		run.BucketId, run.Key, run.Offset = owner.BucketID, []byte(owner.Key), offset
+		run.WriteId = append(run.WriteId[:0], owner.WriteID[:]...)
 	}
 }
 

@@ -42,10 +42,11 @@ func TestSampleEstimatesTheShareOfBytes(t *testing.T) {
 func TestSampleOfASmallExtentHasEveryFrame(t *testing.T) {
 	var frames sampler
 	for index := range uint64(maxSampledFrames) {
-		frames.add(&extent.Owner{Key: "key"}, index*100, 100)
+		frames.add(&extent.Owner{Key: "key", WriteID: extent.WriteID{byte(index)}}, index*100, 100)
 	}
 	for index, actual := range frames.getSample().Frames {
-		require.True(t, actual.EqualVT(&extent.SampledFrame{Key: []byte("key"), Offset: uint64(index) * 100, Weight: 100}))
+		writeID := extent.WriteID{byte(index)}
+		require.True(t, actual.EqualVT(&extent.SampledFrame{Key: []byte("key"), Offset: uint64(index) * 100, Weight: 100, WriteId: writeID[:]}))
 	}
 	require.Len(t, frames.frames, maxSampledFrames)
 }

@@ -55,6 +55,9 @@ func (s *Machine) addBucketMarker(batch journal.Batch, command *metadata.Command
 		}
 	}
 	id, _ := keys.GetBucketID(command.Key)
+	if err := s.versionedBuckets.removeIfEmpty(batch, id); err != nil {
+		return 0, err
+	}
 	return metadata.Status_STATUS_OK, s.closeBucket(batch, id, command.BucketGeneration)
 }
 
@@ -149,8 +152,9 @@ func readBucketIsDrained(reader journal.Reader, request *metadata.ReadRequest) (
 	if response.TimeFloor, err = readBucketTimeFloor(reader, request.Key); err != nil {
 		return nil, err
 	}
-	return response, scanRows(reader, metadata.MainTable, request.GetSpan(), func(_, _ []byte) error {
+	hasVersions, err := hasAnyVersion(reader, request.GetSpan())
+	if hasVersions {
 		response.Status = metadata.Status_STATUS_BUCKET_NOT_EMPTY
-		return errStopScan
-	})
+	}
+	return response, err
 }

@@ -13,6 +13,7 @@ const (
 	counterPrefix      = 'c'
 	requestPrefix      = 'q'
 	tombstonePrefix    = 't'
+	versionedPrefix    = 'v'
 )
 
 // The IDs under counterPrefix.

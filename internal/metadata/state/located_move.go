@@ -37,6 +37,11 @@ func (s *Machine) moveLocatedSegments(batch journal.Batch, command *metadata.Com
 				return 0, err
 			}
 		}
+		if movedCount > 0 && locator.GetTable() == metadata.ContentTable {
+			if err := moveCopiedSegments(batch, command.Key, moves); err != nil {
+				return 0, err
+			}
+		}
 		if movedCount < len(moves) && !failpoint.IsEnabled("ignore-frame-outside-its-row") {
 			status = metadata.Status_STATUS_CONFLICT
 		}

@@ -31,6 +31,9 @@ type Machine struct {
 	tombstones         tombstoneSet
 	requests           requestLog
 	absentKeys         map[string]bool
+	versionedBuckets   versionedBucketSet
+	// copiedLayoutRows counts those of the current journal entry.
+	copiedLayoutRows int
 	// storedTime is the time that storeVersion chose for the current command, or 0.
 	storedTime int64
 
@@ -70,6 +73,9 @@ func Load(reader journal.Reader) (*Machine, error) {
 	if state.closedBuckets, err = loadClosedBuckets(reader, state.span); err != nil {
 		return nil, err
 	}
+	if state.versionedBuckets, err = loadVersionedBuckets(reader, state.span); err != nil {
+		return nil, err
+	}
 	revocations, err := loadRevocations(reader)
 	if err != nil {
 		return nil, err
@@ -107,6 +113,7 @@ func (s *Machine) Apply(batch journal.Batch, encoded []byte) (any, error) {
 	response := &metadata.CommitResponse{Statuses: make([]metadata.Status, len(commands.Commands))}
 	entry := s.sessions.Open(commands.SessionId, commands.SessionFloor, commands.Watermark)
 	batch = &absenceCachingBatch{batch, s.absentKeys}
+	s.copiedLayoutRows = 0
 	command := &metadata.Command{}
 	for index, encodedCommand := range commands.Commands {
 		if err := command.Decode(encodedCommand); err != nil {

@@ -155,6 +155,21 @@ func (m *memoryShard) ScanLocal(prefix []byte, visit func(key, value []byte) err
 	return nil
 }
 
+// ReadSnapshot leaves the writes of onRead out of the snapshot.
+func (m *memoryShard) ReadSnapshot(read func(journal.Reader) error) error {
+	if m.onRead == nil {
+		return read(m)
+	}
+	snapshot := *m
+	for table, rows := range m.tables {
+		snapshot.tables[table] = maps.Clone(rows)
+	}
+	m.onRead = nil
+	err := read(&snapshot)
+	m.onRead, m.readCount = snapshot.onRead, snapshot.readCount
+	return err
+}
+
 func (m *memoryShard) NewIterator(table journal.Table, lower, upper []byte) (journal.Iterator, error) {
 	m.countRead()
 	span := routing.GetSpan(m.shard).Intersect(keys.Span{Start: lower, End: upper})

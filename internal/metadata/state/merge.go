@@ -40,6 +40,9 @@ func (s *Machine) MergeLocal(batch journal.Batch, right journal.Reader) error {
 			return err
 		}
 	}
+	if err := s.versionedBuckets.merge(batch, absorbed.versionedBuckets); err != nil {
+		return err
+	}
 	if err := s.requests.merge(batch, right); err != nil {
 		return err
 	}

@@ -110,6 +110,8 @@ func (s *Machine) execute(batch journal.Batch, operation *operation, command *me
 		return metadata.Status_STATUS_BUCKET_CLOSED, nil
 	case scope >= scopeMaintenance && s.fences.containsAny(command.ExtentIds):
 		return metadata.Status_STATUS_EXTENT_FENCED, nil
+	case command.Versioning != metadata.Versioning_VERSIONING_UNSPECIFIED && s.copiedLayoutRows > maxCopiedLayoutRows:
+		return metadata.Status_STATUS_OVERLOADED, nil
 	case len(command.Conditions.GetRequestId()) > 0:
 		return s.applyRequest(batch, operation, command)
 	}
@@ -173,6 +175,9 @@ func InspectBatch(encoded []byte) (summary BatchSummary, err error) {
 		summary.MinProtocolVersion = max(summary.MinProtocolVersion, operation.minProtocolVersion, command.ProtocolVersion)
 		if len(command.Conditions.GetRequestId()) > 0 {
 			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureRequestIDs.GetVersion())
+		}
+		if command.Versioning != metadata.Versioning_VERSIONING_UNSPECIFIED || len(command.VersionId) > 0 {
+			summary.MinProtocolVersion = max(summary.MinProtocolVersion, topology.FeatureVersioning.GetVersion())
 		}
 		summary.HasClientWrite = summary.HasClientWrite ||
 			!operation.allowsOneZone && (keys.IsBucket(command.Key) || keys.GetObjectSpan().Contains(command.Key))

@@ -27,11 +27,11 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 	case metadata.Query_QUERY_ROW_PAGE:
 		return readRowPage(reader, request)
 	case metadata.Query_QUERY_LIVENESS:
-		return readLiveness(reader, request)
+		return readInSnapshot(reader, request, readLiveness)
 	case metadata.Query_QUERY_REFERENCE_PAGE:
-		return readReferencePage(reader, request)
+		return readInSnapshot(reader, request, readReferencePage)
 	case metadata.Query_QUERY_REFERENCED_EXTENTS:
-		return readReferencedExtents(reader, request)
+		return readInSnapshot(reader, request, readReferencedExtents)
 	case metadata.Query_QUERY_UNUSED_LAYOUTS:
 		return readUnusedLayouts(reader, request)
 	case metadata.Query_QUERY_BUCKET_IS_CLOSED:
@@ -60,8 +60,21 @@ func (s *Machine) Read(reader journal.Reader, request *metadata.ReadRequest) (*m
 		return readListPage(reader, request, metadata.MainTable)
 	case metadata.Query_QUERY_UPLOAD_PAGE:
 		return readListPage(reader, request, metadata.UploadTable)
+	case metadata.Query_QUERY_VERSION:
+		return readInSnapshot(reader, request, readVersion)
+	case metadata.Query_QUERY_VERSION_PAGE:
+		return readInSnapshot(reader, request, readVersionPage)
 	case metadata.Query_QUERY_PART_PAGE:
 		return readPartPage(reader, request)
 	}
 	return &metadata.ReadResponse{Status: metadata.Status_STATUS_INVALID_REQUEST}, nil
+}
+
+// readInSnapshot is for the queries whose rows a command can move between tables.
+func readInSnapshot(reader journal.Reader, request *metadata.ReadRequest, read func(journal.Reader, *metadata.ReadRequest) (*metadata.ReadResponse, error)) (response *metadata.ReadResponse, err error) {
+	err = reader.ReadSnapshot(func(snapshot journal.Reader) (err error) {
+		response, err = read(snapshot, request)
+		return err
+	})
+	return response, err
 }

@@ -70,16 +70,18 @@ type frameReference struct {
 
 // appendLiveness answers for frames of one key.
 func appendLiveness(response *metadata.ReadResponse, rows *referenceReader, extentID uint64, frames []*metadata.FrameQuery) error {
-	objectKey, writeIDs := frames[0].Key, make(map[string]bool)
+	objectKey, writeIDs, hasEveryWriteID := frames[0].Key, make(map[string]bool), true
 	for _, frame := range frames {
 		if len(frame.WriteId) > 0 {
 			writeIDs[string(frame.WriteId)] = true
 		}
+		// A client sends zeros for an unknown ID.
+		hasEveryWriteID = hasEveryWriteID && len(bytes.Trim(frame.WriteId, "\x00")) > 0
 	}
 	liveOffsets, relocations := make(map[uint64]metadata.RowLocator), make(map[payloadID]frameReference)
 	// A segment's extent ID is a fixed64, so every row that references the extent contains these bytes.
 	encodedID := binary.LittleEndian.AppendUint64(nil, extentID)
-	err := rows.visitParts(objectKey, partVisitor{
+	visitor := partVisitor{
 		mayMatter: func(value []byte) bool { return mayHaveWriteID(value, writeIDs) || bytes.Contains(value, encodedID) },
 		visit: func(table journal.Table, rowKey []byte, part *metadata.Part) {
 			row, isRequested := metadata.NewRowLocator(table, objectKey, rowKey), writeIDs[string(part.WriteId)]
@@ -91,7 +93,12 @@ func appendLiveness(response *metadata.ReadResponse, rows *referenceReader, exte
 				}
 			}
 		},
-	})
+	}
+	if hasEveryWriteID {
+		visitor.writeIDs = writeIDs
+	}
+	// A content row comes last, so it is the one that a move names.
+	err := errors.Join(rows.visitParts(objectKey, visitor), rows.visitContent(objectKey, visitor))
 	for _, frame := range frames {
 		index := uint32(len(response.IsLive))
 		row, isLive := liveOffsets[frame.Offset]
@@ -150,7 +157,7 @@ func readUnusedLayouts(reader journal.Reader, request *metadata.ReadRequest) (re
 		if err != nil {
 			return nil, err
 		}
-		if object.GetExternalPartCount() == 0 {
+		if countLayoutRows(object) == 0 {
 			response.Rows = append(response.Rows, &metadata.KeyValue{Key: objectKey})
 		}
 		position = keys.GetRowSpan(objectKey).End

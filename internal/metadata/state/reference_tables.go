@@ -24,8 +24,8 @@ type referenceTable struct {
 
 // referenceTables drives liveness, the reference scan and moves. Compaction deletes the bytes of a table that is missing here.
 //
-// A reader has no snapshot across tables, so it opens them in this order: that in which commands pass segments on. Then
-// a segment cannot be missed in all. A move uses the reverse order, and so reads the parts of uploads only if it must.
+// Commands pass segments between tables, so a reader needs a snapshot. A move uses the reverse order, and so reads the parts
+// of uploads only if it must.
 var referenceTables = [...]referenceTable{
 	{table: metadata.PartTable, newRow: newPartRow, getMoveScope: getPartMoveScope},
 	{table: metadata.MainTable, newRow: newObjectRow, hasOneRowPerKey: true},
@@ -33,6 +33,10 @@ var referenceTables = [...]referenceTable{
 
 // layoutReferences has the rows that count only behind a row with external parts. They are visited right after it.
 var layoutReferences = referenceTable{table: metadata.LayoutTable, newRow: newPartRow}
+
+// contentReferences has the parts of noncurrent versions. A key can have millions, so readers page through them or look them
+// up by write ID, and only a move that names a row changes one.
+var contentReferences = referenceTable{table: metadata.ContentTable, newRow: newPartRow}
 
 // referenceRow is a decoded row of a referenceTable.
 type referenceRow interface {
@@ -47,6 +51,16 @@ type objectRow struct{ metadata.Object }
 
 func newObjectRow() referenceRow { return &objectRow{} }
 func (r *objectRow) recordMove() { r.Revision++ }
+
+func (r *objectRow) GetExternalPartCount() uint32 { return countLayoutRows(&r.Object) }
+
+// GetParts omits a copy of the parts in the content table.
+func (r *objectRow) GetParts() []*metadata.Part {
+	if len(r.ContentId) > 0 {
+		return nil
+	}
+	return r.Parts
+}
 
 type partRow struct{ metadata.Part }
 
@@ -81,15 +95,22 @@ func (t *referenceTable) scanRows(reader journal.Reader, span keys.Span, visit f
 	return decodeRow(span.Start, value)
 }
 
-// referenceReader answers for keys in ascending order, from one iterator on each of referenceTables.
+// referenceReader answers for keys in ascending order, from one iterator on each of scannedTables.
 type referenceReader struct {
 	reader    journal.Reader
 	iterators []journal.Iterator
 }
 
+// scannedTables has the tables in which a key can have a reference without having a row in another.
+var scannedTables = append(referenceTables[:], contentReferences)
+
+func (r *referenceReader) getIterator(table journal.Table) journal.Iterator {
+	return r.iterators[slices.IndexFunc(scannedTables, func(t referenceTable) bool { return t.table == table })]
+}
+
 func openReferenceReader(reader journal.Reader, startKey []byte) (*referenceReader, error) {
 	r := &referenceReader{reader: reader}
-	for _, table := range referenceTables {
+	for _, table := range scannedTables {
 		iterator, err := reader.NewIterator(table.table, startKey, nil)
 		if err != nil {
 			return nil, errors.Join(err, r.close())
@@ -106,10 +127,10 @@ func (r *referenceReader) close() (err error) {
 	return err
 }
 
-// findNextKey returns the first object key from position on that has a row in one of referenceTables, or nil.
+// findNextKey returns the first object key from position on that has a row in one of scannedTables, or nil.
 func (r *referenceReader) findNextKey(position []byte) (objectKey []byte, err error) {
 	for index, iterator := range r.iterators {
-		isSkipped := referenceTables[index].table == metadata.PartTable && failpoint.IsEnabled("reference-scan-skips-uploads")
+		isSkipped := scannedTables[index].table == metadata.PartTable && failpoint.IsEnabled("reference-scan-skips-uploads")
 		if iterator.SeekGE(position) && !isSkipped {
 			if key := keys.TrimSuffix(iterator.Key()); objectKey == nil || bytes.Compare(key, objectKey) < 0 {
 				objectKey = key
@@ -126,11 +147,13 @@ type partVisitor struct {
 	mayMatter func(value []byte) bool
 	// skipsSegmentRows leaves those to visitSegmentRows.
 	skipsSegmentRows bool
+	// writeIDs, if not nil, has the only write IDs that visitContent needs to find.
+	writeIDs map[string]bool
 	// visit's arguments are valid only during the call.
 	visit func(table journal.Table, rowKey []byte, part *metadata.Part)
 }
 
-// visitParts visits every part that a row of objectKey references.
+// visitParts visits every part that a row of objectKey references, except in the content table.
 func (r *referenceReader) visitParts(objectKey []byte, visitor partVisitor) error {
 	var visitRow func(*referenceTable, []byte, []byte) error
 	visitRow = func(table *referenceTable, rowKey, value []byte) error {
@@ -151,7 +174,7 @@ func (r *referenceReader) visitParts(objectKey []byte, visitor partVisitor) erro
 			return visitRow(&layoutReferences, key, value)
 		})
 	}
-	for index, iterator := range r.iterators {
+	for index, iterator := range r.iterators[:len(referenceTables)] {
 		table := &referenceTables[index]
 		span := table.getSpan(objectKey)
 		if table.table == metadata.PartTable && visitor.skipsSegmentRows {
@@ -174,20 +197,60 @@ func (r *referenceReader) visitParts(objectKey []byte, visitor partVisitor) erro
 	return nil
 }
 
-// visitSegmentRows passes the segment rows in span to visit until that returns false. It returns the key to continue from,
-// or span.End. No command passes segments to or from these rows, so they can be read apart from the key's others.
+// visitSegmentRows passes the segment rows in span, and then the content rows, which sort after them, to visit until that returns
+// false. It returns the key to continue from, or span.End. No command takes a segment from these rows, so they can be read
+// later than the key's others.
 func (r *referenceReader) visitSegmentRows(span keys.Span, visit func(*metadata.Part) bool) (resumeKey []byte, err error) {
-	iterator := r.iterators[slices.IndexFunc(referenceTables[:], func(t referenceTable) bool { return t.table == metadata.PartTable })]
-	for isValid := iterator.SeekGE(span.Start); isValid && span.IsBeforeEnd(iterator.Key()); isValid = iterator.Next() {
-		part := &metadata.Part{}
-		if err := decodeCurrentRow(iterator, part); err != nil {
+	for _, table := range [...]journal.Table{metadata.PartTable, metadata.ContentTable} {
+		iterator := r.getIterator(table)
+		if table == metadata.ContentTable && failpoint.IsEnabled("reference-scan-skips-versions") {
+			continue
+		}
+		for isValid := iterator.SeekGE(span.Start); isValid && span.IsBeforeEnd(iterator.Key()); isValid = iterator.Next() {
+			part := &metadata.Part{}
+			if err := decodeCurrentRow(iterator, part); err != nil {
+				return nil, err
+			}
+			if !visit(part) {
+				return keys.GetSuccessor(iterator.Key()), nil
+			}
+		}
+		if err := iterator.Error(); err != nil {
 			return nil, err
 		}
-		if !visit(part) {
-			return keys.GetSuccessor(iterator.Key()), nil
+	}
+	return span.End, nil
+}
+
+// visitContent visits the parts that objectKey has in the content table.
+func (r *referenceReader) visitContent(objectKey []byte, visitor partVisitor) error {
+	iterator, span := r.getIterator(metadata.ContentTable), keys.GetContentSpan(objectKey)
+	if !iterator.SeekGE(span.Start) || !span.IsBeforeEnd(iterator.Key()) || failpoint.IsEnabled("liveness-skips-versions") {
+		return iterator.Error()
+	}
+	visitRow := func(rowKey, value []byte) error {
+		if !visitor.mayMatter(value) {
+			return nil
+		}
+		part := &metadata.Part{}
+		err := metadata.DecodeRecord(value, part)
+		visitor.visit(metadata.ContentTable, rowKey, part)
+		return err
+	}
+	for writeID := range visitor.writeIDs {
+		rowKey := keys.EncodeContentPart(objectKey, []byte(writeID))
+		value, found, err := r.reader.Get(metadata.ContentTable, rowKey)
+		if found {
+			err = errors.Join(err, visitRow(rowKey, value))
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return span.End, iterator.Error()
+	if visitor.writeIDs != nil {
+		span.Start = keys.EncodeContentLayoutPrefix(objectKey, nil)
+	}
+	return scanRows(r.reader, metadata.ContentTable, span, visitRow)
 }
 
 // maxMoveScanRows is the most parts that an upload can have. Changing it needs a new protocol version.
@@ -215,6 +278,10 @@ func (s *Machine) moveSegments(batch journal.Batch, command *metadata.Command) (
 		if err != nil || isComplete {
 			return metadata.Status_STATUS_OK, err
 		}
+	}
+	// A frame may have passed to the content table since the client located it.
+	if len(command.UploadId) == 0 && s.keepsVersions(command) && !failpoint.IsEnabled("move-misses-replaced-version") {
+		return metadata.Status_STATUS_CONFLICT, nil
 	}
 	return metadata.Status_STATUS_OK, nil
 }

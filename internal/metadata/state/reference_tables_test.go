@@ -21,6 +21,8 @@ var rowTypesByTable = map[journal.Table][]proto.Message{
 	metadata.PartTable:       {&metadata.Part{}},
 	metadata.LayoutTable:     {&metadata.Part{}},
 	metadata.AttachmentTable: {&extent.Sample{}},
+	metadata.VersionTable:    {&metadata.Object{}},
+	metadata.ContentTable:    {&metadata.Part{}},
 }
 
 func getMessageName(message any) protoreflect.FullName {
@@ -63,7 +65,10 @@ func TestEveryRowTypeThatCanHoldSegmentsIsRegistered(t *testing.T) {
 				expected = append(expected, getMessageName(rowType))
 			}
 		}
-		for _, registered := range slices.Concat(referenceTables[:], []referenceTable{layoutReferences}) {
+		if table == metadata.VersionTable {
+			continue // versionModel.check requires that its rows have no segment.
+		}
+		for _, registered := range slices.Concat(scannedTables, []referenceTable{layoutReferences}) {
 			if registered.table == table {
 				actual = append(actual, getMessageName(registered.newRow()))
 			}
@@ -80,12 +85,14 @@ func TestEveryRowTypeThatCanHoldSegmentsIsRegistered(t *testing.T) {
 
 func TestEverySegmentOfARegisteredRowIsLiveScannedAndMoved(t *testing.T) {
 	t.Parallel()
-	for _, table := range slices.Concat(referenceTables[:], []referenceTable{layoutReferences}) {
+	for _, table := range slices.Concat(scannedTables, []referenceTable{layoutReferences}) {
 		shard, objectKey, row := newMemoryShard(t), encodeTestKey("a"), table.newRow()
 		segmentCount := addSegments(row.(proto.Message).ProtoReflect(), 0)
 		rowKey := keys.EncodeLayout(objectKey, 0)
 		if table.hasOneRowPerKey {
 			rowKey = objectKey
+		} else if table.table == metadata.ContentTable {
+			rowKey = keys.EncodeContentPart(objectKey, []byte("write ID"))
 		}
 		require.NoError(t, shard.Set(table.table, rowKey, metadata.EncodeRecord(row)))
 		if table.table == layoutReferences.table {
@@ -96,6 +103,9 @@ func TestEverySegmentOfARegisteredRowIsLiveScannedAndMoved(t *testing.T) {
 		for offset := range segmentCount {
 			liveness.Frames = append(liveness.Frames, &metadata.FrameQuery{Key: objectKey, Offset: offset})
 			move.Moves = append(move.Moves, &metadata.SegmentMove{OldExtentId: 1, OldOffset: offset, Segment: &extent.Segment{ExtentId: 2}})
+		}
+		if table.table == metadata.ContentTable {
+			move.Operation, move.Moves[0].Row = metadata.Operation_OPERATION_MOVE_LOCATED_SEGMENTS, shard.read(liveness).RowLocators[0]
 		}
 		scan := &metadata.ReadRequest{Query: metadata.Query_QUERY_REFERENCED_EXTENTS, Key: encodeTestKey(""), Limit: 10}
 

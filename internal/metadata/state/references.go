@@ -15,7 +15,7 @@ import (
 // segmentsPerPart is how many segments of a segment row count as one part of a page.
 const segmentsPerPart = 8
 
-// visitPageSegments examines about request.Limit parts. A page ends only between two object keys or after a segment row,
+// visitPageSegments examines about request.Limit parts. A page ends only between two object keys, or after a segment or content row,
 // because a completion moves segments between the other rows of one key.
 func visitPageSegments(reader journal.Reader, request *metadata.ReadRequest, visit func(*extent.Segment)) (resumeKey []byte, err error) {
 	rows, err := openReferenceReader(reader, request.Key)

@@ -73,10 +73,14 @@ func findRequestResult(reader journal.Reader, key, requestID []byte) (*metadata.
 
 // summarizeResult returns what the response to a write shows of version, which may be nil.
 func summarizeResult(version *metadata.Object, requestID []byte) *metadata.Object {
-	return &metadata.Object{
+	result := &metadata.Object{
 		Size: version.GetSize(), Md5: version.GetMd5(), PartCount: version.GetPartCount(), ModifiedTime: version.GetModifiedTime(),
 		Checksum: version.GetChecksum(), RequestId: requestID,
 	}
+	if version.GetVersionSequence() > 0 {
+		result.WriteId, result.HasVersionId, result.IsDeleteMarker = version.WriteId, version.HasVersionId, version.IsDeleteMarker
+	}
+	return result
 }
 
 // applyRequest applies a command with a request ID, unless it is the retry of a request that has succeeded.
@@ -91,6 +95,9 @@ func (s *Machine) applyRequest(batch journal.Batch, operation *operation, comman
 		return status, err
 	}
 	version, err := getRecord[metadata.Object](batch, metadata.MainTable, command.Key)
+	if err == nil && version == nil && s.keepsVersions(command) {
+		version, err = findCurrentMarker(batch, command.Key)
+	}
 	if err != nil {
 		return 0, err
 	}

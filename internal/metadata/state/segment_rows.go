@@ -52,8 +52,8 @@ func deleteSegmentRows(batch journal.Batch, objectKey, uploadID []byte, keptPart
 }
 
 // deleteLayoutSegmentRows precedes the replacement or the deletion of a key's layout rows.
-func deleteLayoutSegmentRows(batch journal.Batch, objectKey []byte) error {
-	first, err := getRecord[metadata.Part](batch, metadata.LayoutTable, keys.EncodeLayout(objectKey, 0))
+func deleteLayoutSegmentRows(batch journal.Batch, objectKey []byte, layout layoutRows) error {
+	first, err := getRecord[metadata.Part](batch, layout.table, layout.getKey(0))
 	if err != nil || len(first.GetSegmentUploadId()) == 0 {
 		return err
 	}

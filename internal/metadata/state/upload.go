@@ -63,7 +63,8 @@ func (s *Machine) completeUpload(batch journal.Batch, command *metadata.Command)
 	}
 	if !found {
 		completed, err := getCompletedObject(batch, command.Key, command.UploadId)
-		if completed == nil || !bytes.Equal(completed.Md5, object.Md5) {
+		// A success would tell the gateway that the version has the ID in this command.
+		if completed == nil || !bytes.Equal(completed.Md5, object.Md5) || s.keepsVersions(command) {
 			return metadata.Status_STATUS_NO_SUCH_UPLOAD, err
 		}
 		return metadata.Status_STATUS_OK, nil
@@ -80,23 +81,21 @@ func (s *Machine) completeUpload(batch journal.Batch, command *metadata.Command)
 		return status, err
 	}
 	object.UploadId = command.UploadId
+	var layout []*metadata.Part
 	if metadata.IsLayoutInline(parts) {
 		object.Parts = parts
 	} else {
-		object.ExternalPartCount = uint32(len(parts))
+		layout, object.ExternalPartCount = parts, uint32(len(parts))
 		if slices.ContainsFunc(parts, (*metadata.Part).GetHasSegmentRow) {
 			for _, part := range parts {
 				part.SegmentUploadId = command.UploadId
 			}
 		}
-		if err := writeLayout(batch, command.Key, parts); err != nil {
-			return 0, err
-		}
 	}
 	if err := s.deleteUpload(batch, command, parts); err != nil {
 		return 0, err
 	}
-	return s.storeVersion(batch, command, metadata.EncodeRecord(object))
+	return s.storeObject(batch, command, metadata.EncodeRecord(object), layout)
 }
 
 // selectParts returns the stored parts that selection names, as parts of an object. stored is parallel to

@@ -15,8 +15,9 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// maxMoveRounds exceeds what a move needs, because a frame changes its row once, at the completion of its upload.
-const maxMoveRounds = 3
+// maxMoveRounds exceeds what a move needs, because a frame changes its row twice at most: at the completion of its upload,
+// and when a new version replaces its object.
+const maxMoveRounds = 4
 
 // frameMove is a move, with the frame that it leaves.
 type frameMove struct {
@@ -33,7 +34,7 @@ func (r *Reclaimer) MoveFrames(ctx context.Context, id extent.ID, frames []*exte
 		if frame.Relocation != nil {
 			move.OldExtentId, move.OldOffset = frame.Relocation.ExtentId, frame.Relocation.Offset
 		}
-		moves[index] = frameMove{extent.Owner{BucketID: frame.Owner.BucketID, Key: frame.Owner.Key}, move}
+		moves[index] = frameMove{frame.Owner, move}
 	}
 	for range maxMoveRounds {
 		if moves, err = r.commitMoves(ctx, moves); err == nil {
@@ -53,25 +54,26 @@ func (r *Reclaimer) commitMoves(ctx context.Context, moves []frameMove) (uncerta
 		operation metadata.Operation
 	}
 	var commands []*metadata.Command
-	var owners []extent.Owner
+	movesByCommand := make(map[*metadata.Command][]frameMove)
 	commandsByKey, isSupported := make(map[commandKey]*metadata.Command), r.view.Snapshot().Supports(topology.FeatureLongLayouts)
 	for _, move := range moves {
-		key := commandKey{move.owner, metadata.Operation_OPERATION_MOVE_SEGMENTS}
+		key := commandKey{extent.Owner{BucketID: move.owner.BucketID, Key: move.owner.Key}, metadata.Operation_OPERATION_MOVE_SEGMENTS}
 		if isSupported && len(move.Row) > 0 {
 			key.operation = metadata.Operation_OPERATION_MOVE_LOCATED_SEGMENTS
 		}
 		command := commandsByKey[key]
 		if command == nil {
 			command = &metadata.Command{Operation: key.operation, Key: keys.EncodeObject(move.owner.BucketID, move.owner.Key)}
-			commandsByKey[key], commands, owners = command, append(commands, command), append(owners, move.owner)
+			commandsByKey[key], commands = command, append(commands, command)
 		}
+		movesByCommand[command] = append(movesByCommand[command], move)
 		command.Moves = append(command.Moves, move.SegmentMove)
 		command.ExtentIds = append(command.ExtentIds, move.Segment.ExtentId)
 	}
 	for index, err := range r.shards.CommitAll(ctx, commands) {
 		if command := commands[index]; errors.Is(err, metadata.ErrConflict) {
-			for _, move := range command.Moves {
-				uncertain = append(uncertain, frameMove{owners[index], move.CloneVT()})
+			for _, move := range movesByCommand[command] {
+				uncertain = append(uncertain, frameMove{move.owner, move.CloneVT()})
 			}
 			if err = nil; command.Operation == metadata.Operation_OPERATION_MOVE_SEGMENTS {
 				err = r.moveInEachUpload(ctx, command)

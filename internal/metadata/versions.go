@@ -1,0 +1,43 @@
+package metadata
+
+// The ID of a version is its write ID, whose length shows whether it is a delete marker.
+const (
+	ObjectIDSize = 16
+	MarkerIDSize = 12
+)
+
+// NullVersionID selects the version that was written while the bucket's versioning was not enabled. It must not be modified.
+var NullVersionID = []byte{0}
+
+// GetVersionID returns the ID that selects o among the versions of its key.
+func (o *Object) GetVersionID() []byte {
+	if o.HasVersionId {
+		return o.WriteId
+	}
+	return NullVersionID
+}
+
+// IsLatest reports whether o was the newest version of its key when it was read.
+func (o *Object) IsLatest() bool { return o.NoncurrentTime == 0 }
+
+// GetVersioning returns VERSIONING_UNSPECIFIED if the configuration is not a BucketConfiguration.
+func (b *Bucket) GetVersioning() Versioning {
+	var configuration BucketConfiguration
+	if len(b.Configuration) == 0 || configuration.UnmarshalVTUnsafe(b.Configuration) != nil {
+		return Versioning_VERSIONING_UNSPECIFIED
+	}
+	return configuration.Versioning
+}
+
+// VersionEntry is a version of a key, or a common prefix.
+type VersionEntry struct {
+	Key string
+	// Version has no parts, and is nil in a common prefix.
+	Version *Object
+}
+
+// VersionPage is one page of a listing, by key and then from the newest version to the oldest.
+type VersionPage struct {
+	Entries     []VersionEntry
+	IsTruncated bool
+}

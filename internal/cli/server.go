@@ -19,6 +19,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/admin"
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
@@ -104,7 +105,8 @@ func newServerCommand() *cobra.Command {
 	flags.DurationVar(&config.VoterGracePeriod, "voter-grace-period", control.DefaultVoterGracePeriod, "downtime after which a node's voters move to other nodes of its zone")
 	flags.DurationVar(&config.RepairGracePeriod, "repair-grace-period", repair.DefaultGracePeriod, "downtime after which a node's copies are rebuilt elsewhere; eight times as long if its whole zone is down")
 	flags.DurationVar(&config.RebalanceMinAge, "rebalance-min-age", repair.DefaultRebalanceMinAge, "age from which stored data may move to emptier disks; a very large value turns rebalancing off")
-	flags.DurationVar(&config.EncodeAfter, "encode-after", 0, "age from which stored data is erasure-coded and its five copies are deleted; 0 means never")
+	flags.DurationVar(&config.EncodeAfter, "encode-after", compaction.DefaultEncodeAfter, "age from which stored data is erasure-coded and its five copies are deleted; 0 means never")
+	flags.DurationVar(&config.SnapshotWindow, "snapshot-window", compaction.DefaultSnapshotWindow, "longest time between the disk snapshots of one backup; the former copies of erasure-coded data are kept for that long")
 	flags.BoolVar(&config.UnthrottledRepair, "unthrottled-repair", false, "let repair, rebalancing, scrub and compaction ignore the latency of client requests")
 	flags.BoolVar(&config.SchedulesLinks, "schedule-links", false, "let small requests pass large transfers on a saturated network link, at about a fifth of the large ones' rate")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", repair.DefaultScrubPeriod, "longest time for one pass of the continuous scrub")

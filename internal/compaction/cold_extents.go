@@ -54,7 +54,11 @@ type coldExtents struct {
 }
 
 // coldLimits are the latest values of Row.ClosedTime for an extent to be encoded, and to be merged with however few others.
-type coldLimits struct{ coldTime, overdueTime int64 }
+type coldLimits struct {
+	coldTime, overdueTime int64
+	// epochCount is the least age of a cold extent in epochs, so that a clock that is ahead does not encode recent data (I14).
+	epochCount uint32
+}
 
 // beginColdPass decides whether this pass encodes. A merge would lower the redundancy if no encoding could follow it.
 func (s *Service) beginColdPass(isUnchecked bool) {
@@ -74,13 +78,18 @@ func (s *Service) beginColdPass(isUnchecked bool) {
 		age = min(age, lowSpaceEncodeAfter)
 	}
 	coldTime := s.config.Clock.Wall().Add(-age)
-	s.cold.limits.Store(&coldLimits{coldTime.Unix(), coldTime.Add(-age).Unix()})
+	limits := &coldLimits{coldTime: coldTime.Unix(), overdueTime: coldTime.Add(-age).Unix()}
+	if interval := s.config.Retention.EpochInterval; interval > 0 && age > 0 {
+		limits.epochCount = uint32(age / interval)
+	}
+	s.cold.limits.Store(limits)
 }
 
 // isCold reports whether row is due for encoding.
 func (s *Service) isCold(row *extent.Row) bool {
-	limits := s.cold.limits.Load()
-	return limits != nil && (row.ClosedTime <= limits.coldTime || row.IsMerged) && encoder.IsEncodable(s.config.View.Snapshot(), row)
+	limits, snapshot := s.cold.limits.Load(), s.config.View.Snapshot()
+	return limits != nil && encoder.IsEncodable(snapshot, row) &&
+		(row.IsMerged || row.ClosedTime <= limits.coldTime && extent.ID(row.Id).Epoch()+limits.epochCount <= snapshot.Epoch)
 }
 
 func (s *Service) getExtentThreshold(row *extent.Row) float64 {

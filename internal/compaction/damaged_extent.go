@@ -54,7 +54,7 @@ func (s *Service) evacuateDamagedExtent(ctx context.Context, row *extent.Row) er
 		if guardError == nil {
 			guardError = s.guard.CheckFrames(ctx, slices.DeleteFunc(frames, func(frame *extent.Frame) bool { return slices.Contains(liveFrames, frame) }))
 		}
-		return s.evacuateFrames(ctx, id, intactFrames)
+		return s.evacuateFrames(ctx, row, intactFrames)
 	})
 	if err = cmp.Or(err, readError, guardError); err != nil || damageEnd == 0 {
 		return err

@@ -58,7 +58,7 @@ func (s *Service) evacuateExtent(ctx context.Context, row *extent.Row) error {
 		func(visit func(*extent.Frame) error) error { return s.extents.ScanFrames(ctx, row, visit) },
 		func(frames []*extent.Frame) error {
 			s.metrics.scannedBytes.Add(float64(countPayloadBytes(frames)))
-			err := s.evacuateFrames(ctx, extent.ID(row.Id), frames)
+			err := s.evacuateFrames(ctx, row, frames)
 			if err == nil && (row.IsMerged || row.IsEncoded()) {
 				s.markMerged(ctx, frames, isMarked)
 			}
@@ -123,7 +123,8 @@ func (s *Service) fenceAndListLiveFrames(ctx context.Context, id extent.ID, fram
 }
 
 // evacuateFrames sets the Relocation of the frames that it moves.
-func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*extent.Frame) error {
+func (s *Service) evacuateFrames(ctx context.Context, row *extent.Row, frames []*extent.Frame) error {
+	id := extent.ID(row.Id)
 	liveFrames, err := s.fenceAndListLiveFrames(ctx, id, frames)
 	if err != nil || len(liveFrames) == 0 {
 		return err
@@ -136,6 +137,9 @@ func (s *Service) evacuateFrames(ctx context.Context, id extent.ID, frames []*ex
 	}
 	defer written.Release()
 	s.metrics.movedBytes.Add(float64(countPayloadBytes(liveFrames)))
+	if err := s.retainSource(ctx, row); err != nil {
+		return fmt.Errorf("record the retention: %w", err)
+	}
 	if err := s.config.Metadata.MoveFrames(ctx, id, liveFrames, written.Segments); err != nil {
 		if errors.Is(err, metadata.ErrExtentFenced) {
 			s.config.Writer.RotateExtents() // The disks may lack the shard's fence, and would accept the next copy too.

@@ -98,6 +98,9 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 		return nil, nil
 	}
 	deadShare = s.garbage.recordEstimate(extent.ID(row.Id), deadShare)
+	if deadShare >= 1 && s.isRetained(row) && !s.garbage.hasLostMove(extent.ID(row.Id)) {
+		return nil, nil
+	}
 	// Only its deletion ends the report of an extent with a lost unit, however little of it is dead.
 	qualifies := deadShare >= s.getExtentThreshold(row) || s.lacksIntactReplica(row) || s.garbage.hasLostMove(extent.ID(row.Id)) || s.blocksDecommission(row)
 	if row.State == extent.State_STATE_SEALED {
@@ -126,7 +129,7 @@ func (s *Service) startReclamation(next candidate) error {
 		if err := s.reclaimExtent(next, func() {
 			s.requestSlots.Release(1)
 			time.AfterFunc(spaceReportIntervals*s.config.Interval, releaseBytes) // A pin can delay the deletion without bound.
-		}); err != nil && !errors.Is(err, errPinWaitCancelled) {
+		}); err != nil && !errors.Is(err, errPinWaitCancelled) && !errors.Is(err, errRetained) {
 			s.metrics.failures.Inc()
 			s.logFailure("cannot reclaim an extent", err, "extent", extent.ID(row.Id))
 			clock.Sleep(s.ctx, retryIntervals*s.config.Interval)
@@ -294,6 +297,9 @@ func (s *Service) deleteRow(evacuated *extent.Row) (deleted *extent.Row, err err
 	err = s.config.Metadata.UpdateExtent(ctx, extent.ID(evacuated.Id), func(row *extent.Row) (*extent.Row, error) {
 		if row.Length != evacuated.Length || s.mayGrow(row) {
 			return nil, errRowChanged
+		}
+		if s.isRetained(row) {
+			return nil, errRetained
 		}
 		deleted = row
 		return nil, nil

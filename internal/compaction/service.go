@@ -37,6 +37,9 @@ import (
 
 const (
 	defaultInterval = 10 * time.Second
+	// DefaultEncodeAfter and DefaultSnapshotWindow are the server's values of Config.EncodeAfter and Config.Retention.Window.
+	DefaultEncodeAfter    = time.Hour
+	DefaultSnapshotWindow = 30 * time.Minute
 	// UploadLifetime is how long a multipart upload may go without a new part.
 	UploadLifetime = 7 * 24 * time.Hour
 	// minIdleEpochs must have passed too: a day at the default interval, whatever the wall clocks say.
@@ -95,9 +98,10 @@ type Config struct {
 	// It is also the time that a GET has to pin an extent between its evacuation and the poll for pins.
 	Interval time.Duration
 	// EncodeAfter is the time from the close of an extent until it is erasure-coded, which takes its space from five times
-	// its length to under two. 0, the default, encodes nothing, because the code has had no independent test yet. Set it
-	// where space matters more than that risk; see journal/decisions/erasure-coding.md.
+	// its length to under two. 0 encodes nothing. The server's default is DefaultEncodeAfter.
 	EncodeAfter time.Duration
+	// Retention delays the deletion of the files from which cold data has been encoded or copied.
+	Retention extent.RetentionPolicy
 	// MinEncodedLength is the length below which extents are merged first.
 	MinEncodedLength int64
 	// AfterEncodingStep is encoder.Encoder.AfterStep.
@@ -175,7 +179,9 @@ func NewService(config Config) *Service {
 		},
 	}
 	service.guard = &references.DeletionGuard{Table: config.Metadata, Client: service.extents, GetLossState: config.GetLossState}
-	service.encoder = &encoder.Encoder{Client: service.extents, View: config.View, Table: config.Metadata, Clock: config.Clock, AfterStep: config.AfterEncodingStep}
+	service.encoder = &encoder.Encoder{
+		Client: service.extents, View: config.View, Table: config.Metadata, Clock: config.Clock, Retention: config.Retention, AfterStep: config.AfterEncodingStep,
+	}
 	service.pins = newPinPoller(config.View, service.extents)
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tyto_compaction_pinned_extents", Help: "Evacuated extents whose deletion waits for a download or for a node's answer.",

@@ -250,7 +250,9 @@ type Row struct {
 	// With LAYOUT_KIND_REPLICATED, an attempt that has not finished: its files are kept, and are neither read nor repaired.
 	Encoding *Encoding `protobuf:"bytes,56,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// Compaction has merged cold extents into this one, so another rewrite would remove little padding.
-	IsMerged      bool `protobuf:"varint,57,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
+	IsMerged bool `protobuf:"varint,57,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
+	// Set when fragments have replaced the replicas, or compaction has copied cold frames elsewhere. See Row.IsRetained.
+	Retention     *Retention `protobuf:"bytes,58,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +455,75 @@ func (x *Row) GetIsMerged() bool {
 	return false
 }
 
+func (x *Row) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+// Retention is the period for which superseded files are kept for a backup whose disk snapshots are not simultaneous.
+type Retention struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	EndEpoch uint32                 `protobuf:"varint,1,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
+	// Wall times in Unix seconds.
+	StartTime     int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime       int64 `protobuf:"varint,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Retention) GetEndEpoch() uint32 {
+	if x != nil {
+		return x.EndEpoch
+	}
+	return 0
+}
+
+func (x *Retention) GetStartTime() int64 {
+	if x != nil {
+		return x.StartTime
+	}
+	return 0
+}
+
+func (x *Retention) GetEndTime() int64 {
+	if x != nil {
+		return x.EndTime
+	}
+	return 0
+}
+
 // FragmentSet is the result of one attempt to encode an extent. With an index, it determines every byte of a fragment.
 type FragmentSet struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +540,7 @@ type FragmentSet struct {
 
 func (x *FragmentSet) Reset() {
 	*x = FragmentSet{}
-	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +552,7 @@ func (x *FragmentSet) String() string {
 func (*FragmentSet) ProtoMessage() {}
 
 func (x *FragmentSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[2]
+	mi := &file_internal_extent_extent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +565,7 @@ func (x *FragmentSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentSet.ProtoReflect.Descriptor instead.
 func (*FragmentSet) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{2}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FragmentSet) GetExtentId() uint64 {
@@ -545,7 +616,7 @@ type Fragment struct {
 
 func (x *Fragment) Reset() {
 	*x = Fragment{}
-	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	mi := &file_internal_extent_extent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +628,7 @@ func (x *Fragment) String() string {
 func (*Fragment) ProtoMessage() {}
 
 func (x *Fragment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[3]
+	mi := &file_internal_extent_extent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +641,7 @@ func (x *Fragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fragment.ProtoReflect.Descriptor instead.
 func (*Fragment) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{3}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fragment) GetIndex() uint32 {
@@ -610,7 +681,7 @@ type Encoding struct {
 
 func (x *Encoding) Reset() {
 	*x = Encoding{}
-	mi := &file_internal_extent_extent_proto_msgTypes[4]
+	mi := &file_internal_extent_extent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +693,7 @@ func (x *Encoding) String() string {
 func (*Encoding) ProtoMessage() {}
 
 func (x *Encoding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[4]
+	mi := &file_internal_extent_extent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +706,7 @@ func (x *Encoding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Encoding.ProtoReflect.Descriptor instead.
 func (*Encoding) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{4}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Encoding) GetSet() *FragmentSet {
@@ -677,7 +748,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_extent_extent_proto_msgTypes[5]
+	mi := &file_internal_extent_extent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +760,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[5]
+	mi := &file_internal_extent_extent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +773,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{5}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetFrames() []*SampledFrame {
@@ -729,7 +800,7 @@ type Sample struct {
 
 func (x *Sample) Reset() {
 	*x = Sample{}
-	mi := &file_internal_extent_extent_proto_msgTypes[6]
+	mi := &file_internal_extent_extent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +812,7 @@ func (x *Sample) String() string {
 func (*Sample) ProtoMessage() {}
 
 func (x *Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[6]
+	mi := &file_internal_extent_extent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +825,7 @@ func (x *Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sample.ProtoReflect.Descriptor instead.
 func (*Sample) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{6}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Sample) GetFrames() []*SampledFrame {
@@ -779,7 +850,7 @@ type SampledFrame struct {
 
 func (x *SampledFrame) Reset() {
 	*x = SampledFrame{}
-	mi := &file_internal_extent_extent_proto_msgTypes[7]
+	mi := &file_internal_extent_extent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +862,7 @@ func (x *SampledFrame) String() string {
 func (*SampledFrame) ProtoMessage() {}
 
 func (x *SampledFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_extent_extent_proto_msgTypes[7]
+	mi := &file_internal_extent_extent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +875,7 @@ func (x *SampledFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledFrame.ProtoReflect.Descriptor instead.
 func (*SampledFrame) Descriptor() ([]byte, []int) {
-	return file_internal_extent_extent_proto_rawDescGZIP(), []int{7}
+	return file_internal_extent_extent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SampledFrame) GetBucketId() uint64 {
@@ -852,7 +923,7 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\rR\x06length\x12\x14\n" +
 	"\x05disks\x18\x04 \x03(\rR\x05disks\x12\x14\n" +
-	"\x05start\x18\x05 \x01(\x04R\x05start\"\xcd\a\n" +
+	"\x05start\x18\x05 \x01(\x04R\x05start\"\x83\b\n" +
 	"\x03Row\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12(\n" +
@@ -882,8 +953,14 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\vlayout_kind\x18\x16 \x01(\x0e2\x17.tyto.extent.LayoutKindR\n" +
 	"layoutKind\x121\n" +
 	"\bencoding\x188 \x01(\v2\x15.tyto.extent.EncodingR\bencoding\x12\x1b\n" +
-	"\tis_merged\x189 \x01(\bR\bisMergedB\x10\n" +
-	"\x0e_reference_end\"\x9e\x01\n" +
+	"\tis_merged\x189 \x01(\bR\bisMerged\x124\n" +
+	"\tretention\x18: \x01(\v2\x16.tyto.extent.RetentionR\tretentionB\x10\n" +
+	"\x0e_reference_end\"b\n" +
+	"\tRetention\x12\x1b\n" +
+	"\tend_epoch\x18\x01 \x01(\rR\bendEpoch\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x02 \x01(\x03R\tstartTime\x12\x19\n" +
+	"\bend_time\x18\x03 \x01(\x03R\aendTime\"\x9e\x01\n" +
 	"\vFragmentSet\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x1d\n" +
@@ -935,34 +1012,36 @@ func file_internal_extent_extent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_extent_extent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_extent_extent_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_extent_extent_proto_goTypes = []any{
 	(State)(0),           // 0: tyto.extent.State
 	(LayoutKind)(0),      // 1: tyto.extent.LayoutKind
 	(*Segment)(nil),      // 2: tyto.extent.Segment
 	(*Row)(nil),          // 3: tyto.extent.Row
-	(*FragmentSet)(nil),  // 4: tyto.extent.FragmentSet
-	(*Fragment)(nil),     // 5: tyto.extent.Fragment
-	(*Encoding)(nil),     // 6: tyto.extent.Encoding
-	(*Batch)(nil),        // 7: tyto.extent.Batch
-	(*Sample)(nil),       // 8: tyto.extent.Sample
-	(*SampledFrame)(nil), // 9: tyto.extent.SampledFrame
+	(*Retention)(nil),    // 4: tyto.extent.Retention
+	(*FragmentSet)(nil),  // 5: tyto.extent.FragmentSet
+	(*Fragment)(nil),     // 6: tyto.extent.Fragment
+	(*Encoding)(nil),     // 7: tyto.extent.Encoding
+	(*Batch)(nil),        // 8: tyto.extent.Batch
+	(*Sample)(nil),       // 9: tyto.extent.Sample
+	(*SampledFrame)(nil), // 10: tyto.extent.SampledFrame
 }
 var file_internal_extent_extent_proto_depIdxs = []int32{
-	0, // 0: tyto.extent.Row.state:type_name -> tyto.extent.State
-	8, // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
-	7, // 2: tyto.extent.Row.unconfirmed_batch:type_name -> tyto.extent.Batch
-	1, // 3: tyto.extent.Row.layout_kind:type_name -> tyto.extent.LayoutKind
-	6, // 4: tyto.extent.Row.encoding:type_name -> tyto.extent.Encoding
-	4, // 5: tyto.extent.Encoding.set:type_name -> tyto.extent.FragmentSet
-	5, // 6: tyto.extent.Encoding.fragments:type_name -> tyto.extent.Fragment
-	9, // 7: tyto.extent.Batch.frames:type_name -> tyto.extent.SampledFrame
-	9, // 8: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: tyto.extent.Row.state:type_name -> tyto.extent.State
+	9,  // 1: tyto.extent.Row.sample:type_name -> tyto.extent.Sample
+	8,  // 2: tyto.extent.Row.unconfirmed_batch:type_name -> tyto.extent.Batch
+	1,  // 3: tyto.extent.Row.layout_kind:type_name -> tyto.extent.LayoutKind
+	7,  // 4: tyto.extent.Row.encoding:type_name -> tyto.extent.Encoding
+	4,  // 5: tyto.extent.Row.retention:type_name -> tyto.extent.Retention
+	5,  // 6: tyto.extent.Encoding.set:type_name -> tyto.extent.FragmentSet
+	6,  // 7: tyto.extent.Encoding.fragments:type_name -> tyto.extent.Fragment
+	10, // 8: tyto.extent.Batch.frames:type_name -> tyto.extent.SampledFrame
+	10, // 9: tyto.extent.Sample.frames:type_name -> tyto.extent.SampledFrame
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_extent_extent_proto_init() }
@@ -977,7 +1056,7 @@ func file_internal_extent_extent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_extent_extent_proto_rawDesc), len(file_internal_extent_extent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

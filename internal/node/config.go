@@ -79,6 +79,8 @@ type Config struct {
 	RebalanceMinAge   time.Duration
 	// EncodeAfter is compaction.Config.EncodeAfter.
 	EncodeAfter time.Duration
+	// SnapshotWindow is extent.RetentionPolicy.Window.
+	SnapshotWindow time.Duration
 	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
 	// links and disks. Turn it on when redundancy matters more than latency; see journal/decisions/repair-rate.md.
 	UnthrottledRepair bool
@@ -106,6 +108,8 @@ func (c *Config) applyDefaults() (err error) {
 		return fmt.Errorf("--name=%q: %s", c.Name, expectedName)
 	case c.EncodeAfter < 0:
 		return fmt.Errorf("--encode-after=%v: expected a positive duration, or 0 for never", c.EncodeAfter)
+	case c.SnapshotWindow < 0:
+		return fmt.Errorf("--snapshot-window=%v: expected a positive duration, or 0 for none", c.SnapshotWindow)
 	case len(c.Join) == 0:
 		return errors.New("--join is missing: expected the RPC addresses of the seed nodes")
 	case c.JournalDisk != nil && len(c.Disks) == 0:

@@ -11,6 +11,7 @@ import (
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/compaction"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/extent/writer"
@@ -107,7 +108,7 @@ func (s *services) startStorage() {
 		n.startLoop(compaction.NewService(tune(n, compaction.Config{
 			Transport: n.transport, View: view, Clock: config.Clock, Metadata: s.metadataClient, Writer: s.extentWriter,
 			Throttle: throttle, GetLossState: s.repair.GetLossState, GetStore: n.GetStore, Logger: logger, Registerer: registerer,
-			EncodeAfter: config.EncodeAfter,
+			EncodeAfter: config.EncodeAfter, Retention: extent.RetentionPolicy{Window: config.SnapshotWindow, EpochInterval: config.EpochInterval},
 			ReadCommittedMap: func(ctx context.Context) (*topology.Map, error) {
 				return control.ReadCommittedMap(ctx, s.metadataClient, view)
 			},

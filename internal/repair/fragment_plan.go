@@ -14,7 +14,7 @@ const (
 	// fragmentStepAdd lists a new fragment as incomplete, and fragmentStepRestore verifies or rebuilds it.
 	fragmentStepAdd
 	fragmentStepRestore
-	// fragmentStepDrop removes every replica, and the fragments that are surplus.
+	// fragmentStepDrop removes the replicas that are not retained, and the fragments that are surplus.
 	fragmentStepDrop
 	// fragmentStepUnlist removes entries of lost disks from the row, and deletes no file.
 	fragmentStepUnlist
@@ -46,6 +46,14 @@ func (p *planner) listKeptFragments(encoding *extent.Encoding) []*extent.Fragmen
 	})
 }
 
+// listRetainedReplicas returns the replicas of a row that IsEncoded which may not be dropped yet. A decommission does not wait for one.
+func (p *planner) listRetainedReplicas(row *extent.Row) []topology.DiskID {
+	if len(row.Disks) == 0 || !row.IsRetained(p.snapshot, p.wallTime) {
+		return nil
+	}
+	return topology.FilterDisks(row.Disks, func(disk topology.DiskID) bool { return p.disks[disk] != diskLost && p.disks[disk] != diskDraining })
+}
+
 // mayDecode reports whether the fragments of row on the disks that pass keep suffice, if all of them are intact.
 func (p *planner) mayDecode(row *extent.Row, keep func(topology.DiskID) bool) bool {
 	return row.Encoding.Set.CountCopies(p.snapshot, extent.FilterFragments(row.Encoding.Fragments, keep)) > 0
@@ -55,7 +63,8 @@ func (p *planner) mayDecode(row *extent.Row, keep func(topology.DiskID) bool) bo
 func (p *planner) planFragmentStep(row *extent.Row, cost topology.DiskCost, failed []*extent.Fragment) fragmentStep {
 	encoding, set := row.Encoding, row.Encoding.Set
 	// Every scan plans every row, and nearly all need no step.
-	if len(row.Disks) == 0 && len(encoding.Fragments) == set.GetFragmentCount() && !slices.ContainsFunc(encoding.Fragments, func(fragment *extent.Fragment) bool {
+	hasSurplusReplicas := len(p.listRetainedReplicas(row)) < len(row.Disks)
+	if !hasSurplusReplicas && len(encoding.Fragments) == set.GetFragmentCount() && !slices.ContainsFunc(encoding.Fragments, func(fragment *extent.Fragment) bool {
 		return fragment.IsIncomplete || p.disks[fragment.Disk] < diskFull
 	}) && set.IsFullyPlaced(p.snapshot, encoding.Fragments) {
 		return fragmentStep{}
@@ -84,7 +93,7 @@ func (p *planner) planFragmentStep(row *extent.Row, cost topology.DiskCost, fail
 	durable := slices.DeleteFunc(kept, (*extent.Fragment).GetIsIncomplete)
 	placed := set.SelectPlaced(p.snapshot, extent.FilterFragments(durable, p.isReachable))
 	if len(placed) == set.GetFragmentCount() {
-		if len(encoding.Fragments) > len(placed) || len(row.Disks) > 0 {
+		if len(encoding.Fragments) > len(placed) || hasSurplusReplicas {
 			return fragmentStep{fragmentStepDrop, placed}
 		}
 		return fragmentStep{}

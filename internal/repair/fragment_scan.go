@@ -75,15 +75,15 @@ func (s *Service) getColdTime() int64 {
 }
 
 // addStoredBytes counts the space that row takes. An extent that was closed by coldTime, in Unix seconds, is due for encoding,
-// unless a replica that its seal missed can still lengthen it.
-func (s *Summary) addStoredBytes(row *extent.Row, coldTime int64) {
+// unless a replica that its seal missed can still lengthen it, or its replicas are only retained.
+func (s *Summary) addStoredBytes(row *extent.Row, plan *planner, coldTime int64) {
 	s.LogicalBytes += row.Length
 	s.RawBytes += row.Length * uint64(len(row.Disks))
 	if row.IsEncoded() {
 		s.EncodedBytes += row.Length
 		s.RawBytes += row.Encoding.Set.GetFileLength() * uint64(len(row.Encoding.Fragments))
 	}
-	if row.HasFinalLength() && row.ClosedTime <= coldTime && len(row.Disks) > 0 && len(row.UnexaminedDisks) == 0 {
+	if row.HasFinalLength() && row.ClosedTime <= coldTime && len(row.Disks) > 0 && len(row.UnexaminedDisks) == 0 && !row.IsRetained(plan.snapshot, plan.wallTime) {
 		s.EncodingBacklogBytes += row.Length
 	}
 }

@@ -78,7 +78,7 @@ func (c *coordinator) revertToReplicas(ctx context.Context, row *extent.Row) err
 	return c.editor.UpdateRow(ctx, row, func(row *extent.Row) { row.LayoutKind = extent.LayoutKind_LAYOUT_KIND_REPLICATED })
 }
 
-// dropSurplusFiles removes the replicas of row, and its fragments other than placed, once the disks of placed have
+// dropSurplusFiles removes the replicas of row that are not retained, and its fragments other than placed, once the disks of placed have
 // confirmed their files (I12, I19). A row that has reverted can list files that have since been dropped.
 // If it cannot delete a file, the orphan check of that disk's node decides.
 func (c *coordinator) dropSurplusFiles(ctx context.Context, row *extent.Row, placed []*extent.Fragment) error {
@@ -90,9 +90,10 @@ func (c *coordinator) dropSurplusFiles(ctx context.Context, row *extent.Row, pla
 	if len(unanswered) > 0 {
 		return fmt.Errorf("confirm fragment %d of extent %v on disk %d: %w", unanswered[0].Index, id, unanswered[0].Disk, extent.ErrUnavailable)
 	}
+	dropped := topology.SubtractDisks(row.Disks, c.planner.Load().listRetainedReplicas(row))
 	err := c.editor.UpdateRow(ctx, row, func(row *extent.Row) {
 		if len(present) == len(placed) {
-			row.Encoding.Fragments, row.Disks, row.IncompleteDisks = placed, nil, nil
+			row.Encoding.Fragments, row.Disks, row.IncompleteDisks = placed, topology.SubtractDisks(row.Disks, dropped), topology.SubtractDisks(row.IncompleteDisks, dropped)
 			return
 		}
 		for _, fragment := range row.Encoding.Fragments {
@@ -104,7 +105,7 @@ func (c *coordinator) dropSurplusFiles(ctx context.Context, row *extent.Row, pla
 	if err != nil || len(present) < len(placed) {
 		return err
 	}
-	surplus := &extent.Row{Id: row.Id, Length: row.Length, Disks: topology.FilterDisks(row.Disks, c.client.IsReachable), Encoding: &extent.Encoding{Set: set}}
+	surplus := &extent.Row{Id: row.Id, Length: row.Length, Disks: topology.FilterDisks(dropped, c.client.IsReachable), Encoding: &extent.Encoding{Set: set}}
 	for _, fragment := range extent.FilterFragments(row.Encoding.Fragments, c.client.IsReachable) {
 		if !slices.Contains(placed, fragment) {
 			surplus.Encoding.Fragments = append(surplus.Encoding.Fragments, fragment)

@@ -55,6 +55,8 @@ type planner struct {
 	failingDisks []topology.DiskID
 	// absentWriters are the nodes that have been down for writerGracePeriod.
 	absentWriters []topology.NodeID
+	// wallTime is the argument of Row.IsRetained.
+	wallTime time.Time
 }
 
 func newPlanner(snapshot *topology.Snapshot, getDowntime func(topology.NodeID) time.Duration, gracePeriod time.Duration) *planner {

@@ -58,6 +58,7 @@ func (c *coordinator) scanShards(ctx context.Context) *scan {
 		return s
 	}
 	s.plan, s.writers = newPlanner(c.config.View.Snapshot(), c.config.View.GetDowntime, c.config.GracePeriod), c.newWriterChecker()
+	s.plan.wallTime = c.config.Clock.Wall()
 	s.mustProbeWriters = time.Now().Before(c.probeWritersUntil)
 	for _, disk := range c.listFailingDestinations() {
 		s.plan.excludeDestination(disk)
@@ -93,7 +94,7 @@ func (s *scan) scanShard(ctx context.Context, shard *topology.Shard, checker *le
 		checker.checkRows(ctx, page)
 		for _, row := range page {
 			s.assessRow(ctx, shard.Id, row, summary)
-			summary.addStoredBytes(row, coldTime)
+			summary.addStoredBytes(row, s.plan, coldTime)
 			balance.addRow(row)
 		}
 		page = page[:0]

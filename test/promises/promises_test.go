@@ -127,7 +127,7 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 	// and merge when a later round has moved to other keys.
 	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --roster-read-rate 5 --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
 	if *encodeFlag {
-		arguments = append(arguments, "--encode-after", "1s")
+		arguments = append(arguments, "--encode-after", "1s", "--snapshot-window", "0")
 	}
 	nodeCount := cmp.Or(*clustertest.NodeCountFlag, []int{2 * voterCount, voterCount}[seed%2])
 	s := &scenario{

@@ -22,7 +22,7 @@ import (
 // fragments with a zone down. Run it with -benchtime 1x.
 func BenchmarkColdRanges(b *testing.B) {
 	const objectCount, objectSize, bucket = 16, 64 << 20, "cold"
-	cluster := clustertest.Start(b, devcluster.Config{Nodes: 24, ServerArguments: []string{"--cache-size", "8MiB", "--encode-after", "8s"}})
+	cluster := clustertest.Start(b, devcluster.Config{Nodes: 24, ServerArguments: []string{"--cache-size", "8MiB", "--encode-after", "8s", "--snapshot-window", "0"}})
 	var clients []*s3.Client
 	for _, node := range cluster.GetNodes("a")[:4] {
 		clients = append(clients, cluster.NewS3Client(node.Name))

@@ -2,7 +2,8 @@
 //
 // An attempt lists its fragments in the row, verifies the extent, and writes partial files. Only when the content is
 // known to be right does each disk sync its file, read it back and give it its final name (I19). Then one
-// compare-and-set switches the layout. The replicas stay listed: repair drops them once the disks confirm the fragments.
+// compare-and-set switches the layout. The replicas stay listed: repair drops them after their retention,
+// once the disks confirm the fragments.
 // An attempt may end at any step, and another may replace it. docs/erasure-coding.md describes the rules.
 package encoder
 
@@ -53,6 +54,8 @@ type Encoder struct {
 	View   *topology.View
 	Table  Table
 	Clock  clock.Clock
+	// Retention delays the drop of the replicas.
+	Retention extent.RetentionPolicy
 	// AfterStep, if not nil, lets a test inject a fault.
 	AfterStep func(Step, *extent.Encoding)
 }
@@ -85,7 +88,12 @@ func (e *Encoder) Encode(ctx context.Context, id extent.ID) error {
 		return err
 	}
 	e.reportStep(StepFinished, encoding)
-	if err = e.updateAttempt(ctx, encoding.Set, func(row *extent.Row) { row.LayoutKind, row.Encoding = extent.LayoutKind_LAYOUT_KIND_ENCODED, encoding }); err == nil {
+	if err = e.updateAttempt(ctx, encoding.Set, func(row *extent.Row) {
+		row.LayoutKind, row.Encoding = extent.LayoutKind_LAYOUT_KIND_ENCODED, encoding
+		if !failpoint.IsEnabled("drop-replicas-without-retention") {
+			row.Retention = e.Retention.NewRetention(e.View.Snapshot(), e.Clock.Wall())
+		}
+	}); err == nil {
 		e.reportStep(StepSwitched, encoding)
 	}
 	return err

@@ -80,7 +80,7 @@ func (s *Service) beginColdPass(isUnchecked bool) {
 	coldTime := s.config.Clock.Wall().Add(-age)
 	limits := &coldLimits{coldTime: coldTime.Unix(), overdueTime: coldTime.Add(-age).Unix()}
 	if interval := s.config.Retention.EpochInterval; interval > 0 && age > 0 {
-		limits.epochCount = uint32(age / interval)
+		limits.epochCount = uint32(age.Round(interval) / interval)
 	}
 	s.cold.limits.Store(limits)
 }

@@ -72,7 +72,7 @@ func TestColdExtentsAreMergedEncodedAndCompacted(t *testing.T) {
 	})
 }
 
-func TestNothingIsEncodedOrMergedByDefault(t *testing.T) {
+func TestNothingIsEncodedOrMergedWithoutEncodeAfter(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.extents.EnableFeatures()

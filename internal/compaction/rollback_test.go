@@ -273,7 +273,7 @@ func TestMovedFrameIsUndecidedWhileItsDestinationStallsAndLiveOnceThatHasFailed(
 			frames = append(frames, frame)
 			return nil
 		}))
-		require.NoError(t, service.evacuateFrames(t.Context(), source, frames))
+		require.NoError(t, service.evacuateFrames(t.Context(), &extent.Row{Id: uint64(source)}, frames))
 		_, err := f.records.FindLiveFrames(t.Context(), source, frames)
 		require.NoError(t, err)
 		destination := extent.ID(frames[0].Relocation.ExtentId)
@@ -340,7 +340,7 @@ func TestMovedFrameIsUndecidedWhileItsDestinationAwaitsVerification(t *testing.T
 					frames = append(frames, frame)
 					return nil
 				}))
-				require.NoError(t, service.evacuateFrames(t.Context(), source, frames))
+				require.NoError(t, service.evacuateFrames(t.Context(), &extent.Row{Id: uint64(source)}, frames))
 				_, err := f.records.FindLiveFrames(t.Context(), source, frames)
 				require.NoError(t, err)
 				destination := extent.ID(frames[0].Relocation.ExtentId)

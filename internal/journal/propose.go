@@ -3,6 +3,7 @@ package journal
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -88,12 +89,44 @@ func (r *Replica) Propose(term uint64, command []byte, done func(result any, err
 	}
 }
 
+// GatherProposals keeps the commands of all shards queued until release is called, so that those proposed in
+// between share entries and envelopes. The caller must not block before it calls release.
+func (s *Store) GatherProposals() (release func()) {
+	s.update(func() { s.gathering.callerCount++ })
+	return func() {
+		s.update(func() {
+			if s.gathering.callerCount--; s.gathering.callerCount > 0 {
+				return
+			}
+			for _, g := range s.gathering.groups {
+				if g.leadership != nil {
+					g.proposeQueued()
+				}
+			}
+			s.gathering.groups = slices.Delete(s.gathering.groups, 0, len(s.gathering.groups))
+		})
+	}
+}
+
+// gathering is the state of GatherProposals.
+type gathering struct {
+	callerCount int
+	// groups have held back queued commands.
+	groups []*group
+}
+
 // proposeQueued turns the queued commands into entries, if it is time to.
 func (g *group) proposeQueued() {
 	l := g.leadership
 	queue := &l.proposals
 	for len(queue.queued) > 0 && len(queue.pending) < maxPendingEntries && g.isEstablished() {
 		if l.suspension != nil && l.suspension.areLeasesRevoked {
+			return
+		}
+		if gathering := &g.store.gathering; gathering.callerCount > 0 {
+			if !slices.Contains(gathering.groups, g) {
+				gathering.groups = append(gathering.groups, g)
+			}
 			return
 		}
 		delay := g.getTiming().MaxBatchDelay

@@ -72,6 +72,7 @@ type Store struct {
 	tombstones map[topology.ShardID]uint64
 	logQueue   logQueue
 	outbox     outbox
+	gathering  gathering
 	marker     marker
 	// No contact with a leader before minConfirmedContact counts for CheckHistory.
 	minConfirmedContact clock.Instant

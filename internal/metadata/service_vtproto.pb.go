@@ -53,6 +53,7 @@ func (m *CommitResponse) CloneVT() *CommitResponse {
 	r.SessionFloor = m.SessionFloor
 	r.Rebuilds = m.Rebuilds.CloneVT()
 	r.RevocationFloor = m.RevocationFloor
+	r.InvitedWriteRate = m.InvitedWriteRate
 	if rhs := m.Statuses; rhs != nil {
 		tmpContainer := make([]Status, len(rhs))
 		copy(tmpContainer, rhs)
@@ -389,6 +390,9 @@ func (this *CommitResponse) EqualVT(that *CommitResponse) bool {
 		return false
 	}
 	if this.RevocationFloor != that.RevocationFloor {
+		return false
+	}
+	if this.InvitedWriteRate != that.InvitedWriteRate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -809,6 +813,13 @@ func (m *CommitResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InvitedWriteRate != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InvitedWriteRate))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RevocationFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationFloor))
@@ -1547,6 +1558,9 @@ func (m *CommitResponse) SizeVT() (n int) {
 	if m.RevocationFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationFloor))
 	}
+	if m.InvitedWriteRate != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InvitedWriteRate))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2194,6 +2208,25 @@ func (m *CommitResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvitedWriteRate", wireType)
+			}
+			m.InvitedWriteRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InvitedWriteRate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4480,6 +4513,25 @@ func (m *CommitResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RevocationFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InvitedWriteRate", wireType)
+			}
+			m.InvitedWriteRate = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InvitedWriteRate |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -89,6 +89,7 @@ func (s *services) startStorage() {
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle, Memory: config.Memory,
 		Incarnation: n.incarnation, Clock: config.Clock, Logger: logger, Registerer: registerer,
 	}))
+	s.metadataServer.ServeBodies(tune(n, metadataserver.BodyConfig{Writer: s.extentWriter}))
 	s.repair = repair.NewService(tune(n, repair.Config{
 		Transport: n.transport, View: view, Clock: config.Clock, Table: s.metadataClient, Store: s.extentStore,
 		Incarnation: n.incarnation, RotateExtents: s.extentWriter.RotateExtents, ScrubJournal: s.scrubJournal,

@@ -7,7 +7,9 @@ import (
 	"errors"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 )
 
 // destination is the record that a payload is written for: an object, or a part if uploadID is set.
@@ -76,7 +78,7 @@ func (s *Service) writeBuffered(ctx context.Context, payload *Payload, target *d
 	defer cancel()
 	for attempt := 1; ; attempt++ {
 		part := &metadata.Part{Size: uint64(len(payload.Data)), Md5: digest[:], Checksum: checksum}
-		output, err := s.storeAndCommit(ctx, payload.Data, part, target)
+		output, err := s.storeAndCommit(ctx, payload.Data, part, target, attempt == 1)
 		isRefused := errors.Is(err, metadata.ErrBucketReplaced) || errors.Is(err, metadata.ErrExtentFenced)
 		if !isRefused || attempt == maxAttempts {
 			return output, translateError(err)
@@ -84,22 +86,34 @@ func (s *Service) writeBuffered(ctx context.Context, payload *Payload, target *d
 	}
 }
 
-func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadata.Part, target *destination) (WriteOutput, error) {
+// storeAndCommit may leave the append of an object to the leader of its shard, if mayForward is true.
+func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadata.Part, target *destination, mayForward bool) (WriteOutput, error) {
 	bucket, err := s.metadata.ResolveBucket(ctx, target.bucket)
 	if err != nil {
 		return WriteOutput{}, err
 	}
 	writeID := extent.NewWriteID()
 	part.WriteId = writeID[:]
-	if len(data) > 0 {
-		written, err := s.writer.WriteBytes(ctx, extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: writeID}, data)
-		if err != nil {
-			return WriteOutput{}, toStorageFailure(err)
-		}
-		defer written.Release()
-		part.Segments = written.Segments
+	if len(data) == 0 {
+		return s.commit(ctx, bucket, part, target, nil)
 	}
-	return s.commit(ctx, bucket, part, target)
+	owner, written := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: writeID}, &writer.Written{}
+	defer func() { written.Release() }()
+	store := func(ctx context.Context) ([]*extent.Segment, error) {
+		stored, err := s.writer.WriteBytes(ctx, owner, data)
+		if err != nil {
+			return nil, toStorageFailure(err)
+		}
+		written = stored
+		return stored.Segments, nil
+	}
+	if mayForward && target.uploadID == nil && s.metadata.ShouldForwardBody(bucket, target.key, len(data)) {
+		return s.commit(ctx, bucket, part, target, &metadataclient.Body{Owner: owner, Data: data, Store: store})
+	}
+	if part.Segments, err = store(ctx); err != nil {
+		return WriteOutput{}, err
+	}
+	return s.commit(ctx, bucket, part, target, nil)
 }
 
 // writeStreamed stores the payload as it arrives, and verifies it before the commit.
@@ -139,7 +153,7 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	output, err := s.commit(ctx, bucket, part, target)
+	output, err := s.commit(ctx, bucket, part, target, nil)
 	if errors.Is(err, metadata.ErrBucketReplaced) {
 		// The ID was current when the request began, so the bucket was absent at some moment since.
 		return WriteOutput{}, ErrNoSuchBucket
@@ -171,8 +185,8 @@ func (s *Service) proveDestination(ctx context.Context, target *destination) (*m
 	return s.metadata.ResolveBucket(ctx, target.bucket)
 }
 
-// commit proposes the record of part, whose bytes are durable (I9).
-func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *metadata.Part, target *destination) (_ WriteOutput, err error) {
+// commit proposes the record of part, whose bytes are durable (I9) unless body has them.
+func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *metadata.Part, target *destination, body *metadataclient.Body) (_ WriteOutput, err error) {
 	defer func() {
 		// The disks may lack the shard's fence, and would then accept every retry into the same extent.
 		if errors.Is(err, metadata.ErrExtentFenced) {
@@ -205,7 +219,7 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		part.Md5, part.Checksum = nil, nil
 		record.Parts = []*metadata.Part{part}
 	}
-	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions)
+	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions, body)
 	if target.acceptsIdenticalVersion && errors.Is(err, metadata.ErrPreconditionFailed) {
 		err = s.checkIdenticalVersion(ctx, target, record)
 	}

@@ -38,6 +38,8 @@ const (
 	FeatureVersioning
 	// FeatureAccessPolicies is session tokens, Grant.allows_put and changes of grants.
 	FeatureAccessPolicies
+	// FeatureForwardedBodies is the commit that brings a small body, which the leader stores.
+	FeatureForwardedBodies
 	featureCount
 )
 
@@ -48,6 +50,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureRevocationFloor:     4,
 	FeatureAccessPolicies:      4,
 	FeatureLookupRelays:        4,
+	FeatureForwardedBodies:     4,
 	FeatureLongLayouts:         4,
 	FeatureAppendRelay:         4,
 	FeatureRequestIDs:          4,

@@ -11,6 +11,8 @@ func TestExactlyOnceRules(t *testing.T) {
 		{failpoint: "propose-ungated-command", directory: "internal/metadata/client", run: "TestLeaderProposesNoCommand"},
 		{failpoint: "deduplicate-first-attempt", directory: "internal/metadata/state", run: "TestRetriedRequest"},
 		{failpoint: "forget-refusal", directory: "internal/metadata/state"},
+		{failpoint: "renumber-forwarded-write", directory: "internal/object", run: "TestI2ForwardedWrite"},
+		{failpoint: "propose-late-body", directory: "internal/object", run: "TestI9LeaderProposesNoRecord"},
 	})
 }
 

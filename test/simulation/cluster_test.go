@@ -27,6 +27,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/journal"
+	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/rpc"
@@ -55,6 +56,8 @@ type settings struct {
 	// MaxActiveReplicas is sometimes negative, so that every unused shard is quiescent.
 	MaxActiveReplicas int
 	Encodes           bool
+	// ForwardsBodies makes gateways send their small bodies to the leaders at any rate.
+	ForwardsBodies bool
 }
 
 func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -81,6 +84,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 		Encodes:            plan.encodes,
 		RosterReadRate:     []float64{1, 1, 30}[seed%3],
 		MaxActiveReplicas:  -int(seed % 2),
+		ForwardsBodies:     seed/2%2 == 1,
 	}
 }
 
@@ -96,6 +100,8 @@ func (s settings) tune(componentConfig any) {
 		config.MaxActiveReplicas = s.MaxActiveReplicas
 	case *writer.Config:
 		config.MaxExtentSize, config.MaxExtentAge = s.ExtentBytes, 5*time.Second
+	case *metadataserver.BodyConfig:
+		config.IgnoresRates = s.ForwardsBodies
 	case *compaction.Config:
 		config.Interval = s.CompactionInterval
 	case *repair.Config:

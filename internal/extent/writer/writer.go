@@ -2,7 +2,6 @@
 package writer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -233,38 +232,6 @@ func checkOwner(owner *extent.Owner) error {
 		return fmt.Errorf("key has %d bytes, and the limit is %d", len(owner.Key), extent.MaxKeySize)
 	}
 	return nil
-}
-
-// WriteBytes stores data, which it does not retain. Empty data gives no segments.
-func (w *Writer) WriteBytes(ctx context.Context, owner extent.Owner, data []byte) (*Written, error) {
-	if len(data) > extent.MaxSmallSize {
-		return w.Write(ctx, owner, int64(len(data)), bytes.NewReader(data))
-	}
-	if err := checkOwner(&owner); err != nil {
-		return nil, err
-	}
-	if len(data) == 0 {
-		return &Written{}, nil
-	}
-	if err := acquireBudget(ctx, w.smallBudget, len(data), smallBudgetTimeout); err != nil {
-		return nil, err
-	}
-	defer w.smallBudget.Release(int64(len(data)))
-	blocks := make([][]byte, 0, extent.CountBlocks(len(data)))
-	for block := range slices.Chunk(data, extent.BlockSize) {
-		blocks = append(blocks, bytes.Clone(block))
-	}
-	w.smallQueue.beginWrite()
-	written, err := collect(ctx, []*appendRequest{w.smallQueue.submit(owner, 0, blocks)})
-	if err != nil {
-		w.smallQueue.endWrite()
-		return nil, err
-	}
-	written.queue = w.smallQueue
-	for index, block := range blocks {
-		w.config.Cache.Put(owner.WriteID, int64(index), block)
-	}
-	return written, nil
 }
 
 // Relocate stores frames again at background priority, and returns one segment for each. It may

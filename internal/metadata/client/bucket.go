@@ -269,9 +269,9 @@ func (c *Client) runInBucket(ctx context.Context, name string, operation func(*m
 }
 
 // commitInBucket commits a command whose frames name bucket.Id as their owner.
-func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
+func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command, body *Body) (storedTime int64, err error) {
 	for {
-		if storedTime, err := c.commitVersion(ctx, bucket, command); !errors.Is(err, metadata.ErrBucketClosed) {
+		if storedTime, err := c.commitVersion(ctx, bucket, command, body); !errors.Is(err, metadata.ErrBucketClosed) {
 			return storedTime, err
 		}
 		current, err := c.reopenBucket(ctx, bucket)

@@ -12,6 +12,7 @@ import (
 	"github.com/tyto-store/tyto/internal/blockcache"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/client/lookup"
 	"github.com/tyto-store/tyto/internal/metadata/client/reclaim"
@@ -61,6 +62,8 @@ type Client struct {
 	prefetchedEntries *semaphore.Weighted
 	// sessionFloor is the highest floor that any shard has reported.
 	sessionFloor atomic.Uint64
+	// smallWriteRate counts the calls of ShouldForwardBody.
+	smallWriteRate flow.RateMeter
 }
 
 // New returns a client that routes by the shard directory of config.View.

@@ -23,6 +23,8 @@ type routeState struct {
 	sessions session.Pool
 	// history is nil until a leader has refused another one.
 	history atomic.Pointer[shardHistory]
+	// leaderWriteRate is the last CommitResponse.invited_write_rate.
+	leaderWriteRate atomic.Uint32
 	// mutex guards queue.
 	mutex sync.Mutex
 	queue *commitQueue
@@ -76,12 +78,12 @@ func (w *write) finish() { w.session.Finish(w.firstSequence, len(w.commands)) }
 
 // Commit applies one command, in a batch with those of concurrent callers.
 func (c *Client) Commit(ctx context.Context, command *metadata.Command) error {
-	_, err := c.commitVersion(ctx, nil, command)
+	_, err := c.commitVersion(ctx, nil, command, nil)
 	return err
 }
 
 // commitAuthorized is commitVersion for one revocation version.
-func (c *Client) commitAuthorized(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
+func (c *Client) commitAuthorized(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command, body *Body) (storedTime int64, err error) {
 	if err := ctx.Err(); err != nil {
 		return 0, fmt.Errorf("%w: %w", metadata.ErrUnavailable, err)
 	}
@@ -93,7 +95,11 @@ func (c *Client) commitAuthorized(ctx context.Context, bucket *metadata.Bucket, 
 	w.commands = []*metadata.Command{command}
 	c.beginWrite(w, leader.Route, nil)
 	defer w.finish()
-	if c.selectHistory(w, leader.Route) {
+	if body != nil && !body.isStored {
+		if err := c.resolveBody(ctx, leader, w, body); err != nil {
+			return 0, err
+		}
+	} else if c.selectHistory(w, leader.Route) {
 		c.sendBatched(ctx, leader, w)
 	}
 	err = w.getError(0, c.sendUntilFinal(ctx, w))
@@ -239,6 +245,7 @@ func (c *Client) getStatuses(route *routing.Route, response *metadata.CommitResp
 	}
 	c.router.Observe(response.Hint)
 	c.view.ObserveRevocationFloor(response.RevocationFloor)
+	getRouteState(route).leaderWriteRate.Store(response.InvitedWriteRate)
 	if response.Rebuilds != nil {
 		getRouteState(route).history.Store(c.rebuilds.addHistory(response.Rebuilds))
 	}

@@ -30,13 +30,15 @@ func (c *Client) newDeleteCommand(conditions *metadata.Conditions) *metadata.Com
 // PutObject makes object the current version of key. Its frames must name bucket.Id as their owner.
 // conditions may be nil.
 func (c *Client) PutObject(ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions) error {
-	_, err := c.PutVersion(ctx, bucket, key, object, conditions)
+	_, err := c.PutVersion(ctx, bucket, key, object, conditions, nil)
 	return err
 }
 
 // PutVersion is PutObject that also returns the modification time that the shard stored. That is 0 if the reply to
-// the first attempt was lost.
-func (c *Client) PutVersion(ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions) (storedTime int64, err error) {
+// the first attempt was lost. body is nil, or else the only part of object has no segments yet.
+func (c *Client) PutVersion(
+	ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions, body *Body,
+) (storedTime int64, err error) {
 	command := newCommand(bucket, metadata.Operation_OPERATION_PUT_OBJECT, key)
 	command.Conditions, command.ExtentIds = conditions, metadata.GetExtentIDs(object.Parts...)
 	if !metadata.IsLayoutInline(object.Parts) {
@@ -48,7 +50,7 @@ func (c *Client) PutVersion(ctx context.Context, bucket *metadata.Bucket, key st
 		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
 		return 0, metadata.ErrUnavailable
 	}
-	storedTime, err = c.commitInBucket(ctx, bucket, command)
+	storedTime, err = c.commitInBucket(ctx, bucket, command, body)
 	if failpoint.IsEnabled("acknowledge-failed-commit") && (ctx.Err() != nil || errors.Is(err, metadata.ErrOutcomeUnknown)) {
 		return 0, nil
 	}
@@ -65,7 +67,7 @@ func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		command.Key = keys.EncodeObject(bucket.Id, key)
 		setBucketFields(command, bucket)
-		storedTime, err = c.commitVersion(ctx, bucket, command)
+		storedTime, err = c.commitVersion(ctx, bucket, command, nil)
 		return err
 	})
 	return storedTime, err

@@ -44,14 +44,14 @@ func (c *Client) authorizeCommit(ctx context.Context) (revocationVersion uint64,
 }
 
 // commitVersion is Commit that also returns the time of the version that command stored, or 0 if the leader did not
-// report one. bucket is as in write. A refusal by a revocation floor is final for its sequence number (I2), so the
-// command is repeated as a new write.
-func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command) (storedTime int64, err error) {
+// report one. bucket is as in write, and body as in PutVersion. A refusal by a revocation floor is final for its sequence
+// number (I2), so the command is repeated as a new write.
+func (c *Client) commitVersion(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command, body *Body) (storedTime int64, err error) {
 	for {
 		if command.RevocationVersion, err = c.authorizeCommit(ctx); err != nil {
 			return 0, err
 		}
-		if storedTime, err = c.commitAuthorized(ctx, bucket, command); !errors.Is(err, metadata.ErrBelowRevocationFloor) {
+		if storedTime, err = c.commitAuthorized(ctx, bucket, command, body); !errors.Is(err, metadata.ErrBelowRevocationFloor) {
 			return storedTime, err
 		}
 	}

@@ -32,6 +32,7 @@ type Cluster struct {
 	*journaltest.Cluster
 	test         testing.TB
 	config       Config
+	servers      map[*journaltest.Node]*metadataserver.Server
 	gatewayCount int
 }
 
@@ -50,7 +51,7 @@ func Start(test testing.TB, config Config) *Cluster {
 		config.SplitKeys = metadata.InitialSplitKeys()
 	}
 	servers := make(map[*journaltest.Node]*metadataserver.Server)
-	return &Cluster{test: test, config: config, Cluster: journaltest.Start(test, journaltest.Config{
+	return &Cluster{test: test, config: config, servers: servers, Cluster: journaltest.Start(test, journaltest.Config{
 		SplitKeys:      config.SplitKeys,
 		SpareNodeCount: config.SpareNodeCount,
 		Configure:      config.ConfigureStore,
@@ -66,6 +67,9 @@ func Start(test testing.TB, config Config) *Cluster {
 		OnStop: func(node *journaltest.Node) { servers[node].Close() },
 	})}
 }
+
+// GetServer returns the server of the latest start of node.
+func (c *Cluster) GetServer(node *journaltest.Node) *metadataserver.Server { return c.servers[node] }
 
 // AddGateway starts a gateway, whose view has the node ID of the first node and the initial map.
 func (c *Cluster) AddGateway() *Gateway {

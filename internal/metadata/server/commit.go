@@ -22,6 +22,7 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 	firstKey, commandCount := summary.FirstKey, summary.CommandCount
 	s.batchCount.Inc()
 	s.commandCount.Add(float64(commandCount))
+	invitedRate := s.appender.Load().countWrites(len(summary.KeyHashes))
 	var leaderRebuilds *metadata.ShardRebuilds
 	finish := func(result any, err error) {
 		response, _ := result.(*metadata.CommitResponse)
@@ -30,6 +31,8 @@ func (s *Server) serveCommit(_ rpc.Peer, request *metadata.CommitRequest, reply 
 		}
 		if slices.ContainsFunc(response.Statuses, metadata.Status.NeedsOtherLeader) {
 			response.Hint = s.getHint(firstKey)
+		} else {
+			response.InvitedWriteRate = invitedRate
 		}
 		reply(response, nil)
 	}

@@ -39,11 +39,14 @@ type Server struct {
 	gate        *writeGate
 	records     recordCache
 	store       atomic.Pointer[journal.Store]
+	// appender is nil until ServeBodies.
+	appender atomic.Pointer[bodyAppender]
 
 	// shardsMutex serializes changes of shards, an immutable list in the order of the keys.
 	shardsMutex sync.Mutex
 	shards      atomic.Pointer[[]*localShard]
 
+	newCounter                          func(name, help string) prometheus.Counter
 	batchCount, commandCount, readCount prometheus.Counter
 }
 
@@ -56,6 +59,7 @@ func New(config Config) *Server {
 		transport:    config.Transport,
 		view:         config.View,
 		clockSource:  witness.NewSource(config.Transport, config.View.SelfID(), config.Clock),
+		newCounter:   newCounter,
 		batchCount:   newCounter("batches_total", "Command batches that this node received."),
 		commandCount: newCounter("commands_total", "Commands that this node received."),
 		readCount:    newCounter("reads_total", "Listings and other uncached reads that this node received."),
@@ -94,6 +98,7 @@ func (s *Server) Close() {
 	metadata.CommitMethod.RemoveHandler(s.transport)
 	metadata.ReadMethod.RemoveHandler(s.transport)
 	routing.LocateMethod.RemoveHandler(s.transport)
+	s.appender.Load().close()
 	s.lookups.close()
 	s.gate.close()
 	s.clockSource.Close()

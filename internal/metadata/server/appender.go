@@ -1,0 +1,223 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/extent/writer"
+	"github.com/tyto-store/tyto/internal/failpoint"
+	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/rpc"
+)
+
+// journal/decisions/forwarded-bodies.md has the measurements behind these values.
+const (
+	// A node invites bodies while its shards get from minInvitedRate to maxInvitedRate writes a second. Fewer would
+	// not share appends, and with more the gateways' own appends are full enough to spare the leader the bytes.
+	minInvitedRate, maxInvitedRate = 100, 2000
+	// It also stops above maxInvitedByteRate bytes a second, each of which it sends four times.
+	maxInvitedByteRate = 24 << 20
+	// appendFailurePause is the time without invitations after an append has failed or was late.
+	appendFailurePause = time.Second
+	maxPendingBodies   = 1024
+)
+
+// bodyAppender stores the bodies that gateways forward, and proposes their records.
+type bodyAppender struct {
+	server *Server
+	config BodyConfig
+
+	writeRate, byteRate flow.RateMeter
+	// pausedUntil may be nil.
+	pausedUntil atomic.Pointer[time.Time]
+
+	// mutex guards isClosed and the sends to pending, which is in the order of arrival.
+	mutex    sync.Mutex
+	isClosed bool
+	pending  chan *pendingBody
+
+	bodyCount, refusalCount prometheus.Counter
+}
+
+type pendingBody struct {
+	commit   *metadata.CommitRequest
+	batch    *metadata.CommandBatch
+	command  metadata.Command
+	write    *writer.SmallWrite
+	deadline time.Time
+	reply    func(*metadata.CommitResponse, error)
+	// written is nil until the body is durable.
+	written *writer.Written
+}
+
+// BodyConfig configures ServeBodies.
+type BodyConfig struct {
+	Writer *writer.Writer
+	// IgnoresRates invites the bodies of every gateway, which lets a test with few writes forward them.
+	IgnoresRates bool
+}
+
+// ServeBodies makes the server store forwarded bodies, until Close.
+func (s *Server) ServeBodies(config BodyConfig) {
+	appender := &bodyAppender{
+		server: s, config: config, pending: make(chan *pendingBody, maxPendingBodies),
+		bodyCount:    s.newCounter("forwarded_bodies_total", "Bodies of small PUTs that this node received as a leader."),
+		refusalCount: s.newCounter("refused_bodies_total", "Those bodies that it did not store in time, and left to their gateways."),
+	}
+	go appender.run()
+	s.appender.Store(appender)
+	metadata.BodyCommitMethod.HandleInline(s.transport, appender.serveBodyCommit)
+}
+
+// close accepts nil.
+func (a *bodyAppender) close() {
+	if a == nil {
+		return
+	}
+	metadata.BodyCommitMethod.RemoveHandler(a.server.transport)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if !a.isClosed {
+		a.isClosed = true
+		close(a.pending)
+	}
+}
+
+// countWrites returns CommitResponse.invited_write_rate. It accepts nil.
+func (a *bodyAppender) countWrites(writeCount int) uint32 {
+	if a == nil {
+		return 0
+	} else if a.config.IgnoresRates {
+		return math.MaxUint32
+	}
+	now := time.Now()
+	rate, pausedUntil := a.writeRate.AddEvents(writeCount, now), a.pausedUntil.Load()
+	if rate < minInvitedRate || rate > maxInvitedRate || a.byteRate.AddEvents(0, now) > maxInvitedByteRate || pausedUntil != nil && now.Before(*pausedUntil) {
+		return 0
+	}
+	return uint32(rate)
+}
+
+func decodeBodyCommit(request *metadata.BodyCommitRequest) (*pendingBody, error) {
+	batch, err := metadata.DecodeCommandBatch(request.Commit.GetBatch())
+	if err != nil {
+		return nil, err
+	}
+	if len(batch.Commands) != 1 || len(request.WriteId) != len(extent.WriteID{}) || len(request.Data) == 0 || len(request.Data) > metadata.MaxForwardedBodySize {
+		return nil, fmt.Errorf("forwarded body has %d commands, a write ID of %d bytes and %d bytes of data; expected 1, %d and 1 to %d",
+			len(batch.Commands), len(request.WriteId), len(request.Data), len(extent.WriteID{}), metadata.MaxForwardedBodySize)
+	}
+	if actual := extent.UpdateChecksum(0, request.Data); actual != request.Checksum {
+		return nil, fmt.Errorf("forwarded body has the checksum %08x, expected %08x", actual, request.Checksum)
+	}
+	body := &pendingBody{commit: request.Commit, batch: batch}
+	return body, body.command.Decode(batch.Commands[0])
+}
+
+func (a *bodyAppender) serveBodyCommit(_ rpc.Peer, request *metadata.BodyCommitRequest, reply func(*metadata.CommitResponse, error)) {
+	body, err := decodeBodyCommit(request)
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	now := time.Now()
+	body.reply, body.deadline = reply, now.Add(metadata.BodyAppendTimeout)
+	a.bodyCount.Inc()
+	a.byteRate.AddEvents(len(request.Data), now)
+	owner := extent.Owner{BucketID: request.BucketId, Key: string(request.Key), WriteID: extent.WriteID(request.WriteId)}
+	if shard := a.server.findShard(body.command.Key); shard == nil || shard.replica.LeaderTerm() == 0 || !a.tryStartWrite(body, owner, request.Data) {
+		a.refuseBody(body)
+	}
+}
+
+func (a *bodyAppender) tryStartWrite(body *pendingBody, owner extent.Owner, data []byte) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.isClosed || len(a.pending) == cap(a.pending) {
+		return false
+	}
+	if body.write = a.config.Writer.TryStartSmallWrite(owner, data); body.write != nil {
+		a.pending <- body
+	}
+	return body.write != nil
+}
+
+func (a *bodyAppender) refuseBody(body *pendingBody) {
+	a.refusalCount.Inc()
+	body.reply(&metadata.CommitResponse{Statuses: []metadata.Status{metadata.Status_STATUS_NOT_LEADER}, Hint: a.server.getHint(body.command.Key)}, nil)
+}
+
+// run proposes the bodies of one append together, so that each shard makes one entry of them.
+func (a *bodyAppender) run() {
+	var durable []*pendingBody
+	for {
+		var body *pendingBody
+		if len(durable) == 0 || len(a.pending) > 0 {
+			body = <-a.pending
+		}
+		if len(durable) > 0 && (body == nil || !body.write.IsDone()) {
+			a.proposeBodies(durable)
+			clear(durable)
+			durable = durable[:0]
+		} else if body == nil {
+			return
+		}
+		if body != nil && a.waitForAppend(body) {
+			durable = append(durable, body)
+		}
+	}
+}
+
+// waitForAppend refuses body, and returns false, unless it becomes durable (I9).
+func (a *bodyAppender) waitForAppend(body *pendingBody) bool {
+	ctx := context.Background()
+	if !body.write.IsDone() && !failpoint.IsEnabled("propose-late-body") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, body.deadline)
+		defer cancel()
+	}
+	var err error
+	if body.written, err = body.write.Wait(ctx); err != nil {
+		a.pausedUntil.Store(new(time.Now().Add(appendFailurePause)))
+		a.refuseBody(body)
+	}
+	return err == nil
+}
+
+func (a *bodyAppender) proposeBodies(bodies []*pendingBody) {
+	if store := a.server.store.Load(); store != nil {
+		defer store.GatherProposals()()
+	}
+	for _, body := range bodies {
+		if err := body.command.SetSegments(body.written.Segments); err != nil {
+			body.written.Release()
+			body.reply(nil, err)
+		} else if time.Now().After(body.deadline) && !failpoint.IsEnabled("propose-late-body") {
+			body.written.Release()
+			a.refuseBody(body)
+		} else {
+			a.proposeBody(body)
+		}
+	}
+}
+
+func (a *bodyAppender) proposeBody(body *pendingBody) {
+	body.batch.Commands = nil
+	body.commit.Batch = metadata.AppendCommand(metadata.AppendMessage(nil, body.batch, body.batch.SizeVT()), &body.command)
+	a.server.serveCommit(rpc.Peer{}, body.commit, func(response *metadata.CommitResponse, err error) {
+		body.written.Release()
+		// The disks may lack the shard's fence, and would then accept further appends to the same extent.
+		if err == nil && response.Statuses[0] == metadata.Status_STATUS_EXTENT_FENCED {
+			a.config.Writer.RotateExtents()
+		}
+		body.reply(response, err)
+	})
+}

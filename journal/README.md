@@ -32,6 +32,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Two wrong answers that need a fact from outside the cluster](decisions/facts-from-outside.md)
 - [File descriptors](decisions/file-descriptors.md)
 - [Forced recovery excludes the absent journal stores](decisions/forced-recovery-by-exclusion.md)
+- [Forwarded bodies: one append and one entry for all gateways](decisions/forwarded-bodies.md)
 - [Forwarded lookups](decisions/forwarded-lookups.md) **(not in the product)**
 - [Finding garbage without counting it](decisions/garbage-estimation.md)
 - [The hot manifest](decisions/hot-key.md)

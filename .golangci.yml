@@ -133,6 +133,7 @@ linters:
             - github.com/tyto-store/tyto/internal/metadata/client
             - github.com/tyto-store/tyto/internal/metadata/keys
             - github.com/tyto-store/tyto/internal/metadata/routing
+            - github.com/tyto-store/tyto/internal/lifecycle
             - github.com/tyto-store/tyto/internal/repair/
             - github.com/tyto-store/tyto/internal/access
         journal-store:
@@ -157,6 +158,7 @@ linters:
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/topology
+            - github.com/tyto-store/tyto/internal/lifecycle
             - github.com/tyto-store/tyto/internal/object
             - github.com/tyto-store/tyto/internal/sigv4
             - github.com/tyto-store/tyto/internal/httpserver

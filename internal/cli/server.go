@@ -24,6 +24,7 @@ import (
 	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
 )
@@ -113,6 +114,7 @@ func newServerCommand() *cobra.Command {
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&options.logAsJSON, "log-json", false, "log JSON lines instead of key=value lines")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "let the admin API inject faults, which can destroy data; for tests only")
+	flags.DurationVar(&config.LifecycleDay, "lifecycle-day", lifecycle.Day, "length of a day in lifecycle rules; needs --fault-injection, because a shorter one deletes objects early")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }
@@ -163,6 +165,9 @@ func (o *serverOptions) completeConfig() (err error) {
 	}
 	if config.Descriptors, err = descriptors.NewBudget(openFiles.Cur, len(o.diskPaths)); err != nil {
 		return err
+	}
+	if config.LifecycleDay != lifecycle.Day && !o.faultInjection {
+		return fmt.Errorf("--lifecycle-day=%v changes when rules delete objects, and so needs --fault-injection", config.LifecycleDay)
 	}
 	if o.drainDelay < 0 {
 		return fmt.Errorf("--drain-delay=%v: expected at least 0s", o.drainDelay)

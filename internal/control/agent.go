@@ -107,7 +107,7 @@ func (a *Agent) Run(ctx context.Context) error {
 				a.config.Metadata.ForgetRoutes()
 			}
 			lastContact = requested
-			a.config.CappedClock.recordMajorityTime(response.MajorityUnixMilliseconds, requested)
+			a.config.CappedClock.recordMajorityTime(response.MajorityUnixMilliseconds, response.ConfirmedUnixMilliseconds, requested)
 			// A new map is acknowledged early, since an operator's command may be waiting for that.
 			newMap := response.Map
 			if response.MapDelta != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -20,7 +21,8 @@ const (
 )
 
 // CappedClock dates objects. A key's time never decreases, so one write through a wall clock that is far ahead would
-// date all its later versions. Such a clock is replaced by the time of a majority of the storage nodes.
+// date all its later versions, and lifecycle rules would expire one through a clock that is far behind. Such clocks are
+// replaced by the time of a majority of the storage nodes.
 type CappedClock struct {
 	clock.Clock
 	majorityTime atomic.Pointer[wallReading]
@@ -30,6 +32,8 @@ type CappedClock struct {
 type wallReading struct {
 	wall    time.Time
 	instant clock.Instant
+	// confirmed is the result of findConfirmedTime, in Unix milliseconds, or 0.
+	confirmed int64
 }
 
 // extrapolateTo returns false if the reading is nil or older than majorityTimeLifetime.
@@ -40,19 +44,25 @@ func (r *wallReading) extrapolateTo(now clock.Instant) (wall time.Time, isKnown 
 	return r.wall.Add(now.Sub(r.instant)), true
 }
 
-// Wall returns the local wall time, unless that is more than MaxWallClockSkew after the time of the majority.
+// Wall returns the local wall time, unless that is more than MaxWallClockSkew after the time of the majority, or
+// before the confirmed time.
 func (c *CappedClock) Wall() time.Time {
-	local := c.Clock.Wall()
-	if majority, isKnown := c.majorityTime.Load().extrapolateTo(c.Now()); isKnown && local.Sub(majority) > MaxWallClockSkew {
+	local, reading, now := c.Clock.Wall(), c.majorityTime.Load(), c.Now()
+	majority, isKnown := reading.extrapolateTo(now)
+	switch {
+	case !isKnown:
+	case local.Sub(majority) > MaxWallClockSkew:
 		return majority
+	case reading.confirmed-local.UnixMilli() > MaxWallClockSkew.Milliseconds() && !failpoint.IsEnabled("date-by-slow-clock"):
+		return time.UnixMilli(reading.confirmed).Add(now.Sub(reading.instant))
 	}
 	return local
 }
 
-// recordMajorityTime takes HeartbeatResponse.MajorityUnixMilliseconds. Its age counts from requested, which includes any pause.
-func (c *CappedClock) recordMajorityTime(unixMilliseconds int64, requested clock.Instant) {
+// recordMajorityTime takes the two times of a HeartbeatResponse. Their age counts from requested, which includes any pause.
+func (c *CappedClock) recordMajorityTime(unixMilliseconds, confirmed int64, requested clock.Instant) {
 	if unixMilliseconds != 0 {
-		c.recordReading(&wallReading{time.UnixMilli(unixMilliseconds), requested})
+		c.recordReading(&wallReading{time.UnixMilli(unixMilliseconds), requested, confirmed})
 	}
 }
 
@@ -105,7 +115,7 @@ func findMajorityTime(membership *topology.Membership, nodeTimes map[topology.No
 	}) {
 		return nil
 	}
-	return &wallReading{wall, now}
+	return &wallReading{wall, now, findConfirmedTime(membership, nodeTimes, times[index])}
 }
 
 // countZones returns the number of zones with a storage node for which isCounted holds.

@@ -18,7 +18,7 @@ func TestClockFarAheadInABareMajorityDoesNotSetItsTime(t *testing.T) {
 		{StorageNodes: []topology.NodeID{1, 2, 3}}, {StorageNodes: []topology.NodeID{4, 5, 6}}, {StorageNodes: []topology.NodeID{7, 8, 9}},
 	}}
 	const correct, ahead = 1000, 1 << 40
-	expected := &wallReading{wall: time.UnixMilli(correct)}
+	expected := &wallReading{wall: time.UnixMilli(correct), confirmed: correct}
 	nodeTimes := map[topology.NodeID]int64{1: ahead, 2: correct, 4: correct, 5: correct}
 	require.Nil(t, findMajorityTime(membership, nodeTimes, true, 0))
 	nodeTimes[7] = correct
@@ -35,7 +35,7 @@ func TestSoleReportersOfTwoZonesDoNotSetTheMajorityTime(t *testing.T) {
 	const correct = 1 << 40
 	for _, wrong := range []int64{correct / 2, correct * 2} {
 		nodeTimes := map[topology.NodeID]int64{1: correct, 2: correct, 3: correct, 4: wrong, 7: wrong}
-		require.Equal(t, &wallReading{wall: time.UnixMilli(correct)}, findMajorityTime(membership, nodeTimes, true, 0))
+		require.Equal(t, time.UnixMilli(correct), findMajorityTime(membership, nodeTimes, true, 0).wall)
 	}
 }
 
@@ -48,7 +48,22 @@ func TestOneOfTwoReportingZonesDoesNotLowerTheMajorityTime(t *testing.T) {
 		{1: behind, 2: behind, 3: behind, 4: correct, 5: correct},
 		{1: correct, 2: correct, 3: correct, 4: correct, 5: ahead},
 	} {
-		require.Equal(t, &wallReading{wall: time.UnixMilli(correct)}, findMajorityTime(membership, nodeTimes, true, 0))
+		require.Equal(t, time.UnixMilli(correct), findMajorityTime(membership, nodeTimes, true, 0).wall)
+	}
+}
+
+func TestConfirmedTimeNeedsClocksOfTwoZones(t *testing.T) {
+	membership := &topology.Membership{Zones: []*topology.ZoneMembership{
+		{StorageNodes: []topology.NodeID{1, 2, 3}}, {StorageNodes: []topology.NodeID{4, 5, 6}}, {StorageNodes: []topology.NodeID{7, 8, 9}},
+	}}
+	const behind, correct, ahead = 1000, 1 << 40, 1 << 41
+	for _, nodeTimes := range []map[topology.NodeID]int64{
+		{1: ahead, 2: ahead, 3: ahead, 4: correct, 5: correct},
+		{1: ahead, 2: ahead, 3: ahead, 4: correct, 5: correct, 6: behind, 7: correct, 8: correct, 9: correct},
+		{1: ahead, 2: correct, 3: correct, 4: ahead, 5: correct, 6: correct, 7: ahead, 8: correct, 9: correct},
+		{1: behind, 2: correct, 3: correct, 4: correct, 5: correct},
+	} {
+		require.EqualValues(t, correct, findMajorityTime(membership, nodeTimes, true, 0).confirmed, nodeTimes)
 	}
 }
 
@@ -80,5 +95,5 @@ func TestVotersOfTheSmallestZoneDoNotSetTheMajorityTime(t *testing.T) {
 	const behind, correct = 1000, 1 << 40
 	nodeTimes := map[topology.NodeID]int64{1: correct, 4: correct, 7: behind}
 	actual := findMajorityTime(filterStorageNodes(membership, membership.RootVoters), nodeTimes, true, 0)
-	require.Equal(t, &wallReading{wall: time.UnixMilli(correct)}, actual)
+	require.Equal(t, &wallReading{wall: time.UnixMilli(correct), confirmed: correct}, actual)
 }

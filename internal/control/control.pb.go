@@ -733,6 +733,8 @@ type HeartbeatResponse struct {
 	// The earliest time that the wall clocks of a majority of the storage nodes do not exceed, or 0 if it is unknown.
 	// Only the nodes that report count.
 	MajorityUnixMilliseconds int64 `protobuf:"varint,9,opt,name=majority_unix_milliseconds,json=majorityUnixMilliseconds,proto3" json:"majority_unix_milliseconds,omitempty"`
+	// The latest time, up to that one, that clocks in two zones have reached, or 0 if it is unknown.
+	ConfirmedUnixMilliseconds int64 `protobuf:"varint,40,opt,name=confirmed_unix_milliseconds,json=confirmedUnixMilliseconds,proto3" json:"confirmed_unix_milliseconds,omitempty"`
 	// The recent peak of the sum of all shards' loads.
 	ClusterLoad uint64 `protobuf:"varint,10,opt,name=cluster_load,json=clusterLoad,proto3" json:"cluster_load,omitempty"`
 	// The request's reports_id, or 0 if the receiver's build accepts no deltas.
@@ -836,6 +838,13 @@ func (x *HeartbeatResponse) GetUptimeNanoseconds() int64 {
 func (x *HeartbeatResponse) GetMajorityUnixMilliseconds() int64 {
 	if x != nil {
 		return x.MajorityUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetConfirmedUnixMilliseconds() int64 {
+	if x != nil {
+		return x.ConfirmedUnixMilliseconds
 	}
 	return 0
 }
@@ -1413,6 +1422,8 @@ type DiscoveryResponse struct {
 	MapNonce   uint64 `protobuf:"fixed64,6,opt,name=map_nonce,json=mapNonce,proto3" json:"map_nonce,omitempty"`
 	// HeartbeatResponse.majority_unix_milliseconds, as the receiver extrapolates it.
 	MajorityUnixMilliseconds int64 `protobuf:"varint,7,opt,name=majority_unix_milliseconds,json=majorityUnixMilliseconds,proto3" json:"majority_unix_milliseconds,omitempty"`
+	// As in HeartbeatResponse.
+	ConfirmedUnixMilliseconds int64 `protobuf:"varint,40,opt,name=confirmed_unix_milliseconds,json=confirmedUnixMilliseconds,proto3" json:"confirmed_unix_milliseconds,omitempty"`
 	// The receiver's wall clock, or 0 if its build does not report it.
 	WallUnixMilliseconds int64 `protobuf:"varint,8,opt,name=wall_unix_milliseconds,json=wallUnixMilliseconds,proto3" json:"wall_unix_milliseconds,omitempty"`
 	// Set instead of a large map.
@@ -1496,6 +1507,13 @@ func (x *DiscoveryResponse) GetMapNonce() uint64 {
 func (x *DiscoveryResponse) GetMajorityUnixMilliseconds() int64 {
 	if x != nil {
 		return x.MajorityUnixMilliseconds
+	}
+	return 0
+}
+
+func (x *DiscoveryResponse) GetConfirmedUnixMilliseconds() int64 {
+	if x != nil {
+		return x.ConfirmedUnixMilliseconds
 	}
 	return 0
 }
@@ -2119,7 +2137,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\aOutcome\x12%\n" +
 	"\x0enot_controller\x18\x01 \x01(\bR\rnotController\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x12:\n" +
-	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\x9f\x05\n" +
+	"\x19is_revocation_unconfirmed\x18\x03 \x01(\bR\x17isRevocationUnconfirmed\"\xdf\x05\n" +
 	"\x11HeartbeatResponse\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x15.tyto.control.OutcomeR\aoutcome\x12$\n" +
 	"\x03map\x18\x02 \x01(\v2\x12.tyto.topology.MapR\x03map\x124\n" +
@@ -2129,7 +2147,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\aactions\x18\x05 \x03(\v2\x19.tyto.control.ShardActionR\aactions\x12,\n" +
 	"\x12is_map_unconfirmed\x18\a \x01(\bR\x10isMapUnconfirmed\x12-\n" +
 	"\x12uptime_nanoseconds\x18\b \x01(\x03R\x11uptimeNanoseconds\x12<\n" +
-	"\x1amajority_unix_milliseconds\x18\t \x01(\x03R\x18majorityUnixMilliseconds\x12!\n" +
+	"\x1amajority_unix_milliseconds\x18\t \x01(\x03R\x18majorityUnixMilliseconds\x12>\n" +
+	"\x1bconfirmed_unix_milliseconds\x18( \x01(\x03R\x19confirmedUnixMilliseconds\x12!\n" +
 	"\fcluster_load\x18\n" +
 	" \x01(\x04R\vclusterLoad\x12\x1d\n" +
 	"\n" +
@@ -2175,7 +2194,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"mapVersion\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12#\n" +
-	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xff\x03\n" +
+	"\raccepts_pages\x18\x1e \x01(\bR\facceptsPages\"\xbf\x04\n" +
 	"\x11DiscoveryResponse\x12$\n" +
 	"\x03map\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x03map\x12L\n" +
 	"\taddresses\x18\x02 \x03(\v2..tyto.control.DiscoveryResponse.AddressesEntryR\taddresses\x12,\n" +
@@ -2184,7 +2203,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\vmap_version\x18\x05 \x01(\x04R\n" +
 	"mapVersion\x12\x1b\n" +
 	"\tmap_nonce\x18\x06 \x01(\x06R\bmapNonce\x12<\n" +
-	"\x1amajority_unix_milliseconds\x18\a \x01(\x03R\x18majorityUnixMilliseconds\x124\n" +
+	"\x1amajority_unix_milliseconds\x18\a \x01(\x03R\x18majorityUnixMilliseconds\x12>\n" +
+	"\x1bconfirmed_unix_milliseconds\x18( \x01(\x03R\x19confirmedUnixMilliseconds\x124\n" +
 	"\x16wall_unix_milliseconds\x18\b \x01(\x03R\x14wallUnixMilliseconds\x123\n" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +

@@ -242,6 +242,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.IsMapUnconfirmed = m.IsMapUnconfirmed
 	r.UptimeNanoseconds = m.UptimeNanoseconds
 	r.MajorityUnixMilliseconds = m.MajorityUnixMilliseconds
+	r.ConfirmedUnixMilliseconds = m.ConfirmedUnixMilliseconds
 	r.ClusterLoad = m.ClusterLoad
 	r.ReportsId = m.ReportsId
 	r.NeedsAllReports = m.NeedsAllReports
@@ -499,6 +500,7 @@ func (m *DiscoveryResponse) CloneVT() *DiscoveryResponse {
 	r.MapVersion = m.MapVersion
 	r.MapNonce = m.MapNonce
 	r.MajorityUnixMilliseconds = m.MajorityUnixMilliseconds
+	r.ConfirmedUnixMilliseconds = m.ConfirmedUnixMilliseconds
 	r.WallUnixMilliseconds = m.WallUnixMilliseconds
 	r.MapOffer = m.MapOffer.CloneVT()
 	if rhs := m.Map; rhs != nil {
@@ -1174,6 +1176,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	if !this.MapOffer.EqualVT(that.MapOffer) {
 		return false
 	}
+	if this.ConfirmedUnixMilliseconds != that.ConfirmedUnixMilliseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1487,6 +1492,9 @@ func (this *DiscoveryResponse) EqualVT(that *DiscoveryResponse) bool {
 		return false
 	}
 	if !this.MapOffer.EqualVT(that.MapOffer) {
+		return false
+	}
+	if this.ConfirmedUnixMilliseconds != that.ConfirmedUnixMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2618,6 +2626,13 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedUnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedUnixMilliseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MapOffer != nil {
 		size, err := m.MapOffer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3347,6 +3362,13 @@ func (m *DiscoveryResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedUnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedUnixMilliseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MapOffer != nil {
 		size, err := m.MapOffer.MarshalToSizedBufferVT(dAtA[:i])
@@ -4344,6 +4366,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 		l = m.MapOffer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfirmedUnixMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedUnixMilliseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4607,6 +4632,9 @@ func (m *DiscoveryResponse) SizeVT() (n int) {
 	if m.MapOffer != nil {
 		l = m.MapOffer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfirmedUnixMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedUnixMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7255,6 +7283,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUnixMilliseconds", wireType)
+			}
+			m.ConfirmedUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8836,6 +8883,25 @@ func (m *DiscoveryResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUnixMilliseconds", wireType)
+			}
+			m.ConfirmedUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12478,6 +12544,25 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUnixMilliseconds", wireType)
+			}
+			m.ConfirmedUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14108,6 +14193,25 @@ func (m *DiscoveryResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedUnixMilliseconds", wireType)
+			}
+			m.ConfirmedUnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedUnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

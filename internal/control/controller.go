@@ -292,7 +292,7 @@ func (c *Controller) handleHeartbeat(ctx context.Context, request *HeartbeatRequ
 		}
 		observed.liveness.describeTo(request, response)
 		if wall, isKnown := observed.majorityTime.extrapolateTo(now); isKnown {
-			response.MajorityUnixMilliseconds = wall.UnixMilli()
+			response.MajorityUnixMilliseconds, response.ConfirmedUnixMilliseconds = wall.UnixMilli(), observed.majorityTime.confirmed
 		}
 		response.Actions, response.ClusterLoad = observed.actions[node.Id], uint64(observed.loads.clusterLoad)
 		delete(observed.actions, node.Id)

@@ -80,7 +80,7 @@ func (d *Discovery) handleRequest(ctx context.Context, _ rpc.Peer, request *Disc
 	response.Addresses = d.received.getAddresses()
 	d.mutex.Unlock()
 	if wall, isKnown := d.config.CappedClock.majorityTime.Load().extrapolateTo(d.config.CappedClock.Now()); isKnown {
-		response.MajorityUnixMilliseconds = wall.UnixMilli()
+		response.MajorityUnixMilliseconds, response.ConfirmedUnixMilliseconds = wall.UnixMilli(), d.config.CappedClock.GetConfirmedTime()
 	}
 	response.WallUnixMilliseconds = d.config.CappedClock.Clock.Wall().UnixMilli() // The uncapped time.
 	response.MapVersion, response.MapNonce = snapshot.Version, snapshot.GetNonce()

@@ -110,7 +110,7 @@ func (d *Discovery) confirmMap(ctx context.Context, requested clock.Instant, ask
 		}
 		// A starting node serves once this returns. Only its first reading is relayed, so that readings still expire.
 		if d.config.CappedClock.majorityTime.Load() == nil {
-			d.config.CappedClock.recordMajorityTime(response.MajorityUnixMilliseconds, requested)
+			d.config.CappedClock.recordMajorityTime(response.MajorityUnixMilliseconds, response.ConfirmedUnixMilliseconds, requested)
 		}
 		confirmed[answer.node], nodeTimes[answer.node] = !response.IsMapUnconfirmed, response.WallUnixMilliseconds
 		clusterMap := view.Snapshot().Map

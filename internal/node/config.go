@@ -19,6 +19,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/s3"
 )
@@ -81,6 +82,8 @@ type Config struct {
 	EncodeAfter time.Duration
 	// SnapshotWindow is extent.RetentionPolicy.Window.
 	SnapshotWindow time.Duration
+	// LifecycleDay is expiry.Config.Day.
+	LifecycleDay time.Duration
 	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
 	// links and disks. Turn it on when redundancy matters more than latency; see journal/decisions/repair-rate.md.
 	UnthrottledRepair bool
@@ -110,6 +113,8 @@ func (c *Config) applyDefaults() (err error) {
 		return fmt.Errorf("--encode-after=%v: expected a positive duration, or 0 for never", c.EncodeAfter)
 	case c.SnapshotWindow < 0:
 		return fmt.Errorf("--snapshot-window=%v: expected a positive duration, or 0 for none", c.SnapshotWindow)
+	case c.LifecycleDay != 0 && c.LifecycleDay < expiry.MinDay:
+		return fmt.Errorf("--lifecycle-day=%v: expected at least %v", c.LifecycleDay, expiry.MinDay)
 	case len(c.Join) == 0:
 		return errors.New("--join is missing: expected the RPC addresses of the seed nodes")
 	case c.JournalDisk != nil && len(c.Disks) == 0:

@@ -17,6 +17,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
 	"github.com/tyto-store/tyto/internal/metadata"
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
@@ -113,6 +114,10 @@ func (s *services) startStorage() {
 			ReadCommittedMap: func(ctx context.Context) (*topology.Map, error) {
 				return control.ReadCommittedMap(ctx, s.metadataClient, view)
 			},
+		})).Run)
+		n.startLoop(expiry.NewService(tune(n, expiry.Config{
+			View: view, Metadata: s.metadataClient, Clock: s.cappedClock, Day: config.LifecycleDay, Throttle: throttle, Logger: logger, Registerer: registerer,
+			GetLedShards: func() []*topology.Shard { return metadata.GetLedObjectShards(n.GetStore()) },
 		})).Run)
 	}
 }

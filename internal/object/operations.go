@@ -1,6 +1,11 @@
 package object
 
-import "context"
+import (
+	"context"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/lifecycle"
+)
 
 // Operations lists the S3 operations. *Service implements it; a protocol front end depends on it.
 type Operations interface {
@@ -30,4 +35,8 @@ type Operations interface {
 	AbortUpload(ctx context.Context, name UploadName) error
 	ListParts(ctx context.Context, name UploadName, page PartPage) (ListPartsOutput, error)
 	ListUploads(ctx context.Context, input ListUploadsInput) (ListUploadsOutput, error)
+
+	GetLifecycle(ctx context.Context, bucket string) (*lifecycle.Configuration, error)
+	SetLifecycle(ctx context.Context, bucket string, configuration *lifecycle.Configuration) error
+	FindExpiration(bucket, key string, size int64, tags Pairs, modificationTime time.Time) (_ lifecycle.Deadline, found bool)
 }

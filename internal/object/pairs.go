@@ -47,3 +47,13 @@ func cutString(encoded []byte) (value, rest []byte) {
 	end := prefixLength + int(length)
 	return encoded[prefixLength:end:end], encoded[end:]
 }
+
+// Contains reports whether an entry has name and value.
+func (p Pairs) Contains(name, value string) bool {
+	for entryName, entryValue := range p.All() {
+		if string(entryName) == name && string(entryValue) == value {
+			return true
+		}
+	}
+	return false
+}

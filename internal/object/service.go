@@ -38,6 +38,7 @@ type Service struct {
 	stopped   <-chan struct{}
 	deadlines deadlines
 	layouts   *otter.Cache[layoutKey, cachedLayout]
+	policies  *otter.Cache[policyKey, cachedPolicy]
 	// encodedLayoutBytes is the sum of pinnedLayout.encodedBytes.
 	encodedLayoutBytes atomic.Int64
 }
@@ -53,6 +54,7 @@ func NewService(config Config) *Service {
 		clock:    config.Clock,
 		stopped:  config.Stopped,
 		layouts:  newLayoutCache(),
+		policies: newPolicyCache(),
 	}
 }
 
@@ -72,6 +74,8 @@ var clientErrors = []struct {
 	{metadata.ErrBucketExists, ErrBucketExists},
 	{metadata.ErrBucketNotEmpty, ErrBucketNotEmpty},
 	{metadata.ErrPartChanged, ErrConflict},
+	{metadata.ErrConfigurationTooLarge, ErrInvalidRequest.withMessage("The settings of a bucket can have at most %d bytes together.", metadata.MaxBucketConfigurationSize)},
+	{metadata.ErrUpgradePending, ErrInvalidRequest.withMessage("This setting is available once every node of the cluster is upgraded.")},
 }
 
 // translateError converts an error of the metadata or extent layer to an *Error, and nil to nil.

@@ -14,7 +14,7 @@ import (
 
 // cachedStore answers every GET from memory.
 type cachedStore struct {
-	object.Operations
+	recordingStore
 	output object.GetOutput
 }
 

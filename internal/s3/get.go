@@ -91,6 +91,7 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	c.addLastModifiedHeader(output.ModificationTime)
 	c.exchange.AddHeader("Accept-Ranges", "bytes")
 	c.addStoredHeaders(output.Headers)
+	c.addExpirationHeader(output.Size, output.Tags, output.ModificationTime)
 	if len(output.Tags) > 0 {
 		c.addCountHeader("x-amz-tagging-count", output.Tags.Len())
 	}

@@ -321,4 +321,8 @@ var validRequests = map[string]testRequest{
 	"DeleteObjects":           {line: "POST /lake?delete", body: "<Delete><Object><Key>data/key</Key></Object></Delete>"},
 	"DeleteBucket":            {line: "DELETE /lake?"},
 	"ListBuckets":             {line: "GET /?"},
+
+	"GetBucketLifecycleConfiguration": {line: "GET /lake?lifecycle"},
+	"PutBucketLifecycleConfiguration": {line: "PUT /lake?lifecycle", body: wrapRules("<Status>Enabled</Status>" + oneDayExpiration)},
+	"DeleteBucketLifecycle":           {line: "DELETE /lake?lifecycle"},
 }

@@ -24,7 +24,6 @@ func TestProbesAnswerAsS3Does(t *testing.T) {
 		"404 NoSuchBucketPolicy":                             "?policy ?policyStatus",
 		"404 NoSuchCORSConfiguration":                        "?cors",
 		"404 NoSuchConfiguration":                            "?analytics&id=a ?intelligent-tiering&id=a ?inventory&id=a ?metrics&id=a",
-		"404 NoSuchLifecycleConfiguration":                   "?lifecycle",
 		"404 NoSuchPublicAccessBlockConfiguration":           "?publicAccessBlock",
 		"404 NoSuchTagSet":                                   "?tagging",
 		"404 NoSuchWebsiteConfiguration":                     "?website",

@@ -40,6 +40,7 @@ func (c *call) putObject() (err error) {
 	if err != nil {
 		return err
 	}
+	c.addExpirationHeader(output.Size, input.Tags, output.ModificationTime)
 	return c.respondStored(&output, object.ChecksumTypeFullObject)
 }
 

@@ -39,7 +39,7 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	for name, valid := range validRequests {
 		var requests []testRequest
-		for _, parameter := range []string{"acl", "policy", "retention", "legal-hold", "lifecycle", "encryption", "renameObject", "versionId=3"} {
+		for _, parameter := range []string{"acl", "policy", "retention", "legal-hold", "website", "encryption", "renameObject", "versionId=3"} {
 			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
 				continue // That request is a probe.
 			}

@@ -40,6 +40,8 @@ const (
 	FeatureAccessPolicies
 	// FeatureForwardedBodies is the commit that brings a small body, which the leader stores.
 	FeatureForwardedBodies
+	// FeatureLifecycle is the expiry of versions, and the reports of bucket usage.
+	FeatureLifecycle
 	featureCount
 )
 
@@ -57,6 +59,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureReadRounds:          4,
 	FeatureErasureCoding:       4,
 	FeatureQuiescence:          4,
+	FeatureLifecycle:           4,
 	FeatureVersioning:          4,
 }
 

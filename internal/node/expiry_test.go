@@ -1,0 +1,272 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/lifecycle"
+	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+// expiryDay is short, so that a node reads the rules every two seconds. Most tests step the clocks instead of waiting.
+const expiryDay = 20 * time.Second
+
+// expiryCluster has the bucket "bucket", and can run a function between the read of a sweep and its commit.
+type expiryCluster struct {
+	*testCluster
+	beforeNextCommit atomic.Pointer[func()]
+	readCount        atomic.Int64
+}
+
+type interceptedMetadata struct {
+	expiry.Metadata
+	cluster *expiryCluster
+}
+
+func (m interceptedMetadata) Read(ctx context.Context, request *metadata.ReadRequest) (*metadata.ReadResponse, error) {
+	m.cluster.readCount.Add(1)
+	return m.Metadata.Read(ctx, request)
+}
+
+func (m interceptedMetadata) CommitUnderConfiguration(ctx context.Context, bucket *metadata.Bucket, commands []*metadata.Command) []error {
+	if hook := m.cluster.beforeNextCommit.Swap(nil); hook != nil {
+		(*hook)()
+		// A sweep is cancelled once its node sees new rules, but its command can be in the network by then.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+		defer cancel()
+	}
+	return m.Metadata.CommitUnderConfiguration(ctx, bucket, commands)
+}
+
+func runWithExpiry(t *testing.T, mode coherence.Mode, test func(*testing.T, *expiryCluster)) {
+	t.Parallel()
+	runWithNetwork(t, func(t *testing.T, base *testCluster) {
+		base.coherence = mode
+		cluster := &expiryCluster{testCluster: base}
+		for _, name := range nineNodes {
+			config := cluster.newConfig(name)
+			config.LifecycleDay, config.Tune = expiryDay, func(componentConfig any) {
+				if expiryConfig, isExpiry := componentConfig.(*expiry.Config); isExpiry {
+					expiryConfig.Metadata = interceptedMetadata{expiryConfig.Metadata, cluster}
+				}
+			}
+			cluster.startNode(config)
+		}
+		cluster.waitUntilHealthy()
+		require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
+		test(t, cluster)
+	})
+}
+
+func newExpirationRule(days int32, filter *lifecycle.Filter) *lifecycle.Rule {
+	return &lifecycle.Rule{Filter: filter, Expiration: &lifecycle.Expiration{Days: &days}}
+}
+
+func (c *expiryCluster) setRules(rules ...*lifecycle.Rule) {
+	for index, rule := range rules {
+		rule.Id, rule.IsEnabled = fmt.Sprint("rule-", index), true
+	}
+	require.NoError(c.t, c.getObjects("b1").SetLifecycle(c.t.Context(), "bucket", &lifecycle.Configuration{Rules: rules}))
+}
+
+func (c *expiryCluster) putKeys(names ...string) {
+	for _, key := range names {
+		require.NoError(c.t, c.putObject("a1", "bucket", key, "content"))
+	}
+}
+
+func (c *expiryCluster) stepClocks(names []string, offset time.Duration) {
+	for _, name := range names {
+		if c.nodes[name] != nil {
+			c.getClock(name).StepWall(offset)
+		}
+	}
+}
+
+// skipDays returns once the nodes know the new time and have had time for a sweep.
+func (c *expiryCluster) skipDays(dayCount int) {
+	c.stepClocks(nineNodes, time.Duration(dayCount)*expiryDay)
+	c.runFor(5 * time.Second)
+}
+
+func (c *expiryCluster) listKeys() (names []string) {
+	page, err := c.getObjects("b2").ListObjects(c.t.Context(), object.ListInput{Bucket: "bucket", MaxKeys: object.MaxPageSize})
+	require.NoError(c.t, err)
+	for _, entry := range page.Objects {
+		names = append(names, entry.Key)
+	}
+	return names
+}
+
+func (c *expiryCluster) waitForKeys(expected ...string) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		if actual := c.listKeys(); !slices.Equal(expected, actual) {
+			return fmt.Errorf("the bucket has %d keys, starting with %q; expected %q", len(actual), actual[:min(len(actual), 10)], expected)
+		}
+		return nil
+	})
+}
+
+// runBeforeCommit makes change run between the read and the commit of the sweep that trigger causes.
+func (c *expiryCluster) runBeforeCommit(trigger func(), change func() error) {
+	var hasRun atomic.Bool
+	c.beforeNextCommit.Store(new(func() {
+		assert.NoError(c.t, change())
+		hasRun.Store(true)
+	}))
+	trigger()
+	require.Eventually(c.t, hasRun.Load, time.Minute, 100*time.Millisecond)
+	c.runFor(3 * time.Second)
+}
+
+// Under key leases, a delete that skipped the invalidation would leave the record in the cache of c1.
+func TestRulesExpireOnlyWhatTheySelect(t *testing.T) {
+	runWithExpiry(t, coherence.ModeLease, func(t *testing.T, cluster *expiryCluster) {
+		ctx, objects := t.Context(), cluster.getObjects("a1")
+		expiredExtent := cluster.putIntoClosedExtent("large", strings.Repeat("x", 20_000))
+		cluster.putKeys("logs", "logs/\x00a", "logs/b", "old/a", "tagged", "untagged")
+		for _, key := range []string{"logs/upload", "uploads/a"} {
+			_, err := objects.CreateUpload(ctx, object.CreateUploadInput{Bucket: "bucket", Key: key})
+			require.NoError(t, err)
+		}
+		cluster.skipDays(1)
+		require.Zero(t, cluster.readCount.Load(), "a bucket without rules is not scanned")
+
+		cluster.setRules(
+			newExpirationRule(10, &lifecycle.Filter{Prefix: new("logs/")}),
+			newExpirationRule(10, &lifecycle.Filter{SizeGreaterThan: new(int64(10_000))}),
+			newExpirationRule(10, &lifecycle.Filter{Tags: []*lifecycle.Tag{{Key: "state", Value: "deleted"}}}),
+			newExpirationRule(1000, &lifecycle.Filter{Prefix: new("old/")}),
+			&lifecycle.Rule{Prefix: new("uploads/"), AbortUploadDays: new(int32(10))},
+		)
+		cluster.skipDays(5)
+		require.Len(t, cluster.listKeys(), 7)
+		output, _ := cluster.readObject("c1", "bucket", "logs/b")
+		deadline, found := cluster.getObjects("c1").FindExpiration("bucket", "logs/b", output.Size, output.Tags, output.ModificationTime)
+		require.True(t, found)
+		require.Equal(t, output.ModificationTime.Truncate(lifecycle.Day).AddDate(0, 0, 11).UnixMilli(), deadline.Time)
+
+		cluster.stepClocks(nineNodes, 10*expiryDay)
+		for len(cluster.listKeys()) > 4 {
+			cluster.getContentOrError("c1", "bucket", "logs/b")
+			time.Sleep(50 * time.Millisecond)
+			require.Less(t, cluster.getClock("c1").Wall().Sub(output.ModificationTime), 20*expiryDay)
+		}
+		require.Contains(t, cluster.getContentOrError("c1", "bucket", "logs/b"), "NoSuchKey")
+		require.Equal(t, []string{"logs", "old/a", "tagged", "untagged"}, cluster.listKeys())
+		uploads, err := objects.ListUploads(ctx, object.ListUploadsInput{Bucket: "bucket", MaxUploads: 10})
+		require.NoError(t, err)
+		require.Len(t, uploads.Uploads, 1)
+		require.Equal(t, "logs/upload", uploads.Uploads[0].Key)
+
+		require.NoError(t, objects.SetObjectTags(ctx, "bucket", "tagged", object.AppendPair(nil, "state", "deleted")))
+		cluster.skipDays(1)
+		require.Equal(t, []string{"logs", "old/a", "untagged"}, cluster.listKeys())
+		cluster.waitUntilReclaimed(expiredExtent)
+	})
+}
+
+func TestExpiryRechecksVersionTagsAndRule(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		ctx, objects := t.Context(), cluster.getObjects("c1")
+		tags := object.AppendPair(nil, "state", "deleted")
+		cluster.putKeys("overwritten", "retagged", "unchanged", "untagged")
+		for _, key := range cluster.listKeys() {
+			require.NoError(t, objects.SetObjectTags(ctx, "bucket", key, tags))
+		}
+		cluster.skipDays(20)
+		cluster.runBeforeCommit(func() {
+			cluster.setRules(newExpirationRule(10, &lifecycle.Filter{Tags: []*lifecycle.Tag{{Key: "state", Value: "deleted"}}}))
+		}, func() error {
+			_, err := objects.PutObject(ctx, object.PutInput{Bucket: "bucket", Key: "overwritten", Tags: tags})
+			return errors.Join(err, objects.SetObjectTags(ctx, "bucket", "untagged", nil), objects.SetObjectTags(ctx, "bucket", "retagged", tags))
+		})
+		require.Equal(t, []string{"overwritten", "untagged"}, cluster.listKeys())
+
+		cluster.runBeforeCommit(func() { cluster.skipDays(20) }, func() error { return objects.SetLifecycle(ctx, "bucket", nil) })
+		cluster.skipDays(20)
+		require.Equal(t, []string{"overwritten", "untagged"}, cluster.listKeys())
+	})
+}
+
+func TestWrongClocksOfOneZoneExpireNothing(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		const clockError = 1000 * time.Hour
+		cluster.setRules(newExpirationRule(100, nil))
+		cluster.stepClocks(zoneA, -clockError)
+		cluster.runFor(2 * time.Second)
+		cluster.putKeys("key")
+		cluster.skipDays(1)
+		require.Equal(t, []string{"key"}, cluster.listKeys(), "after a write through a clock that is behind")
+		cluster.stepClocks(zoneA, clockError)
+
+		// In turn, the leader of the key's shard and the controller are in the zone that is ahead.
+		for _, zone := range [][]string{zoneA, zoneB, zoneC} {
+			cluster.stepClocks(zone, clockError)
+			cluster.runFor(3 * time.Second)
+			cluster.stepClocks(zone, -clockError)
+			cluster.runFor(2 * time.Second)
+			require.Equal(t, []string{"key"}, cluster.listKeys(), "after the clocks of %v were ahead", zone)
+		}
+
+		cluster.stopNodes(zoneC)
+		cluster.runFor(10 * time.Second)
+		cluster.stepClocks(zoneA, clockError)
+		cluster.runFor(5 * time.Second)
+		require.Equal(t, []string{"key"}, cluster.listKeys(), "with one of two zones ahead")
+		cluster.stepClocks(zoneB, clockError)
+		cluster.waitForKeys()
+	})
+}
+
+func TestExpiryResumesAfterASplitAndAFailover(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		client := cluster.nodes["a1"].services.Load().metadataClient
+		bucket, err := client.GetBucket(t.Context(), "bucket")
+		require.NoError(t, err)
+		var commands []*metadata.Command
+		for index := range 1200 {
+			record := &metadata.Object{WriteId: []byte{1}, ModifiedTime: cluster.getClock("a1").Wall().UnixMilli()}
+			commands = append(commands, &metadata.Command{
+				Operation: metadata.Operation_OPERATION_PUT_OBJECT, Key: keys.EncodeObject(bucket.Id, fmt.Sprintf("logs/%04d", index)),
+				Value: metadata.EncodeRecord(record), GatewayTime: record.ModifiedTime,
+			})
+		}
+		require.NoError(t, errors.Join(client.CommitAll(t.Context(), commands)...))
+		cluster.putKeys("manifest")
+		cluster.skipDays(20)
+
+		released := make(chan struct{})
+		cluster.beforeNextCommit.Store(new(func() { <-released }))
+		cluster.setRules(newExpirationRule(10, &lifecycle.Filter{Prefix: new("logs/")}))
+		require.Eventually(t, func() bool { return cluster.beforeNextCommit.Load() == nil }, time.Minute, 100*time.Millisecond)
+		_, leader := cluster.findLeader("logs/")
+		cluster.splitShard(keys.EncodeObject(bucket.Id, "logs/0100"), 1000)
+		cluster.isolate([]string{leader})
+		close(released)
+		cluster.runFor(10 * time.Second)
+		reader := cluster.getObjects(cluster.listOtherNodes(leader)[0])
+		cluster.waitUntil(func() error {
+			page, err := reader.ListObjects(t.Context(), object.ListInput{Bucket: "bucket", MaxKeys: 2})
+			if err == nil && (len(page.Objects) != 1 || page.Objects[0].Key != "manifest") {
+				err = fmt.Errorf("the bucket has %v", page.Objects)
+			}
+			return err
+		})
+	})
+}

@@ -1,0 +1,133 @@
+package s3
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tyto-store/tyto/internal/lifecycle"
+	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/object"
+)
+
+const oneDayExpiration = "<Expiration><Days>1</Days></Expiration>"
+
+func wrapRules(rules ...string) string {
+	return `<LifecycleConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/"><Rule>` + strings.Join(rules, "</Rule><Rule>") + "</Rule></LifecycleConfiguration>"
+}
+
+func (s *recordingStore) GetLifecycle(_ context.Context, bucket string) (*lifecycle.Configuration, error) {
+	return &lifecycle.Configuration{}, s.record(bucket)
+}
+
+func (s *recordingStore) SetLifecycle(_ context.Context, bucket string, configuration *lifecycle.Configuration) error {
+	return s.record(bucket, configuration)
+}
+
+func (*recordingStore) FindExpiration(string, string, int64, object.Pairs, time.Time) (lifecycle.Deadline, bool) {
+	return lifecycle.Deadline{}, false
+}
+
+// lifecycleStore keeps one configuration in its stored encoding.
+type lifecycleStore struct {
+	recordingStore
+	encoded  atomic.Pointer[[]byte]
+	deadline lifecycle.Deadline
+}
+
+func (s *lifecycleStore) GetLifecycle(context.Context, string) (*lifecycle.Configuration, error) {
+	encoded := s.encoded.Load()
+	if encoded == nil {
+		return nil, nil
+	}
+	configuration := &lifecycle.Configuration{}
+	return configuration, configuration.UnmarshalVT(*encoded)
+}
+
+func (s *lifecycleStore) SetLifecycle(_ context.Context, _ string, configuration *lifecycle.Configuration) error {
+	if configuration == nil {
+		s.encoded.Store(nil)
+		return nil
+	}
+	s.encoded.Store(new(metadata.EncodeMessage(configuration)))
+	return configuration.Validate()
+}
+
+func (s *lifecycleStore) FindExpiration(string, string, int64, object.Pairs, time.Time) (lifecycle.Deadline, bool) {
+	return s.deadline, true
+}
+
+func TestLifecycleRulesReturnAsTheyWereStored(t *testing.T) {
+	server := startServer(t, Config{Objects: &lifecycleStore{}})
+	const enabled = "<Status>Enabled</Status>"
+	expected := wrapRules(
+		"<ID>no filter</ID>"+enabled+oneDayExpiration,
+		"<ID>empty filter</ID><Filter></Filter>"+enabled+oneDayExpiration,
+		"<ID>empty prefix</ID><Filter><Prefix></Prefix></Filter>"+enabled+oneDayExpiration,
+		"<ID>old &amp; empty</ID><Prefix></Prefix><Status>Disabled</Status><Expiration><Date>2030-01-01T00:00:00.000Z</Date></Expiration>",
+		"<ID>tag</ID><Filter><Tag><Key>k</Key><Value></Value></Tag></Filter>"+enabled+
+			"<Expiration><Days>7</Days><ExpiredObjectDeleteMarker>false</ExpiredObjectDeleteMarker></Expiration>",
+		"<ID>and</ID><Filter><And><Prefix> a/</Prefix><Tag><Key>z</Key><Value>1</Value></Tag><Tag><Key>a</Key><Value>2</Value></Tag>"+
+			"<ObjectSizeGreaterThan>0</ObjectSizeGreaterThan><ObjectSizeLessThan>5</ObjectSizeLessThan></And></Filter>"+enabled+
+			"<NoncurrentVersionExpiration><NoncurrentDays>7</NoncurrentDays><NewerNoncurrentVersions>3</NewerNoncurrentVersions></NoncurrentVersionExpiration>",
+		"<ID>cleanup</ID><Prefix>tmp/</Prefix>"+enabled+"<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"+
+			"<AbortIncompleteMultipartUpload><DaysAfterInitiation>2</DaysAfterInitiation></AbortIncompleteMultipartUpload>",
+	)
+	for header, expectedHeader := range map[string]string{omitted: defaultTransitionSize, "varies_by_storage_class": "varies_by_storage_class"} {
+		stored := server.send(testRequest{line: "PUT /lake?lifecycle", body: expected, headers: []string{transitionSizeHeader + ": " + header}})
+		require.Equal(t, http.StatusOK, stored.status, stored.body)
+		actual := server.send(testRequest{line: "GET /lake?lifecycle"})
+		require.Equal(t, xmlDeclaration+expected, actual.body)
+		require.Equal(t, expectedHeader, actual.header.Get(transitionSizeHeader))
+	}
+
+	require.Equal(t, http.StatusOK, server.send(testRequest{line: "PUT /lake?lifecycle", body: wrapRules(enabled+oneDayExpiration, "<ID>rule-1</ID>"+enabled+oneDayExpiration)}).status)
+	require.Equal(t, xmlDeclaration+wrapRules("<ID>rule-2</ID>"+enabled+oneDayExpiration, "<ID>rule-1</ID>"+enabled+oneDayExpiration),
+		server.send(testRequest{line: "GET /lake?lifecycle"}).body)
+
+	require.Equal(t, http.StatusNoContent, server.send(testRequest{line: "DELETE /lake?lifecycle"}).status)
+	require.Equal(t, "NoSuchLifecycleConfiguration", server.send(testRequest{line: "GET /lake?lifecycle"}).code)
+}
+
+func TestLifecycleParserSkipsNoElement(t *testing.T) {
+	store := &recordingStore{}
+	server := startServer(t, Config{Objects: store})
+	const valid = "<Status>Enabled</Status>" + oneDayExpiration
+	for body, expected := range map[string]string{
+		wrapRules(valid + "<Filter><prefix>tmp/</prefix></Filter>"):                                      "MalformedXML",
+		wrapRules(valid + "<Filter>tmp/</Filter>"):                                                       "MalformedXML",
+		wrapRules(valid + "<Filter><Prefix>tmp/</Prefix></Filter><Filter/>"):                             "MalformedXML",
+		wrapRules(valid + "<Filter><Prefix>tmp/</Prefix><Prefix/></Filter>"):                             "MalformedXML",
+		wrapRules(valid + "<Filter><And><And><Prefix>tmp/</Prefix></And></And></Filter>"):                "MalformedXML",
+		wrapRules(valid + "<Filter><And><Tags><Key>k</Key></Tags></And></Filter>"):                       "MalformedXML",
+		wrapRules(valid + "<Filter><ObjectSizeGreaterThan/></Filter>"):                                   "MalformedXML",
+		wrapRules(valid + "<Filter><ObjectSizeGreaterThan>1 GiB</ObjectSizeGreaterThan></Filter>"):       "MalformedXML",
+		wrapRules(valid + "<Tag><Key>k</Key><Value>v</Value></Tag>"):                                     "MalformedXML",
+		wrapRules(valid + oneDayExpiration):                                                              "MalformedXML",
+		wrapRules(oneDayExpiration):                                                                      "MalformedXML",
+		wrapRules("<Status>enabled</Status>" + oneDayExpiration):                                         "MalformedXML",
+		wrapRules("<Status>Enabled</Status><Expiration><Days>4294967297</Days></Expiration>"):            "MalformedXML",
+		wrapRules("<Status>Enabled</Status><Expiration><Date/></Expiration>"):                            "MalformedXML",
+		"<Tagging><Rule>" + valid + "</Rule></Tagging>":                                                  "MalformedXML",
+		wrapRules(valid + "<Transition><Days>1</Days><StorageClass>GLACIER</StorageClass></Transition>"): "InvalidStorageClass",
+		wrapRules(valid + "<NoncurrentVersionTransition/>"):                                              "InvalidStorageClass",
+	} {
+		require.Equal(t, expected, server.send(testRequest{line: "PUT /lake?lifecycle", body: body}).code, body)
+		require.Empty(t, store.takeCalls(), body)
+	}
+}
+
+func TestExpirationHeaderDescribesTheCurrentVersion(t *testing.T) {
+	deadline := lifecycle.Deadline{Time: time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC).UnixMilli(), RuleID: "old \"logs\"\r\n"}
+	server := startServer(t, Config{Objects: &lifecycleStore{deadline: deadline}})
+	for _, line := range []string{"PUT /lake/key", "GET /lake/key", "HEAD /lake/key"} {
+		actual := server.send(testRequest{line: line}).header.Get("x-amz-expiration")
+		require.Equal(t, `expiry-date="Wed, 02 Jan 2030 00:00:00 GMT", rule-id="old%20%22logs%22%0D%0A"`, actual, line)
+	}
+	require.Empty(t, server.send(testRequest{line: "GET /lake/key?versionId=null"}).header.Get("x-amz-expiration"))
+}

@@ -38,7 +38,7 @@ type Candidate struct {
 	Tags TagSet
 	// StartTime is when its age starts, in Unix milliseconds.
 	StartTime int64
-	// NewerCount is the number of newer noncurrent versions of a NoncurrentVersion, without delete markers.
+	// NewerCount is the number of newer noncurrent versions of a NoncurrentVersion, delete markers included.
 	NewerCount int
 }
 

@@ -61,6 +61,9 @@ const (
 	Operation_OPERATION_PUT_LONG_PART Operation = 20
 	// OPERATION_MOVE_SEGMENTS for moves that each name a row. STATUS_CONFLICT means that a frame was not in its row.
 	Operation_OPERATION_MOVE_LOCATED_SEGMENTS Operation = 21
+	// OPERATION_DELETE_OBJECT with version_id and conditions, for a noncurrent version with retained_count newer ones, or a
+	// delete marker that is its key's only version. Otherwise the status is STATUS_PRECONDITION_FAILED.
+	Operation_OPERATION_EXPIRE_VERSION Operation = 40
 )
 
 // Enum value maps for Operation.
@@ -83,6 +86,7 @@ var (
 		15: "OPERATION_RAISE_REVOCATION_FLOOR",
 		20: "OPERATION_PUT_LONG_PART",
 		21: "OPERATION_MOVE_LOCATED_SEGMENTS",
+		40: "OPERATION_EXPIRE_VERSION",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED":            0,
@@ -102,6 +106,7 @@ var (
 		"OPERATION_RAISE_REVOCATION_FLOOR": 15,
 		"OPERATION_PUT_LONG_PART":          20,
 		"OPERATION_MOVE_LOCATED_SEGMENTS":  21,
+		"OPERATION_EXPIRE_VERSION":         40,
 	}
 )
 
@@ -366,6 +371,7 @@ type Command struct {
 	VersionId []byte `protobuf:"bytes,33,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// The write ID of a delete marker, or of a version that shares the bytes of another.
 	NewWriteId    []byte `protobuf:"bytes,34,opt,name=new_write_id,json=newWriteId,proto3" json:"new_write_id,omitempty"`
+	RetainedCount uint32 `protobuf:"varint,40,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +574,13 @@ func (x *Command) GetNewWriteId() []byte {
 	return nil
 }
 
+func (x *Command) GetRetainedCount() uint32 {
+	if x != nil {
+		return x.RetainedCount
+	}
+	return 0
+}
+
 // Revocations is the revocation floor of a shard.
 type Revocations struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -758,7 +771,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\rsession_floor\x18\x03 \x01(\x04R\fsessionFloor\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12\x1a\n" +
 	"\bcommands\x18\x05 \x03(\fR\bcommands\x12%\n" +
-	"\x0ewitness_groups\x18\x14 \x01(\fR\rwitnessGroups\"\xc3\a\n" +
+	"\x0ewitness_groups\x18\x14 \x01(\fR\rwitnessGroups\"\xea\a\n" +
 	"\aCommand\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x126\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x18.tyto.metadata.OperationR\toperation\x12\x10\n" +
@@ -797,7 +810,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18! \x01(\fR\tversionId\x12 \n" +
 	"\fnew_write_id\x18\" \x01(\fR\n" +
-	"newWriteId\"H\n" +
+	"newWriteId\x12%\n" +
+	"\x0eretained_count\x18( \x01(\rR\rretainedCount\"H\n" +
 	"\vRevocations\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vaccess_keys\x18\x02 \x03(\tR\n" +
@@ -810,7 +824,7 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\n" +
 	"old_offset\x18\x02 \x01(\x04R\toldOffset\x12.\n" +
 	"\asegment\x18\x03 \x01(\v2\x14.tyto.extent.SegmentR\asegment\x12\x10\n" +
-	"\x03row\x18\x04 \x01(\fR\x03row*\xf4\x03\n" +
+	"\x03row\x18\x04 \x01(\fR\x03row*\x92\x04\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPERATION_PUT_OBJECT\x10\x01\x12\x1b\n" +
@@ -829,7 +843,8 @@ const file_internal_metadata_command_proto_rawDesc = "" +
 	"\x18OPERATION_SET_ATTRIBUTES\x10\r\x12$\n" +
 	" OPERATION_RAISE_REVOCATION_FLOOR\x10\x0f\x12\x1b\n" +
 	"\x17OPERATION_PUT_LONG_PART\x10\x14\x12#\n" +
-	"\x1fOPERATION_MOVE_LOCATED_SEGMENTS\x10\x15*\xfd\x03\n" +
+	"\x1fOPERATION_MOVE_LOCATED_SEGMENTS\x10\x15\x12\x1c\n" +
+	"\x18OPERATION_EXPIRE_VERSION\x10(*\xfd\x03\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_WRONG_SHARD\x10\x01\x12\x1a\n" +

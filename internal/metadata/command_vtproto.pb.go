@@ -76,6 +76,7 @@ func (m *Command) CloneVT() *Command {
 	r.TimeFloor = m.TimeFloor
 	r.RevocationVersion = m.RevocationVersion
 	r.Versioning = m.Versioning
+	r.RetainedCount = m.RetainedCount
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -358,6 +359,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if string(this.NewWriteId) != string(that.NewWriteId) {
 		return false
 	}
+	if this.RetainedCount != that.RetainedCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -551,6 +555,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetainedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.NewWriteId) > 0 {
 		i -= len(m.NewWriteId)
@@ -1024,6 +1035,9 @@ func (m *Command) SizeVT() (n int) {
 	l = len(m.NewWriteId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetainedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1951,6 +1965,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.NewWriteId = []byte{}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedCount", wireType)
+			}
+			m.RetainedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3157,6 +3190,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NewWriteId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedCount", wireType)
+			}
+			m.RetainedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

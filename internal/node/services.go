@@ -72,7 +72,7 @@ func (s *services) startStorage() {
 		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, Logger: logger, Registerer: registerer,
 	})
 	s.metadataClient = metadataclient.New(metadataclient.Config{
-		Transport: n.transport, View: view, Clock: config.Clock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
+		Transport: n.transport, View: view, Clock: s.cappedClock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
 		RecordCacheBytes: uint64(budget.RecordCache), BlockCache: byteCache,
 		Logger: logger, Registerer: registerer,
 	})

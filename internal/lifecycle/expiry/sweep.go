@@ -3,17 +3,14 @@ package expiry
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
-	"github.com/tyto-store/tyto/internal/object"
 )
 
 const (
@@ -38,6 +35,8 @@ type sweep struct {
 	policy *lifecycle.Policy
 	// now is the confirmed time for the current page, in Unix milliseconds.
 	now int64
+	// pageStart and pageEnd count the noncurrent versions before the current page, and up to its end.
+	pageStart, pageEnd versionCount
 }
 
 // tableSweep describes how a sweep treats one table.
@@ -45,7 +44,7 @@ type tableSweep struct {
 	table            journal.Table
 	targets          []lifecycle.Target
 	commandsPerEntry int
-	// selectExpired returns the commands for a page. Pages come in order, and one can be repeated.
+	// selectExpired returns the commands for a page.
 	selectExpired func(rows []*metadata.KeyValue) ([]expiration, error)
 }
 
@@ -77,6 +76,7 @@ func (s *sweep) sweepTables(ctx context.Context, span keys.Span) error {
 	for _, swept := range []tableSweep{
 		{metadata.UploadTable, []lifecycle.Target{lifecycle.IncompleteUpload}, uploadsPerEntry, s.selectUploads},
 		{metadata.MainTable, []lifecycle.Target{lifecycle.CurrentVersion}, commandsPerEntry, s.selectObjects},
+		{metadata.VersionTable, []lifecycle.Target{lifecycle.NoncurrentVersion, lifecycle.LoneMarker}, commandsPerEntry, s.selectVersions},
 	} {
 		for _, prefix := range s.policy.ListPrefixes(swept.targets...) {
 			if err := s.sweepSpan(ctx, &swept, span.Intersect(keys.GetPrefixSpan(keys.EncodeObject(s.bucket.Id, prefix)))); err != nil {
@@ -110,6 +110,7 @@ func (s *sweep) sweepSpan(ctx context.Context, swept *tableSweep, span keys.Span
 		if hasConflict && attempt < maxPageAttempts {
 			continue
 		}
+		s.pageStart = s.pageEnd
 		if span.Start, attempt = page.ResumeKey, 0; len(span.Start) == 0 {
 			break
 		}
@@ -147,65 +148,9 @@ func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (conflictCo
 			s.expiredCounts.WithLabelValues(entry[index].kind).Inc()
 		case errors.Is(result, metadata.ErrObjectReplaced):
 			conflictCount++
-		case !errors.Is(result, metadata.ErrNoSuchUpload):
+		case !errors.Is(result, metadata.ErrNoSuchUpload) && !errors.Is(result, metadata.ErrPreconditionFailed):
 			err = result
 		}
 	}
 	return conflictCount, err
-}
-
-// findPassedDeadline returns false unless a rule has expired candidate, whose Key it sets from rowKey.
-func (s *sweep) findPassedDeadline(target lifecycle.Target, rowKey []byte, candidate lifecycle.Candidate) (_ lifecycle.Deadline, isExpired bool) {
-	candidate.Key = metadata.ViewAsString(keys.DecodeObject(keys.TrimSuffix(rowKey)))
-	deadline, found := s.policy.FindDeadline(target, &candidate)
-	return deadline, found && deadline.Time <= s.now
-}
-
-func decodeRow(row *metadata.KeyValue, record metadata.Message) error {
-	if err := metadata.DecodeRecord(row.Value, record); err != nil {
-		return fmt.Errorf("row %q: %w", row.Key, err)
-	}
-	return nil
-}
-
-// selectUploads needs no condition, because an upload's ID is never reused and its creation time never changes.
-func (s *sweep) selectUploads(rows []*metadata.KeyValue) (expirations []expiration, _ error) {
-	for _, row := range rows {
-		upload := &metadata.Upload{}
-		if err := decodeRow(row, upload); err != nil {
-			return nil, err
-		}
-		if _, isExpired := s.findPassedDeadline(lifecycle.IncompleteUpload, row.Key, lifecycle.Candidate{StartTime: upload.CreatedTime}); isExpired {
-			command := &metadata.Command{Operation: metadata.Operation_OPERATION_ABORT_UPLOAD, Key: keys.TrimSuffix(row.Key), UploadId: upload.Id}
-			expirations = append(expirations, expiration{command, "upload"})
-		}
-	}
-	return expirations, nil
-}
-
-func describeVersion(version *metadata.Object, startTime int64) lifecycle.Candidate {
-	return lifecycle.Candidate{Size: int64(version.Size), Tags: object.Pairs(version.Tags), StartTime: startTime}
-}
-
-// selectObjects returns a client's conditional DELETE. The revision covers the tags and the modification time.
-func (s *sweep) selectObjects(rows []*metadata.KeyValue) (expirations []expiration, _ error) {
-	for _, row := range rows {
-		current := &metadata.Object{}
-		if err := decodeRow(row, current); err != nil {
-			return nil, err
-		}
-		if _, isExpired := s.findPassedDeadline(lifecycle.CurrentVersion, row.Key, describeVersion(current, current.ModifiedTime)); !isExpired {
-			continue
-		}
-		// An empty write ID would be no condition.
-		if len(current.WriteId) == 0 {
-			return nil, fmt.Errorf("row %q has no write ID", row.Key)
-		}
-		command := &metadata.Command{Operation: metadata.Operation_OPERATION_DELETE_OBJECT, Key: row.Key}
-		if !failpoint.IsEnabled("expire-without-recheck") {
-			command.Conditions = &metadata.Conditions{WriteId: current.WriteId, Revision: current.Revision}
-		}
-		expirations = append(expirations, expiration{command, "object"})
-	}
-	return expirations, nil
 }

@@ -77,6 +77,10 @@ var operations = [...]operation{
 		apply: (*Machine).moveLocatedSegments, scope: scopeMaintenance, effect: affectsOwnKey, minProtocolVersion: topology.FeatureLongLayouts.GetVersion(),
 	},
 
+	metadata.Operation_OPERATION_EXPIRE_VERSION: {
+		apply: (*Machine).expireVersion, scope: scopeBucket, effect: affectsOwnKey, minProtocolVersion: topology.FeatureLifecycle.GetVersion(),
+	},
+
 	metadata.Operation_OPERATION_RAISE_REVOCATION_FLOOR: {
 		apply: (*Machine).raiseRevocationFloor, scope: scopeAnyKey, effect: affectsAllKeys, allowsOneZone: true,
 		minProtocolVersion: topology.FeatureRevocationFloor.GetVersion(),

@@ -19,7 +19,9 @@ import (
 
 var snapshotBytes = flag.Int("snapshot-bytes", 128<<20, "size of the shard in TestLargeSnapshotIsPacedInBoundedMemory")
 
+// measureLiveHeap first waits until the bubble is idle: the garbage that a running compaction allocates during a collection counts as live.
 func measureLiveHeap() int64 {
+	synctest.Wait()
 	var statistics runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&statistics)

@@ -16,7 +16,11 @@ import (
 // AllNodes is the target that selects every node. Any other target is a node's name or a zone.
 const AllNodes = "all"
 
-const faultTimeout = 30 * time.Second
+const (
+	faultTimeout = 30 * time.Second
+	// corruptionTimeout is longer, because the node rewrites and syncs every file of the disk before it replies.
+	corruptionTimeout = 10 * time.Minute
+)
 
 func selectNodes(description *Description, target string) ([]*Node, error) {
 	var nodes []*Node
@@ -156,7 +160,11 @@ func (c *Cluster) Inject(ctx context.Context, target string, fault admin.Fault) 
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, faultTimeout)
+	timeout := faultTimeout
+	if fault.Action == admin.FaultCorruptDisk {
+		timeout = corruptionTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var group errgroup.Group
 	for _, node := range nodes {

@@ -129,14 +129,17 @@ func (p *planner) planServerTest(suite string, binary testBinary, test string) [
 		jobs = append(jobs, newJob("race-servers", raceSuite))
 	}
 	if binary.directory == "test/promises" {
-		// An even seed runs 18 nodes.
-		jobs = append(jobs, newJob("18-nodes", plainSuite, "-seed=2"), newJob("lease", plainSuite, "-seed=2", "-encode", "-server-flags=--coherence lease"))
-		powerLoss := newJob("power-loss", plainSuite, "-seed=3", "-power-loss")
-		powerLoss.command = slices.Concat([]string{"unshare", "--mount"}, powerLoss.command)
-		if hasLargeMemoryFileSystem() {
-			// The nodes sync to ext4 on loop devices either way. On a busy disk, the injection of faults times out.
-			powerLoss.command = append(powerLoss.command, "-cluster-directory="+memoryDirectory)
+		// Four rounds at once saturate a disk, so only the plain one stays on it. With -power-loss, the nodes sync to ext4 on loop devices either way.
+		newRound := func(name string, arguments ...string) *job {
+			if hasLargeMemoryFileSystem() {
+				arguments = append(arguments, "-cluster-directory="+memoryDirectory)
+			}
+			return newJob(name, plainSuite, arguments...)
 		}
+		// An even seed runs 18 nodes.
+		jobs = append(jobs, newRound("18-nodes", "-seed=2"), newRound("lease", "-seed=2", "-encode", "-server-flags=--coherence lease"))
+		powerLoss := newRound("power-loss", "-seed=3", "-power-loss")
+		powerLoss.command = slices.Concat([]string{"unshare", "--mount"}, powerLoss.command)
 		if !canRun("losetup", "--find") || !canRun("unshare", "--mount", "true") {
 			powerLoss.skipReason = "needs root and loop devices"
 		}

@@ -64,7 +64,7 @@ func getAffinityPrefix(coreCount int) []string {
 
 const memoryDirectory = "/dev/shm"
 
-// hasLargeMemoryFileSystem reports whether memoryDirectory has twice the space that the power-loss test can need.
+// hasLargeMemoryFileSystem reports whether memoryDirectory has space for three promise rounds: up to 17 GiB with loop devices, and 6 GiB without.
 func hasLargeMemoryFileSystem() bool {
 	const minFreeBytes = 34 << 30
 	var statistics syscall.Statfs_t

@@ -10,6 +10,8 @@ import (
 const (
 	// coresPerRealTimeJob limits the number of real-time jobs that run at once, because those also share the disk.
 	coresPerRealTimeJob = 5
+	// maxRealTimeLoad is the share of their cores that real-time jobs may use by their recorded times. The rest is for bursts and slower machines.
+	maxRealTimeLoad = 0.8
 	// coresPerExtraJob adds jobs beyond the number of cores, which use the time in which real-time jobs wait.
 	coresPerExtraJob = 8
 )
@@ -79,7 +81,7 @@ func (s *scheduler) selectNextJob() *job {
 	}
 	canStartRealTimeJob := func(j *job) bool {
 		return realTimeCount == 0 ||
-			realTimeCount < s.coreCount/coresPerRealTimeJob && realTimeCoreCount+s.getCoreDemand(j) <= float64(getRealTimeCoreCount(s.coreCount))
+			realTimeCount < s.coreCount/coresPerRealTimeJob && realTimeCoreCount+s.getCoreDemand(j) <= maxRealTimeLoad*float64(getRealTimeCoreCount(s.coreCount))
 	}
 	candidates := slices.DeleteFunc(slices.Clone(s.pending), func(j *job) bool {
 		return j.isRealTime && !canStartRealTimeJob(j) ||

@@ -57,7 +57,7 @@ func TestRealTimeJobsReserveTheirCoresAndAreLimitedInNumber(t *testing.T) {
 	jobs := []*job{newTestJob("x", 1), newTestJob("y", 1), newRealTimeJob("a"), newRealTimeJob("b"), newRealTimeJob("c")}
 	actual, _ := simulateJobs(t, 32, times, jobs...)
 	require.Equal(t, map[string]int{"a": 0, "b": 0, "c": 0, "x": 0, "y": 0}, actual)
-	// Jobs a and b need nine cores, and share eight. Job c fits beside either.
+	// Jobs a and b need nine cores, and may use four fifths of eight. Job c fits beside either.
 	actual, _ = simulateJobs(t, 16, times, jobs...)
 	require.Equal(t, map[string]int{"a": 0, "b": 30, "c": 0, "x": 0, "y": 0}, actual)
 	// Eight cores allow one real-time job.

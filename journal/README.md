@@ -103,6 +103,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [The disk as the limit](measurements/disk-limit.md)
 - [Measuring builds against each other](measurements/measurement.md)
 - [The cost of applying and listing](measurements/metadata-costs.md)
+- [The default path on 36 machines](measurements/on-36-machines.md)
 - [503s on 120 nodes without a fault](measurements/planned-changes-at-scale.md)
 - [The speed of the read path](measurements/read-path-speed.md)
 - [The runs behind the figures of release `b35770d`](measurements/release-measurements.md)
@@ -150,6 +151,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A cancelled scrub repaired a replica without counting it](bugs/cancelled-scrub-does-not-count-a-repair.md)
 - [`tyto bench` missed a deleted object that returned, where DELETEs overlapped](bugs/checker-overlapping-deletes.md)
 - [An aws-chunked body without a streaming payload mode was stored with its framing](bugs/chunk-framing-stored.md)
+- [Two tests failed on a slower CI machine](bugs/ci-on-a-slower-machine.md)
 - [Three finds whose cause is in a client](bugs/client-limits.md)
 - [pyarrow and Polars return a truncated or mixed object during an overwrite](bugs/clients-read-partial-overwritten-manifest.md)
 - [One write through a clock far ahead dated the key in the future](bugs/clock-ahead-dates-key.md)

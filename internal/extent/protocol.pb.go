@@ -39,20 +39,23 @@ const (
 	Status_STATUS_UNAVAILABLE Status = 7
 	// The extent table lists the replica, or it is longer than deletable_length, so it is not deleted.
 	Status_STATUS_REFERENCED Status = 8
+	// The read has waited for ReadRequest.queue_timeout_ms behind other operations, and has not used the device.
+	Status_STATUS_BUSY Status = 20
 )
 
 // Enum value maps for Status.
 var (
 	Status_name = map[int32]string{
-		0: "STATUS_OK",
-		1: "STATUS_DISK_FAILED",
-		2: "STATUS_DISK_FULL",
-		3: "STATUS_OVERLOADED",
-		4: "STATUS_MISSING",
-		5: "STATUS_FENCED",
-		6: "STATUS_CORRUPT",
-		7: "STATUS_UNAVAILABLE",
-		8: "STATUS_REFERENCED",
+		0:  "STATUS_OK",
+		1:  "STATUS_DISK_FAILED",
+		2:  "STATUS_DISK_FULL",
+		3:  "STATUS_OVERLOADED",
+		4:  "STATUS_MISSING",
+		5:  "STATUS_FENCED",
+		6:  "STATUS_CORRUPT",
+		7:  "STATUS_UNAVAILABLE",
+		8:  "STATUS_REFERENCED",
+		20: "STATUS_BUSY",
 	}
 	Status_value = map[string]int32{
 		"STATUS_OK":          0,
@@ -64,6 +67,7 @@ var (
 		"STATUS_CORRUPT":     6,
 		"STATUS_UNAVAILABLE": 7,
 		"STATUS_REFERENCED":  8,
+		"STATUS_BUSY":        20,
 	}
 )
 
@@ -266,8 +270,12 @@ type ReadRequest struct {
 	BlockIndex uint64 `protobuf:"varint,7,opt,name=block_index,json=blockIndex,proto3" json:"block_index,omitempty"`
 	// If slice_length is not 0, the node verifies the block and returns only this part of it; see AppendSlice. A node
 	// of protocol version 3 returns the whole block.
-	SliceStart    uint32 `protobuf:"varint,8,opt,name=slice_start,json=sliceStart,proto3" json:"slice_start,omitempty"`
-	SliceLength   uint32 `protobuf:"varint,9,opt,name=slice_length,json=sliceLength,proto3" json:"slice_length,omitempty"`
+	SliceStart  uint32 `protobuf:"varint,8,opt,name=slice_start,json=sliceStart,proto3" json:"slice_start,omitempty"`
+	SliceLength uint32 `protobuf:"varint,9,opt,name=slice_length,json=sliceLength,proto3" json:"slice_length,omitempty"`
+	// If not 0, a read that has not reached the device in this time gets STATUS_BUSY. A node of protocol version 3 waits.
+	QueueTimeoutMs uint32 `protobuf:"varint,20,opt,name=queue_timeout_ms,json=queueTimeoutMs,proto3" json:"queue_timeout_ms,omitempty"`
+	// The read is part of a long download, so it yields to small reads whatever its own length.
+	IsLarge       bool `protobuf:"varint,21,opt,name=is_large,json=isLarge,proto3" json:"is_large,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +371,20 @@ func (x *ReadRequest) GetSliceLength() uint32 {
 		return x.SliceLength
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetQueueTimeoutMs() uint32 {
+	if x != nil {
+		return x.QueueTimeoutMs
+	}
+	return 0
+}
+
+func (x *ReadRequest) GetIsLarge() bool {
+	if x != nil {
+		return x.IsLarge
+	}
+	return false
 }
 
 type ReplicaRequest struct {
@@ -765,7 +787,7 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"relayToken\x12\x12\n" +
 	"\x04data\x18\x0f \x01(\fR\x04data\"*\n" +
 	"\x12RelayResultRequest\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\x06R\x05token\"\x8e\x02\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\"\xd3\x02\n" +
 	"\vReadRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12\x16\n" +
@@ -779,7 +801,9 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"blockIndex\x12\x1f\n" +
 	"\vslice_start\x18\b \x01(\rR\n" +
 	"sliceStart\x12!\n" +
-	"\fslice_length\x18\t \x01(\rR\vsliceLength\"l\n" +
+	"\fslice_length\x18\t \x01(\rR\vsliceLength\x12(\n" +
+	"\x10queue_timeout_ms\x18\x14 \x01(\rR\x0equeueTimeoutMs\x12\x19\n" +
+	"\bis_large\x18\x15 \x01(\bR\aisLarge\"l\n" +
 	"\x0eReplicaRequest\x12\x12\n" +
 	"\x04disk\x18\x01 \x01(\rR\x04disk\x12\x1b\n" +
 	"\textent_id\x18\x02 \x01(\x06R\bextentId\x12)\n" +
@@ -813,7 +837,7 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"extent_ids\x18\x02 \x03(\x06R\textentIds\"X\n" +
 	"\x0fLengthsResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.tyto.extent.StatusR\x06status\x12\x18\n" +
-	"\alengths\x18\x02 \x03(\x04R\alengths*\xc6\x01\n" +
+	"\alengths\x18\x02 \x03(\x04R\alengths*\xd7\x01\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x16\n" +
 	"\x12STATUS_DISK_FAILED\x10\x01\x12\x14\n" +
@@ -823,7 +847,8 @@ const file_internal_extent_protocol_proto_rawDesc = "" +
 	"\rSTATUS_FENCED\x10\x05\x12\x12\n" +
 	"\x0eSTATUS_CORRUPT\x10\x06\x12\x16\n" +
 	"\x12STATUS_UNAVAILABLE\x10\a\x12\x15\n" +
-	"\x11STATUS_REFERENCED\x10\bB,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
+	"\x11STATUS_REFERENCED\x10\b\x12\x0f\n" +
+	"\vSTATUS_BUSY\x10\x14B,Z*github.com/tyto-store/tyto/internal/extentb\x06proto3"
 
 var (
 	file_internal_extent_protocol_proto_rawDescOnce sync.Once

@@ -79,6 +79,8 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.BlockIndex = m.BlockIndex
 	r.SliceStart = m.SliceStart
 	r.SliceLength = m.SliceLength
+	r.QueueTimeoutMs = m.QueueTimeoutMs
+	r.IsLarge = m.IsLarge
 	if rhs := m.WriteId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -307,6 +309,12 @@ func (this *ReadRequest) EqualVT(that *ReadRequest) bool {
 		return false
 	}
 	if this.SliceLength != that.SliceLength {
+		return false
+	}
+	if this.QueueTimeoutMs != that.QueueTimeoutMs {
+		return false
+	}
+	if this.IsLarge != that.IsLarge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -651,6 +659,25 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLarge {
+		i--
+		if m.IsLarge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.QueueTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueTimeoutMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SliceLength != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SliceLength))
@@ -1135,6 +1162,12 @@ func (m *ReadRequest) SizeVT() (n int) {
 	}
 	if m.SliceLength != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SliceLength))
+	}
+	if m.QueueTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueTimeoutMs))
+	}
+	if m.IsLarge {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1759,6 +1792,45 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueTimeoutMs", wireType)
+			}
+			m.QueueTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLarge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLarge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3122,6 +3194,45 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueTimeoutMs", wireType)
+			}
+			m.QueueTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLarge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLarge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -63,8 +63,22 @@ func (q *diskQueue) getWindowBytes(now time.Time) int {
 	return int(q.window.bytes)
 }
 
+// addPiece lets a transfer that has begun keep its turn. Sharing the device between all would make each of them late.
 func (q *diskQueue) addPiece(added *piece) {
-	q.waiting[added.class] = append(q.waiting[added.class], added)
+	index := len(q.waiting[added.class])
+	if !added.startedAt.IsZero() {
+		index = 0
+	}
+	q.waiting[added.class] = slices.Insert(q.waiting[added.class], index, added)
+}
+
+// removeFirstPiece returns false if the transfer of removed has begun.
+func (q *diskQueue) removeFirstPiece(removed *piece) bool {
+	if !removed.startedAt.IsZero() {
+		return false
+	}
+	q.waiting[removed.class] = slices.DeleteFunc(q.waiting[removed.class], func(waiting *piece) bool { return waiting == removed })
+	return true
 }
 
 // startNextPiece returns nil if no piece waits or the window is full.

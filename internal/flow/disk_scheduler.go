@@ -53,7 +53,7 @@ func (s *DiskScheduler) GetSlotCount() (count int) {
 	return count
 }
 
-// Run calls operation when class has a free slot. operation passes its reads and writes to Transfer.
+// Run calls operation when class has a free slot. ctx ends only a wait for one. operation passes its reads and writes to Transfer.
 func (s *DiskScheduler) Run(ctx context.Context, class Class, operation func() error) error {
 	defer s.operationCounts[class].Add(-1)
 	if s.operationCounts[class].Add(1) > maxOperationCount {
@@ -64,8 +64,12 @@ func (s *DiskScheduler) Run(ctx context.Context, class Class, operation func() e
 	}
 	select {
 	case s.slots[class] <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+	default:
+		select {
+		case s.slots[class] <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	defer func() { <-s.slots[class] }()
 	return operation()
@@ -75,6 +79,11 @@ func (s *DiskScheduler) Run(ctx context.Context, class Class, operation func() e
 // the sum of their counts. Every piece but the last is a multiple of 4 KiB. A piece waits only for other pieces, and an
 // abandoned write could overlap a later one, so Transfer takes no context.
 func (s *DiskScheduler) Transfer(class Class, buffer []byte, offset int64, transfer func([]byte, int64) (int, error)) (total int, err error) {
+	return s.TransferWithin(context.Background(), class, buffer, offset, transfer)
+}
+
+// TransferWithin is Transfer, but returns the error of ctx if that ends while the first piece waits.
+func (s *DiskScheduler) TransferWithin(ctx context.Context, class Class, buffer []byte, offset int64, transfer func([]byte, int64) (int, error)) (total int, err error) {
 	if class.isSmall() || len(buffer) == 0 {
 		return transfer(buffer, offset)
 	}
@@ -83,7 +92,9 @@ func (s *DiskScheduler) Transfer(class Class, buffer []byte, offset int64, trans
 	s.queue.addPiece(current)
 	for isDone := false; !isDone; {
 		s.startPiecesAndUnlock()
-		<-current.started
+		if !s.waitForStart(ctx, current) {
+			return 0, ctx.Err()
+		}
 		var count int
 		count, err = transfer(buffer[total:][:current.byteCount], offset+int64(total))
 		total += count
@@ -101,6 +112,20 @@ func (s *DiskScheduler) Transfer(class Class, buffer []byte, offset int64, trans
 	}
 	s.startPiecesAndUnlock()
 	return total, err
+}
+
+func (s *DiskScheduler) waitForStart(ctx context.Context, waiting *piece) (isStarted bool) {
+	select {
+	case <-waiting.started:
+		return true
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	isRemoved := s.queue.removeFirstPiece(waiting)
+	if s.startPiecesAndUnlock(); !isRemoved {
+		<-waiting.started
+	}
+	return !isRemoved
 }
 
 func (s *DiskScheduler) startPiecesAndUnlock() {

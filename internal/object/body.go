@@ -47,7 +47,7 @@ type body struct {
 // up to timeout, whereas ctx bounds the whole body.
 func (s *Service) openBody(ctx context.Context, timeout time.Duration, bucket, key string, record *metadata.Object, offset, length int64) (Body, error) {
 	opened := &body{service: s, requestContext: ctx, bucket: bucket, key: key, record: record, position: uint64(offset), end: uint64(offset + length)}
-	opened.ctx, opened.stall = startStallTimer(ctx, timeout, nil)
+	opened.ctx, opened.stall = startStallTimer(ctx, timeout, s.reader.GetQueueProgressTime)
 	err := opened.loadLayout(s.readRecentParts)
 	if err == nil {
 		err = opened.fetchChunk()
@@ -164,7 +164,7 @@ func (b *body) fetchChunkWithRetries() error {
 	backoff := flow.Backoff{Min: minResumeDelay, Max: maxResumeDelay}
 	for delay := backoff.Min; b.canRetry(err) && time.Now().Before(deadline) && clock.Sleep(b.requestContext, delay); delay = backoff.GetNextDelay(delay) {
 		b.closeStreams()
-		b.ctx, b.stall = startStallTimer(b.requestContext, stepTimeout, nil)
+		b.ctx, b.stall = startStallTimer(b.requestContext, stepTimeout, b.service.reader.GetQueueProgressTime)
 		err = b.fetchChunk()
 	}
 	return err

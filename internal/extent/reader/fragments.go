@@ -27,11 +27,11 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 	if encoding == nil {
 		return false, nil
 	}
-	class, meanLatency, margin, limiter := rpc.ClassData, &r.smallLatency, smallHedgeMargin, r.smallDecodes
-	if blocks.count > extent.MaxSmallSize/extent.BlockSize {
-		class, meanLatency, margin, limiter = rpc.ClassBulk, &r.bulkLatency, bulkHedgeMargin, r.bulkDecodes
+	class, meanLatency, limiter := rpc.ClassData, &r.smallLatency, r.smallDecodes
+	if blocks.isLarge() {
+		class, meanLatency, limiter = rpc.ClassBulk, &r.bulkLatency, r.bulkDecodes
 	}
-	startedAt, hedgeDelay := time.Now(), min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay)
+	startedAt, hedgeDelay := time.Now(), getHedgeDelay(meanLatency.Get(), blocks.isLarge())
 	var buffer rpc.ResponseBuffer
 	fragments := extent.FragmentReader{
 		Client: r.client, Set: encoding.Set, Fragments: encoding.Fragments, Class: class,

@@ -25,13 +25,8 @@ import (
 )
 
 const (
-	readTimeout = 10 * time.Second
-	// A read is hedged after hedgeFactor times the mean latency of reads of its class, plus a margin.
-	hedgeFactor      = 4
-	smallHedgeMargin = 4 * time.Millisecond
-	bulkHedgeMargin  = 50 * time.Millisecond
-	maxHedgeDelay    = 500 * time.Millisecond
-	slowReadPenalty  = time.Second
+	readTimeout     = 10 * time.Second
+	slowReadPenalty = time.Second
 )
 
 // Config configures a Reader. The fields from Cache on are optional.
@@ -59,10 +54,11 @@ type Reader struct {
 	latencies *health.ReadLatencies
 
 	smallLatency, bulkLatency flow.MovingMean
+	congestion                congestionDetector
 	// These are separate, so that a small read does not queue behind large ones.
 	smallDecodes, bulkDecodes *extent.DecodeLimiter
 
-	fetches, fetchedBytes, hedges, corruptReads prometheus.Counter
+	fetches, fetchedBytes, hedges, busyReads, corruptReads prometheus.Counter
 
 	locations     *locationCache
 	pins          pinTable
@@ -83,12 +79,18 @@ type blockRange struct {
 	count   int
 	// isNew is set if the fifth copy probably lacks the blocks.
 	isNew bool
+	// isStreamed is set for a part of a long range.
+	isStreamed bool
 	// If sliceLength is not 0, only that part of the single block is needed, and a fetch returns either the part or the block.
 	sliceStart, sliceLength int
 }
 
 func (b blockRange) getSequenceIndex(index int) int64 {
 	return int64(b.segment.Start/extent.BlockSize) + int64(b.first+index)
+}
+
+func (b blockRange) isLarge() bool {
+	return b.isStreamed || b.count > extent.MaxSmallSize/extent.BlockSize
 }
 
 func (b blockRange) getEndIndex() int64 { return b.getSequenceIndex(b.count) }
@@ -116,6 +118,7 @@ func New(config Config) *Reader {
 		fetches:      extent.NewCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
 		fetchedBytes: extent.NewCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
 		hedges:       extent.NewCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
+		busyReads:    extent.NewCounter(config.Registerer, "busy_reads", "Reads that left the queue of a busy disk for that of another."),
 		corruptReads: extent.NewCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
 	}
 	extent.PinsMethod.Handle(config.Transport, reader.servePins)
@@ -138,7 +141,14 @@ func (r *Reader) fetchShared(ctx context.Context, blocks blockRange) (fetchResul
 }
 
 // fetchBlocks returns verified blocks. It depends on the extent table only if the known disks fail.
-func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (fetchResult, error) {
+func (r *Reader) fetchBlocks(ctx context.Context, blocks blockRange) (_ fetchResult, fetchError error) {
+	if blocks.isLarge() {
+		defer func(startedAt time.Time) {
+			if fetchError == nil {
+				r.congestion.recordFetch(startedAt)
+			}
+		}(time.Now())
+	}
 	r.fetches.Inc()
 	r.fetchedBytes.Add(float64(cmp.Or(blocks.sliceLength, blocks.getStoredSize())))
 	if block := r.readRecentBlock(blocks); block != nil {
@@ -238,13 +248,14 @@ func (r *Reader) probeReplica(disk topology.DiskID, request *extent.ReadRequest,
 
 type readResult struct {
 	disk   topology.DiskID
+	sentAt time.Time
 	data   []byte
 	buffer rpc.ResponseBuffer
 	err    error
 }
 
 // readReplicas fills the nil blocks of verified, each from the first replica whose copy passes
-// its checksum (I11). It moves to the next replica after an error or a short delay, and gives up
+// its checksum (I11). readAttempts decides when it moves to the next replica. It gives up
 // once maxMissingCount replicas lack the range.
 func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []topology.DiskID, verified *fetchResult, maxMissingCount int) error {
 	request := &extent.ReadRequest{
@@ -254,12 +265,10 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		request.WriteId, request.BlockIndex = blocks.writeID[:], uint64(blocks.getSequenceIndex(0))
 		request.SliceStart, request.SliceLength = uint32(blocks.sliceStart), uint32(blocks.sliceLength)
 	}
-	method, meanLatency, margin := extent.ReadMethod, &r.smallLatency, smallHedgeMargin
-	isSmall := blocks.count <= extent.MaxSmallSize/extent.BlockSize
-	if !isSmall {
-		method, meanLatency, margin = extent.ReadMethod.WithClass(rpc.ClassBulk), &r.bulkLatency, bulkHedgeMargin
+	method, meanLatency, isSmall := extent.ReadMethod, &r.smallLatency, !blocks.isLarge()
+	if request.IsLarge = !isSmall; request.IsLarge {
+		method, meanLatency = extent.ReadMethod.WithClass(rpc.ClassBulk), &r.bulkLatency
 	}
-	hedgeDelay := min(hedgeFactor*meanLatency.Get()+margin, maxHedgeDelay)
 	startedAt := time.Now()
 	if failpoint.IsEnabled("read-from-one-zone") {
 		disks = disks[:min(2, len(disks))]
@@ -268,53 +277,54 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 	if bypassed != 0 && isSmall {
 		r.probeReplica(bypassed, request, startedAt)
 	}
+	attempts := readAttempts{candidates: disks, isLarge: !isSmall, hedgeDelay: getHedgeDelay(meanLatency.Get(), !isSmall), startedAt: startedAt}
 	results := make(chan readResult, len(disks))
-	timer := time.NewTimer(hedgeDelay)
+	timer := time.NewTimer(attempts.hedgeDelay)
 	defer timer.Stop()
 
-	failure := extent.ErrCorrupt
+	failure, hasFirstAnswered := extent.ErrCorrupt, false
 	var missing []topology.DiskID
-	for sentCount, receivedCount := 0, 0; receivedCount < len(disks) && len(missing) < maxMissingCount; {
-		if sentCount < len(disks) {
-			disk, sentAt := disks[sentCount], time.Now()
-			request.Disk = disk
-			method.GoWithBuffer(r.config.Transport, r.client.FindAddress(disk), request, readTimeout, func(response *extent.ReplicaResponse, buffer rpc.ResponseBuffer, err error) {
-				if isSmall && err == nil {
-					r.latencies.RecordRead(disk, sentAt)
-				}
-				results <- readResult{disk, response.GetData(), buffer, extent.CheckStatus(disk, response.GetStatus(), err)}
-			})
-			if sentCount++; sentCount > 1 {
-				// Doubling keeps an overloaded cluster from receiving every read five times.
-				timer.Reset(hedgeDelay << (sentCount - 1))
+	for sentAt := startedAt; !attempts.isExhausted() && len(missing) < maxMissingCount; sentAt = time.Now() {
+		if disk, queueTimeout, hedgeDelay := attempts.startNext(sentAt); disk != 0 {
+			request.Disk, request.QueueTimeoutMs = disk, uint32(queueTimeout.Milliseconds())
+			r.sendRead(method, request, sentAt, results)
+			if hedgeDelay != attempts.hedgeDelay || sentAt != startedAt {
+				timer.Reset(hedgeDelay)
 			}
 		}
 		var result readResult
 		select {
 		case result = <-results:
-			receivedCount++
 		case <-timer.C:
 			r.hedges.Inc()
 			continue
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		isBusy := extent.HasStatus(result.err, extent.Status_STATUS_BUSY)
+		attempts.finishAttempt(result.disk, isBusy)
+		hasFirstAnswered = hasFirstAnswered || result.disk == disks[0] && !isBusy
 		switch {
 		case result.err == nil && r.verifyBlocks(blocks, result, verified.blocks):
 			verified.buffer = result.buffer
 			latency := time.Since(startedAt)
-			meanLatency.AddSample(min(latency, hedgeDelay), 16)
 			if isSmall {
+				meanLatency.AddSample(min(latency, attempts.hedgeDelay), 16)
 				r.config.Throttle.Observe(flow.SignalFetch, latency)
+			} else {
+				meanLatency.AddSample(min(time.Since(result.sentAt), attempts.hedgeDelay), 16)
 			}
 			firstLag := health.LagNone
-			if receivedCount == 1 && result.disk != disks[0] {
+			if !hasFirstAnswered && time.Since(result.sentAt) < latency/2 {
 				firstLag = health.LagSevere
 			}
 			r.health.RecordLag(disks[0], firstLag, slowReadPenalty)
 			r.reportMissing(blocks.segment, missing)
 			return nil
 		case result.err == nil:
+		case isBusy:
+			r.busyReads.Inc()
+			failure = extent.ErrOverloaded
 		case extent.HasStatus(result.err, extent.Status_STATUS_MISSING):
 			missing = append(missing, result.disk)
 		case extent.IsQueueFull(result.err):
@@ -325,6 +335,16 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		}
 	}
 	return failure
+}
+
+func (r *Reader) sendRead(method rpc.Method[extent.ReadRequest, extent.ReplicaResponse], request *extent.ReadRequest, sentAt time.Time, results chan<- readResult) {
+	disk, isSmall, timeout := request.Disk, !request.IsLarge, readTimeout+time.Duration(request.QueueTimeoutMs)*time.Millisecond
+	method.GoWithBuffer(r.config.Transport, r.client.FindAddress(disk), request, timeout, func(response *extent.ReplicaResponse, buffer rpc.ResponseBuffer, err error) {
+		if isSmall && err == nil {
+			r.latencies.RecordRead(disk, sentAt)
+		}
+		results <- readResult{disk, sentAt, response.GetData(), buffer, extent.CheckStatus(disk, response.GetStatus(), err)}
+	})
 }
 
 // verifyBlocks adds the intact blocks of a response to verified, and reports whether that is now full. It moves each over the

@@ -31,6 +31,7 @@ type Stream struct {
 	// needsAdmission is set until the first miss has decided whether isCached holds.
 	needsAdmission bool
 	isShort        bool // The range has at most extent.MaxSliceSize bytes.
+	isLong         bool // The range has more than extent.MaxSmallSize bytes.
 
 	offset, end   int64       // What remains to be returned.
 	current       fetchResult // Its first block holds offset.
@@ -52,7 +53,7 @@ func (r *Reader) Open(ctx context.Context, writeID extent.WriteID, segments []*e
 	isCached := length <= maxCachedRead && r.config.Cache != nil
 	return &Stream{
 		reader: r, ctx: ctx, writeID: writeID, segments: segments, offset: offset, end: offset + length,
-		isCached: isCached, needsAdmission: isCached && length > extent.MaxSmallSize, isShort: length <= extent.MaxSliceSize,
+		isCached: isCached, needsAdmission: isCached && length > extent.MaxSmallSize, isShort: length <= extent.MaxSliceSize, isLong: length > extent.MaxSmallSize,
 	}
 }
 
@@ -143,6 +144,7 @@ func (s *Stream) fetchNext() (err error) {
 		s.current, err = s.reader.fetchShared(s.ctx, blocks)
 		return err
 	}
+	blocks.isStreamed = s.isLong
 	s.startReadAhead(blocks.getEndIndex())
 	s.current, err = s.reader.fetchBlocks(s.ctx, blocks)
 	return err
@@ -172,7 +174,7 @@ func (s *Stream) Prefetch() {
 
 // startReadAhead starts the fetches from block nextIndex that are not yet running, as far as the budget allows.
 func (s *Stream) startReadAhead(nextIndex int64) {
-	for len(s.readAhead) < maxReadAhead {
+	for len(s.readAhead) < maxReadAhead && !s.reader.congestion.isCongested() {
 		if len(s.readAhead) > 0 {
 			nextIndex = s.readAhead[len(s.readAhead)-1].blocks.getEndIndex()
 		}
@@ -187,6 +189,7 @@ func (s *Stream) startReadAhead(nextIndex int64) {
 		if s.cancel == nil {
 			s.ctx, s.cancel = context.WithCancel(s.ctx)
 		}
+		blocks.isStreamed = s.isLong
 		next := &prefetch{blocks: blocks, done: make(chan struct{})}
 		s.readAhead = append(s.readAhead, next)
 		go func(ctx context.Context) {

@@ -198,7 +198,7 @@ func (r *restorer) verifyOverwrite(written []byte) error {
 
 // compareLocalBytes returns extent.ErrCorrupt unless the device has verified at r.offset. It bypasses the page cache.
 func (r *restorer) compareLocalBytes(verified []byte) error {
-	return r.target.read(flow.ClassBackground, r.id, int64(r.offset), len(verified), true, func(data []byte, _ bool) error {
+	return r.target.read(context.Background(), flow.ClassBackground, r.id, int64(r.offset), len(verified), true, func(data []byte, _ bool) error {
 		if !bytes.Equal(data, verified) {
 			return extent.ErrCorrupt
 		}

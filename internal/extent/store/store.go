@@ -138,6 +138,7 @@ func (s *Store) findVolume(id topology.DiskID) *volume {
 var (
 	errFenced     = errors.New("replica is fenced")
 	errReferenced = errors.New("the replica may be referenced")
+	errBusy       = errors.New("the read has not reached the device within its queue timeout")
 
 	errDeletionDeferred = fmt.Errorf("%w: a diverged or excluded journal store may reference the file", extent.ErrUnavailable)
 )
@@ -158,6 +159,8 @@ func getStatus(err error) extent.Status {
 		return extent.Status_STATUS_FENCED
 	case errors.Is(err, errReferenced):
 		return extent.Status_STATUS_REFERENCED
+	case errors.Is(err, errBusy):
+		return extent.Status_STATUS_BUSY
 	case errors.Is(err, extent.ErrCorrupt):
 		return extent.Status_STATUS_CORRUPT
 	case errors.Is(err, extent.ErrOverloaded), errors.Is(err, flow.ErrQueueFull):
@@ -411,10 +414,17 @@ func (s *Store) readFile(source *volume, request *extent.ReadRequest, consume fu
 	}
 	// Small reads use the page cache, because other gateways tend to read the same object. Filling it
 	// with large reads would cost more than reading them again.
-	isDirect := length > extent.MaxSmallSize+extent.Alignment
-	class := getReadClass(length)
-	return source.scheduler.Run(s.ctx, class, func() error {
-		return source.read(class, id, offset, length, isDirect, func(data []byte, _ bool) error {
+	ctx, class := s.ctx, getReadClass(length)
+	if request.IsLarge {
+		class = flow.ClassLarge
+	}
+	if request.QueueTimeoutMs > 0 && !failpoint.IsEnabled("ignore-queue-timeout") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(request.QueueTimeoutMs)*time.Millisecond)
+		defer cancel()
+	}
+	err := source.scheduler.Run(ctx, class, func() error {
+		return source.read(ctx, class, id, offset, length, class == flow.ClassLarge, func(data []byte, _ bool) error {
 			if len(data) < length {
 				return fs.ErrNotExist
 			}
@@ -422,6 +432,10 @@ func (s *Store) readFile(source *volume, request *extent.ReadRequest, consume fu
 			return nil
 		})
 	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errBusy
+	}
+	return err
 }
 
 // readBackground reads from the medium, and treats an absent replica as an empty one.
@@ -432,7 +446,7 @@ func (s *Store) readBackground(ctx context.Context, source *volume, id extent.ID
 		return err
 	}
 	err := source.scheduler.Run(ctx, flow.ClassBackground, func() error {
-		return source.read(flow.ClassBackground, id, offset, length, true, func(data []byte, hasUnreadableSector bool) error {
+		return source.read(ctx, flow.ClassBackground, id, offset, length, true, func(data []byte, hasUnreadableSector bool) error {
 			consume(data, hasUnreadableSector)
 			return nil
 		})

@@ -173,8 +173,8 @@ func (v *volume) writeFile(class flow.Class, file disk.File, offset int64, data 
 
 // read passes up to length bytes to consume, which must not retain them. With HasUnreadableSector, random bytes
 // stand for the sectors that the disk cannot read. Those fail their checksums (I11), so they are handled and
-// repaired like any corruption, and the other blocks of the range stay usable.
-func (v *volume) read(class flow.Class, id extent.ID, offset int64, length int, isDirect bool, consume func(data []byte, hasUnreadableSector bool) error) error {
+// repaired like any corruption, and the other blocks of the range stay usable. ctx ends only the wait for the device.
+func (v *volume) read(ctx context.Context, class flow.Class, id extent.ID, offset int64, length int, isDirect bool, consume func(data []byte, hasUnreadableSector bool) error) error {
 	var mode disk.OpenMode
 	skipped, size := 0, length
 	if isDirect {
@@ -190,11 +190,11 @@ func (v *volume) read(class flow.Class, id extent.ID, offset int64, length int, 
 	if err != nil {
 		return err
 	}
-	count, err := v.scheduler.Transfer(class, *buffer, offset-int64(skipped), file.ReadAt)
+	count, err := v.scheduler.TransferWithin(ctx, class, *buffer, offset-int64(skipped), file.ReadAt)
 	hasUnreadableSector := errors.Is(err, disk.ErrUnreadable)
 	if hasUnreadableSector && !isDirect {
 		_ = file.Close() // The page cache can fail more than the sector.
-		return v.read(class, id, offset, length, true, consume)
+		return v.read(ctx, class, id, offset, length, true, consume)
 	} else if hasUnreadableSector {
 		count, err = readBySector(file, *buffer, offset-int64(skipped))
 	}

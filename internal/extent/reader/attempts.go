@@ -1,0 +1,75 @@
+package reader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// journal/decisions/busy-disks.md has the measurements behind these values.
+const (
+	// A read is hedged after hedgeFactor times the mean latency of reads of its class, plus a margin.
+	hedgeFactor       = 4
+	smallHedgeMargin  = 4 * time.Millisecond
+	bulkHedgeMargin   = 50 * time.Millisecond
+	maxHedgeDelay     = 500 * time.Millisecond
+	maxBulkHedgeDelay = 1500 * time.Millisecond
+
+	// The queue timeout of an attempt is the age of its read divided by one of these, so older reads are served first, and
+	// a hedge only by a disk that is much less busy than the one that it duplicates.
+	soleQueueDivisor  = 2
+	hedgeQueueDivisor = 8
+	minQueueTimeout   = 10 * time.Millisecond
+	// maxBusyTime is the age from which a read does not return to a busy disk.
+	maxBusyTime = 30 * time.Second
+)
+
+func getHedgeDelay(meanLatency time.Duration, isLarge bool) time.Duration {
+	if isLarge {
+		return min(hedgeFactor*meanLatency+bulkHedgeMargin, maxBulkHedgeDelay)
+	}
+	return min(hedgeFactor*meanLatency+smallHedgeMargin, maxHedgeDelay)
+}
+
+// readAttempts decides which replica one read is sent to, and when. A disk that is busy says so after the attempt's queue
+// timeout, without having used the device, and the read moves on. Only a disk that stays silent causes a hedge. So an overload
+// does not multiply the reads. It does no I/O, and is not safe for concurrent use.
+type readAttempts struct {
+	// candidates has the disks that have not been asked, and then those that were busy.
+	candidates   []topology.DiskID
+	runningCount int
+	isLarge      bool
+	hedgeDelay   time.Duration
+	startedAt    time.Time
+	// sentAt is the start of the latest attempt.
+	sentAt time.Time
+}
+
+func (a *readAttempts) isExhausted() bool { return len(a.candidates) == 0 && a.runningCount == 0 }
+
+// startNext returns disk 0 if no candidate is left. A queueTimeout of 0 means none.
+func (a *readAttempts) startNext(now time.Time) (disk topology.DiskID, queueTimeout, hedgeDelay time.Duration) {
+	if len(a.candidates) == 0 {
+		return 0, 0, 0
+	}
+	disk, a.candidates, a.sentAt = a.candidates[0], a.candidates[1:], now
+	switch age := now.Sub(a.startedAt); {
+	case a.runningCount > 0:
+		queueTimeout = max(age/hedgeQueueDivisor, minQueueTimeout)
+	case a.isLarge:
+		queueTimeout = max(age/soleQueueDivisor, a.hedgeDelay/2)
+	}
+	a.runningCount++
+	hedgeDelay = a.hedgeDelay << (a.runningCount - 1)
+	if a.isLarge {
+		hedgeDelay += queueTimeout
+	}
+	return disk, queueTimeout, hedgeDelay
+}
+
+func (a *readAttempts) finishAttempt(disk topology.DiskID, isBusy bool) {
+	if a.runningCount--; isBusy && a.sentAt.Sub(a.startedAt) < maxBusyTime {
+		a.candidates = append(slices.Clip(a.candidates), disk)
+	}
+}

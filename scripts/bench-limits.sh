@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures small requests beside large ones or beside repair, on links or disks of limited rate. Nine nodes run in
-# network namespaces of their own, with disks in memory. Each link is a FIFO queue in each direction, and carries the
+# network namespaces of their own, with disks in memory. Each link is a queue in each direction, and carries the
 # node's S3 traffic too. It needs root, iproute2, curl and jq.
 #
 #   scripts/bench-limits.sh TYTO SCENARIO [SERVER FLAGS...]
@@ -13,6 +13,7 @@
 #   LINK_MBIT=200      rate of each link in each direction; 0 for no limit
 #   DISK_MB=0          rate of each data disk in MB/s; 0 for no limit
 #   CONGESTION=cubic   TCP congestion control
+#   PRIORITY=none      queues that follow the priority of packets: none, host (the sender's), or all (the switch's too)
 #   RATE=1000          small requests per second
 #   STEP_SECONDS=8     length of each measurement
 #   SIZE=16MiB         size of the large objects of put and get
@@ -43,10 +44,11 @@ trap clean_up EXIT
 run_client() { ip netns exec "$switch" "$@"; }
 get_address() { echo "10.0.0.$(($1 + 1))"; }
 
+# A queue cannot interrupt a segmentation offload unit, whereas a switch sees single packets. So those units are small.
 create_network() {
   ip netns add "$switch"
   run_client sysctl --quiet --ignore net.bridge.bridge-nf-call-iptables=0
-  ip -n "$switch" link add name bridge0 up type bridge
+  ip -n "$switch" link add name bridge0 up gso_max_size 8192 type bridge
   ip -n "$switch" address add 10.0.0.100/24 dev bridge0
   ip -n "$switch" route replace 10.0.0.0/24 dev bridge0 congctl "${CONGESTION:-cubic}"
   for index in "${!names[@]}"; do
@@ -54,7 +56,7 @@ create_network() {
     ip netns add "$namespace"
     ip -n "$switch" link add name "port$index" up master bridge0 type veth peer name eth0 netns "$namespace"
     ip -n "$namespace" address add "$(get_address "$index")/24" dev eth0
-    ip -n "$namespace" link set eth0 up
+    ip -n "$namespace" link set eth0 up gso_max_size 8192
     ip -n "$namespace" route replace 10.0.0.0/24 dev eth0 congctl "${CONGESTION:-cubic}"
   done
 }
@@ -64,8 +66,25 @@ limit_links() {
   ((link_mbit > 0)) || return 0
   local queue=(root tbf rate "${link_mbit}mbit" burst "$((16 + link_mbit / 16))k" latency 50ms)
   for index in "${!names[@]}"; do
-    tc -n "$switch" qdisc replace dev "port$index" "${queue[@]}"
-    tc -n "$switch-${names[index]}" qdisc replace dev eth0 "${queue[@]}"
+    local namespace=$switch-${names[index]}
+    tc -n "$namespace" qdisc replace dev eth0 handle 1: "${queue[@]}"
+    [[ ${PRIORITY:-none} == none ]] || tc -n "$namespace" qdisc add dev eth0 parent 1:1 pfifo_fast
+    tc -n "$switch" qdisc replace dev "port$index" handle 1: "${queue[@]}"
+    [[ ${PRIORITY:-none} != all ]] || limit_port_by_dscp "port$index"
+  done
+}
+
+# Gives a port of the switch three queues of strict priority: AF21, unmarked packets, and AF11 with AF12.
+limit_port_by_dscp() {
+  local size=(ceil "${link_mbit}mbit" cburst "$((16 + link_mbit / 16))k" quantum 1514) band
+  tc -n "$switch" qdisc replace dev "$1" root handle 2: htb default 11
+  tc -n "$switch" class add dev "$1" parent 2: classid 2:1 htb rate "${link_mbit}mbit" burst "${size[3]}" "${size[@]}"
+  for band in 0 1 2; do
+    tc -n "$switch" class add dev "$1" parent 2:1 classid "2:1$band" htb rate 1mbit prio "$band" "${size[@]}"
+    tc -n "$switch" qdisc add dev "$1" parent "2:1$band" bfifo limit "$((link_mbit * 6250))"
+  done
+  for band in 0x48:0 0x28:2 0x30:2; do
+    tc -n "$switch" filter add dev "$1" parent 2: protocol ip u32 match ip dsfield "${band%:*}" 0xfc flowid "2:1${band#*:}"
   done
 }
 

@@ -109,7 +109,6 @@ func newServerCommand() *cobra.Command {
 	flags.DurationVar(&config.EncodeAfter, "encode-after", compaction.DefaultEncodeAfter, "age from which stored data is erasure-coded and its five copies are deleted; 0 means never")
 	flags.DurationVar(&config.SnapshotWindow, "snapshot-window", compaction.DefaultSnapshotWindow, "longest time between the disk snapshots of one backup; the former copies of erasure-coded data are kept for that long")
 	flags.BoolVar(&config.UnthrottledRepair, "unthrottled-repair", false, "let repair, rebalancing, scrub and compaction ignore the latency of client requests")
-	flags.BoolVar(&config.SchedulesLinks, "schedule-links", false, "let small requests pass large transfers on a saturated network link, at about a fifth of the large ones' rate")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", repair.DefaultScrubPeriod, "longest time for one pass of the continuous scrub")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&options.logAsJSON, "log-json", false, "log JSON lines instead of key=value lines")

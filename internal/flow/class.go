@@ -1,14 +1,13 @@
 package flow
 
-// Class is the priority of an operation on a disk or of a connection on a link. Consensus has no class: the journal's
-// I/O and the shared connections never wait in a scheduler.
+// Class is the priority of an operation on a disk. Consensus has no class: the journal's I/O never waits in a scheduler.
 type Class uint8
 
 const (
 	// ClassSmallRead and ClassSmallWrite never wait for a window. They are separate so that fsyncs do not delay reads.
 	ClassSmallRead Class = iota
 	ClassSmallWrite
-	// ClassLarge is for the large payloads of clients, and for snapshots.
+	// ClassLarge is for the large payloads of clients.
 	ClassLarge
 	// ClassBackground is for repair, scrub, encoding and compaction.
 	ClassBackground

@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"math"
 	"time"
 )
 
@@ -14,7 +13,6 @@ const (
 	// The most that a window grows and shrinks in one round trip, as shares of its size.
 	windowGrowthGain = 0.25
 	windowShrinkGain = 0.4
-	maxTargetScale   = 4
 )
 
 // getWindowPeriod returns the index of the probe period that contains now, and the time since its start.
@@ -29,9 +27,6 @@ func getWindowPeriod(now time.Time) (period int64, phase time.Duration) {
 // jitter and the queue of other traffic. delayWindow does no I/O, and is not safe for concurrent use.
 type delayWindow struct {
 	bytes, minBytes, maxBytes float64
-	// Below referenceBytes the target rises as the size falls. Windows that share a queue therefore converge on sizes in
-	// proportion to this value, and one with a slightly lower target is not starved.
-	referenceBytes float64
 	// ambientFactor, which exceeds 1, gives the window its minimum share of a resource that others keep busy.
 	ambientFactor float64
 	ambientDelay  time.Duration
@@ -60,9 +55,8 @@ func (w *delayWindow) enterPeriod(period int64) (needsProbe bool) {
 }
 
 func (w *delayWindow) getTarget(allowance time.Duration) time.Duration {
-	scale := min(max(math.Sqrt(math.Sqrt(w.referenceBytes/w.bytes)), 1), maxTargetScale)
 	// A probe always sees some bytes of other windows, so a large multiple of the ambient delay would feed on itself.
-	return time.Duration(scale*float64(allowance) + w.ambientFactor*float64(w.ambientDelay))
+	return time.Duration(float64(allowance) + w.ambientFactor*float64(w.ambientDelay))
 }
 
 func (w *delayWindow) addSample(sample delaySample) {

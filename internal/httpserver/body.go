@@ -52,7 +52,6 @@ func (e *Exchange) Read(buffer []byte) (count int, err error) {
 	if e.bodyErr != nil {
 		return 0, e.bodyErr
 	}
-	e.connection.socket.link.prepareBodyRead(e.ContentLength)
 	if e.chunks != nil {
 		if count, err = e.chunks.Read(buffer); errors.Is(err, io.EOF) {
 			err = e.skipTrailers()

@@ -58,8 +58,8 @@ func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *
 		// It fails only for a connection that was never opened.
 		c.raw, _ = socket.SyscallConn()
 	}
-	progress := progressConn{&c.socket.link, c.raw, &server.config}
-	c.socket = socket{conn: transport, config: &server.config, link: linkConn{Conn: transport, link: server.config.Link}, writer: progress}
+	progress := progressConn{transport, c.raw, &server.config}
+	c.socket = socket{conn: transport, config: &server.config, raw: c.raw, writer: progress}
 	if server.config.TLS != nil {
 		c.socket.recordReader.Conn = progress
 		c.socket.conn = tls.Server(&c.socket.recordReader, server.config.TLS)

@@ -47,6 +47,7 @@ func appendHeader[Name, Value string | []byte](head []byte, name Name, value Val
 func (e *Exchange) finishHead(status int, length int64) []byte {
 	c := e.connection
 	e.hasResponded, c.socket.recentTime = true, time.Now()
+	c.socket.markResponse(length)
 	c.isFinished = !e.isKeepAlive || !e.canSkipBody() || c.server.isKeepAliveDisabled.Load()
 
 	head := AppendDate(append(e.head, "Date: "...), c.socket.recentTime)
@@ -93,9 +94,6 @@ func (e *Exchange) RespondHead(status int, length int64) {
 // length bytes, the connection is closed, so the client cannot take the response for complete.
 func (e *Exchange) RespondStream(status int, length int64, body io.WriterTo) error {
 	e.stream = streamWriter{exchange: e, head: e.finishHead(status, length), unsentLength: length}
-	if length > maxUnscheduledSize && e.connection.socket.link.beginLargeResponse() {
-		defer e.connection.socket.link.endLargeResponse()
-	}
 	_, err := body.WriteTo(&e.stream)
 	switch {
 	case e.stream.sendErr != nil:

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/descriptors"
-	"github.com/tyto-store/tyto/internal/flow"
 )
 
 const (
@@ -46,9 +45,7 @@ type Config struct {
 	ClosedWindowTimeout time.Duration
 	// GetMaxConnections is the capacity of the server's descriptors.Pool. See Exchange.MarkAuthenticated.
 	GetMaxConnections func() int
-	// Link schedules large bodies. It may be nil.
-	Link   *flow.Link
-	Logger *slog.Logger
+	Logger            *slog.Logger
 }
 
 // Server serves connections. It is safe for concurrent use.

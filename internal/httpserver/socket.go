@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/socketio"
@@ -16,6 +17,8 @@ const (
 	// A client makes progress by sending or accepting progressSize bytes.
 	progressSize = 4 << 10
 	maxWriteSize = 256 << 10
+	// maxSmallResponseSize is the largest body whose packets have the default priority.
+	maxSmallResponseSize = 256 << 10
 	// maxRecordSize is the most that one TLS record holds.
 	maxRecordSize = 16 << 10
 )
@@ -26,7 +29,9 @@ var recordPool = sync.Pool{New: func() any { return new([maxRecordSize]byte) }}
 type socket struct {
 	conn   net.Conn
 	config *Config
-	link   linkConn
+	// raw is nil unless the connection is a socket. isMarkedLarge is set while that has socketio.PriorityLarge.
+	raw           syscall.RawConn
+	isMarkedLarge bool
 	// writer is conn, with a progressConn around it or beneath it.
 	writer io.Writer
 	// recordReader lies beneath TLS. It is unused without TLS.
@@ -142,9 +147,20 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// markResponse sets the priority of a response's packets. A series of small or of large responses costs no system call.
+func (s *socket) markResponse(length int64) {
+	if isLarge := length > maxSmallResponseSize; isLarge != s.isMarkedLarge {
+		priority := socketio.PriorityDefault
+		if s.isMarkedLarge = isLarge; isLarge {
+			priority = socketio.PriorityLarge
+		}
+		socketio.SetPriority(s.raw, priority)
+	}
+}
+
 // writeParts sends head and then body, in one system call or TLS record if they are small.
 func (s *socket) writeParts(head, body []byte) error {
-	if s.hasDescriptor && len(head) > 0 && !s.link.isResponseLarge {
+	if s.hasDescriptor && len(head) > 0 {
 		count := socketio.Write(s.descriptor, head, body[:min(len(body), maxWriteSize)])
 		head, body = head[min(count, len(head)):], body[max(count-len(head), 0):]
 	} else if len(head) > 0 && len(head) < maxRecordSize && len(body) > 0 {

@@ -87,10 +87,6 @@ type Config struct {
 	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
 	// links and disks. Turn it on when redundancy matters more than latency; see journal/decisions/repair-rate.md.
 	UnthrottledRepair bool
-	// SchedulesLinks keeps small requests out of the queues of large transfers, which on a saturated link cuts their p99
-	// from seconds to tens of milliseconds. It is off because it cost large reads 9 to 27% of their rate on a network with
-	// jitter, and far more with a very large MTU. Turn it on when links saturate; see journal/decisions/scheduler.md.
-	SchedulesLinks bool
 
 	Clock      clock.Clock
 	Logger     *slog.Logger

@@ -15,7 +15,6 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/control/incarnation"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/node/journalstore"
 	"github.com/tyto-store/tyto/internal/object"
@@ -37,10 +36,8 @@ type Node struct {
 	disks     []*nodeDisk
 	dataDisks []*nodeDisk
 	transport *rpc.Transport
-	// link is nil unless Config.SchedulesLinks is set.
-	link   *flow.Link
-	stores *journalstore.Manager
-	keeper *incarnation.Keeper
+	stores    *journalstore.Manager
+	keeper    *incarnation.Keeper
 	// hasCurrentFormat is true once a disk has a map whose format every older build refuses.
 	hasCurrentFormat atomic.Bool
 	// services is nil until the node has a map.
@@ -75,9 +72,6 @@ func (n *Node) start(inherited inheritance) (err error) {
 		return err
 	}
 	n.logger = n.config.Logger
-	if n.config.SchedulesLinks {
-		n.link = new(flow.Link)
-	}
 	n.startS3Server()
 	if n.config.JournalDisk != nil {
 		n.disks = append(n.disks, &nodeDisk{Disk: n.config.JournalDisk})
@@ -96,7 +90,7 @@ func (n *Node) start(inherited inheritance) (err error) {
 	savedMap = cmp.Or(savedMap, inherited.clusterMap)
 	n.transport, err = rpc.NewTransport(rpc.Config{
 		Network: n.config.Network, ListenAddress: n.config.ListenAddress, AdvertiseAddress: n.config.AdvertiseAddress,
-		Token: n.config.Token, Link: n.link, Memory: n.config.Memory,
+		Token: n.config.Token, Memory: n.config.Memory,
 		MaxHandshakes: n.config.Descriptors.RPCHandshakes, Logger: n.logger, Registerer: n.config.Registerer,
 	})
 	if err != nil {
@@ -148,7 +142,7 @@ func (n *Node) startS3Server() {
 	config := n.config
 	n.s3Server = s3.NewServer(s3.Config{
 		Objects: &n.s3Objects, Access: s3Access{n}, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
-		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Link: n.link, Memory: config.Memory,
+		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Memory: config.Memory,
 		Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
 	})
 	if config.S3Listener != nil {

@@ -1,5 +1,7 @@
 package rpc
 
+import "github.com/tyto-store/tyto/internal/socketio"
+
 // Class selects the queue that carries a call, so that one kind of traffic never queues behind
 // another. Messages are ordered only within a class. The values are part of the wire protocol.
 type Class uint8
@@ -47,3 +49,14 @@ var settingsByClass = [classCount]classSettings{
 }
 
 func (c Class) String() string { return settingsByClass[c].name }
+
+func (c *connection) getPriority() socketio.Priority {
+	switch c.class {
+	case ClassBulk:
+		return socketio.PriorityLarge
+	case ClassBackground:
+		return socketio.PriorityBackground
+	default:
+		return socketio.PrioritySmall
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/descriptors"
+	"github.com/tyto-store/tyto/internal/socketio"
 )
 
 // connectTimeout equals TCP's first retransmission timeout, so that a healed partition is not
@@ -196,7 +197,9 @@ func (c *connection) establish() bool {
 	} else if c.socket != nil {
 		c.socket.boundary = nil
 	}
-	c.joinLink()
+	if c.socket != nil {
+		socketio.SetPriority(c.socket.descriptor, c.getPriority())
+	}
 	for _, attached := range c.channels {
 		attached.connection.Store(c)
 	}

@@ -21,8 +21,6 @@ type socket struct {
 	owner *connection
 	// descriptor is nil unless Conn is a socket of the operating system.
 	descriptor syscall.RawConn
-	// isScheduled is set if every write must go through Conn.
-	isScheduled bool
 
 	// Only the reading goroutine uses these fields.
 	polled polledInput
@@ -190,7 +188,7 @@ func (s *socket) flushWithoutBlocking() bool {
 
 // writeAvailable writes as much of data as the network accepts at once. After an error, count is 0.
 func (s *socket) writeAvailable(data []byte) (count int) {
-	if s.descriptor != nil && !s.isScheduled {
+	if s.descriptor != nil {
 		s.attempt.data, s.attempt.count = data, 0
 		_ = s.descriptor.Control(s.attempt.run)
 		count, s.attempt.data = s.attempt.count, nil

@@ -36,8 +36,6 @@ type Config struct {
 	// MaxHandshakes bounds the accepted connections that have not proven the token, by the rule of
 	// descriptors.Pool. Zero selects descriptors.DefaultLimit.
 	MaxHandshakes int
-	// Link schedules the connections of ClassBulk and ClassBackground. It may be nil.
-	Link *flow.Link
 	// While Memory is exhausted, each connection of those classes runs one blocking handler at a time. It may be nil.
 	Memory     *flow.Memory
 	Logger     *slog.Logger
@@ -47,7 +45,6 @@ type Config struct {
 // Transport is one node's end of all its connections. It is safe for concurrent use.
 type Transport struct {
 	network    Network
-	link       *flow.Link
 	memory     *flow.Memory
 	listener   net.Listener
 	address    string
@@ -94,7 +91,6 @@ func NewTransport(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		network:      cmp.Or(config.Network, TCPNetwork),
-		link:         config.Link,
 		memory:       config.Memory,
 		address:      config.AdvertiseAddress,
 		tlsConfig:    tlsConfig,

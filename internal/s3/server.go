@@ -49,9 +49,8 @@ type Config struct {
 	ProgressTimeout time.Duration
 	// CheckReady decides the answer of the health check. If it is nil, the server is always ready.
 	CheckReady func() error
-	// GetMaxConnections and Link are those of httpserver.Config.
+	// GetMaxConnections is that of httpserver.Config.
 	GetMaxConnections func() int
-	Link              *flow.Link
 	// Memory may be nil.
 	Memory     *flow.Memory
 	Clock      clock.Clock
@@ -95,7 +94,7 @@ func NewServer(config Config) *Server {
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.handleExchange, TLS: config.TLS, ProgressTimeout: config.ProgressTimeout, Logger: config.Logger,
-		GetMaxConnections: config.GetMaxConnections, Link: config.Link,
+		GetMaxConnections: config.GetMaxConnections,
 	})
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "tyto_s3_connections", Help: "Open client connections."},
 		func() float64 { return float64(s.http.CountConnections()) })

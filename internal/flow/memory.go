@@ -17,8 +17,9 @@ const (
 	// baseBytes, or half of a lower limit, is left for the journal, the connections and the runtime.
 	baseBytes = 448 << 20
 	// minBufferScale leaves room for three segments of a large upload.
-	minBufferScale  = 0.25
-	minGarbageBytes = 96 << 20
+	minBufferScale   = 0.25
+	minGarbageBytes  = 96 << 20
+	slowReadsDivisor = 16
 	// Memory is exhausted from exhaustedShare of the limit, and until the use falls to recoveredShare. The rest is for garbage.
 	exhaustedShare = 0.9
 	recoveredShare = 0.85
@@ -39,6 +40,9 @@ type MemoryBudget struct {
 	SmallWrites, LargeWrites, SlowWrites int64
 	// LargeReads holds the large fetches of all downloads, read-ahead included.
 	LargeReads int64
+	// SlowReads holds the small fetches of the downloads that LargeReads has no room for.
+	// Nothing is set aside for it, and without a limit they never wait.
+	SlowReads int64
 	// RequestBodies holds whole payloads, and separately XML documents.
 	RequestBodies int64
 }
@@ -58,7 +62,7 @@ func scaleMemoryBudget(limit, cacheBytes int64, scale float64) MemoryBudget {
 		ByteCache: cacheBytes - 2*(cacheBytes/8), RecordCache: cacheBytes / 8, JournalCache: cacheBytes / 8,
 		Garbage:       max(cacheBytes/4, minGarbageBytes),
 		RecentAppends: 64 * mebibyte, SmallWrites: 32 * mebibyte, LargeWrites: 48 * mebibyte, SlowWrites: 256 * mebibyte,
-		LargeReads: 64 * mebibyte, RequestBodies: 256 * mebibyte,
+		LargeReads: 64 * mebibyte, SlowReads: limit / slowReadsDivisor, RequestBodies: 256 * mebibyte,
 	}
 }
 

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -32,4 +33,24 @@ func TestSlowReaderIsServedWhileItsWindowIsClosed(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, size-slowReadCount*progressSize, count)
 	})
+}
+
+func TestOnlyAnEighthOfTheConnectionsWaitBehindAClosedWindow(t *testing.T) {
+	const size = 16 << 20
+	body, results := strings.Repeat("x", size), make(chan error, 2)
+	server := startServer(t, Config{ProgressTimeout: 200 * time.Millisecond, GetMaxConnections: func() int { return 8 }, Handler: func(e *Exchange) {
+		results <- e.RespondStream(http.StatusOK, size, strings.NewReader(body))
+	}})
+	for range 2 {
+		client := server.connect(t)
+		defer client.conn.Close()
+		client.send(formatHead("GET /"))
+	}
+	select {
+	case err := <-results:
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	case <-time.After(testTimeout):
+		require.FailNow(t, "both connections are still open")
+	}
+	require.Eventually(t, func() bool { return server.closedWindowCount.Load() == 1 }, testTimeout, time.Millisecond)
 }

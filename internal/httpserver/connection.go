@@ -58,8 +58,8 @@ func newConnection(server *Server, transport net.Conn, slot *descriptors.Slot) *
 		// It fails only for a connection that was never opened.
 		c.raw, _ = socket.SyscallConn()
 	}
-	progress := progressConn{transport, c.raw, &server.config}
-	c.socket = socket{conn: transport, config: &server.config, raw: c.raw, writer: progress}
+	progress := &c.socket.progress
+	c.socket = socket{conn: transport, config: &server.config, progress: progressConn{Conn: transport, raw: c.raw, server: server}, writer: progress}
 	if server.config.TLS != nil {
 		c.socket.recordReader.Conn = progress
 		c.socket.conn = tls.Server(&c.socket.recordReader, server.config.TLS)
@@ -197,6 +197,10 @@ func (c *connection) releaseInput() {
 func (c *connection) close() {
 	conn := c.socket.conn
 	if halfCloser, canHalfClose := conn.(interface{ CloseWrite() error }); canHalfClose && (c.hasUnreadInput || c.input != nil) {
+		if c.input != nil {
+			_, _ = c.input.Discard(c.input.Buffered())
+			c.releaseInput() // Thousands of refused uploads can linger at a time.
+		}
 		if halfCloser.CloseWrite() == nil && conn.SetReadDeadline(time.Now().Add(lingerTimeout)) == nil {
 			_, _ = io.Copy(io.Discard, conn)
 		}

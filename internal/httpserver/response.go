@@ -94,9 +94,10 @@ func (e *Exchange) RespondHead(status int, length int64) {
 // length bytes, the connection is closed, so the client cannot take the response for complete.
 func (e *Exchange) RespondStream(status int, length int64, body io.WriterTo) error {
 	e.stream = streamWriter{exchange: e, head: e.finishHead(status, length), unsentLength: length}
-	_, err := body.WriteTo(&e.stream)
+	err := e.stream.writeBody(body)
 	switch {
 	case e.stream.sendErr != nil:
+		e.connection.isFinished = true
 		return e.stream.sendErr
 	case err == nil && e.stream.unsentLength == 0:
 		return e.send(e.stream.head, nil)
@@ -113,15 +114,20 @@ type streamWriter struct {
 	head         []byte
 	unsentLength int64
 	sendErr      error
+	canSuspend   bool
 }
 
 func (w *streamWriter) Write(chunk []byte) (int, error) {
 	if int64(len(chunk)) > w.unsentLength {
 		return 0, errors.New("it is longer than its Content-Length")
 	}
-	if w.sendErr == nil {
-		w.sendErr = w.exchange.send(w.head, chunk)
+	if w.sendErr != nil {
+		return 0, w.sendErr
 	}
+	if w.canSuspend {
+		return w.writeUntilStalled(chunk)
+	}
+	w.sendErr = w.exchange.send(w.head, chunk)
 	if w.head = nil; w.sendErr != nil {
 		return 0, w.sendErr
 	}

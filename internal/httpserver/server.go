@@ -42,6 +42,7 @@ type Config struct {
 	ProgressTimeout time.Duration
 	// ClosedWindowTimeout replaces ProgressTimeout for a response while the client's TCP stack answers with a closed window. It
 	// reopens that only in steps of about 128 KiB, which hides the progress of a slow reader. The default is 16 minutes.
+	// It applies to at most 256 connections at a time, and to an eighth of GetMaxConnections.
 	ClosedWindowTimeout time.Duration
 	// GetMaxConnections is the capacity of the server's descriptors.Pool. See Exchange.MarkAuthenticated.
 	GetMaxConnections func() int
@@ -55,6 +56,8 @@ type Server struct {
 	isStopping atomic.Bool
 	// isKeepAliveDisabled is set no later than isStopping.
 	isKeepAliveDisabled atomic.Bool
+	// closedWindowCount is the number of writes that wait under ClosedWindowTimeout.
+	closedWindowCount atomic.Int64
 	// running counts the goroutines of connections.
 	running sync.WaitGroup
 

@@ -7,16 +7,18 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tyto-store/tyto/internal/socketio"
 )
 
 const (
 	// A client makes progress by sending or accepting progressSize bytes.
-	progressSize = 4 << 10
-	maxWriteSize = 256 << 10
+	progressSize  = 4 << 10
+	maxWriteSize  = 256 << 10
+	maxUnsentSize = 2 * maxWriteSize
 	// maxSmallResponseSize is the largest body whose packets have the default priority.
 	maxSmallResponseSize = 256 << 10
 	// maxRecordSize is the most that one TLS record holds.
@@ -29,10 +31,10 @@ var recordPool = sync.Pool{New: func() any { return new([maxRecordSize]byte) }}
 type socket struct {
 	conn   net.Conn
 	config *Config
-	// raw is nil unless the connection is a socket. isMarkedLarge is set while that has socketio.PriorityLarge.
-	raw           syscall.RawConn
+	// isMarkedLarge is set while the connection has socketio.PriorityLarge.
 	isMarkedLarge bool
-	// writer is conn, with a progressConn around it or beneath it.
+	progress      progressConn
+	// writer is conn, with progress around it or beneath it.
 	writer io.Writer
 	// recordReader lies beneath TLS. It is unused without TLS.
 	recordReader countingConn
@@ -153,26 +155,44 @@ func (s *socket) markResponse(length int64) {
 		priority := socketio.PriorityDefault
 		if s.isMarkedLarge = isLarge; isLarge {
 			priority = socketio.PriorityLarge
+			s.limitUnsentBytes()
 		}
-		socketio.SetPriority(s.raw, priority)
+		socketio.SetPriority(s.progress.raw, priority)
+	}
+}
+
+// limitUnsentBytes keeps the kernel from holding megabytes for a client that does not read. It affects only performance.
+func (s *socket) limitUnsentBytes() {
+	if raw := s.progress.raw; raw != nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+		})
 	}
 }
 
 // writeParts sends head and then body, in one system call or TLS record if they are small.
 func (s *socket) writeParts(head, body []byte) error {
-	if s.hasDescriptor && len(head) > 0 {
-		count := socketio.Write(s.descriptor, head, body[:min(len(body), maxWriteSize)])
-		head, body = head[min(count, len(head)):], body[max(count-len(head), 0):]
-	} else if len(head) > 0 && len(head) < maxRecordSize && len(body) > 0 {
-		record := recordPool.Get().(*[maxRecordSize]byte)
+	head, body, record := s.joinParts(head, body)
+	if record != nil {
 		defer recordPool.Put(record)
-		count := copy(record[copy(record[:], head):], body)
-		head, body = record[:len(head)+count], body[count:]
 	}
 	if err := s.writeAll(head); err != nil {
 		return err
 	}
 	return s.writeAll(body)
+}
+
+// joinParts sends the start of body with head, or appends it to head in record, which is from recordPool. It does not block.
+func (s *socket) joinParts(head, body []byte) (unsentHead, unsentBody []byte, record *[maxRecordSize]byte) {
+	if s.hasDescriptor && len(head) > 0 {
+		count := socketio.Write(s.descriptor, head, body[:min(len(body), maxWriteSize)])
+		head, body = head[min(count, len(head)):], body[max(count-len(head), 0):]
+	} else if len(head) > 0 && len(head) < maxRecordSize && len(body) > 0 {
+		record = recordPool.Get().(*[maxRecordSize]byte)
+		count := copy(record[copy(record[:], head):], body)
+		head, body = record[:len(head)+count], body[count:]
+	}
+	return head, body, record
 }
 
 func (s *socket) writeAll(data []byte) error {

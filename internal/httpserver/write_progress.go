@@ -19,11 +19,24 @@ type progressConn struct {
 	net.Conn
 	// raw is nil unless the connection is a socket.
 	raw    syscall.RawConn
-	config *Config
+	server *Server
+	// While keepsBacklog is set, a write that times out succeeds, and leaves its rest and every later write in backlog.
+	keepsBacklog bool
+	backlog      []byte
+}
+
+// acquireClosedWindowSlot keeps clients that read nothing from taking more than a small share of the connections.
+func (s *Server) acquireClosedWindowSlot() bool {
+	const maxSlotCount, connectionsPerSlot = 256, 8
+	if s.closedWindowCount.Add(1) <= int64(min(s.GetMaxConnections()/connectionsPerSlot, maxSlotCount)) {
+		return true
+	}
+	s.closedWindowCount.Add(-1)
+	return false
 }
 
 // isClientReadingSlowly also reports true for a client that is alive but does not read at all.
-func (c progressConn) isClientReadingSlowly() (isClosed bool) {
+func (c *progressConn) isClientReadingSlowly() (isClosed bool) {
 	if c.raw != nil && !failpoint.IsEnabled("time-out-closed-window") {
 		_ = c.raw.Control(func(descriptor uintptr) { isClosed = isWindowClosed(descriptor) })
 	}
@@ -32,8 +45,17 @@ func (c progressConn) isClientReadingSlowly() (isClosed bool) {
 
 // Write tries once more after each timeout. The kernel wakes a blocked writer only when a third of the send
 // buffer is free, which can be megabytes, so only another attempt shows whether a slow client has read anything.
-func (c progressConn) Write(data []byte) (total int, err error) {
-	for timeout, stalledTime := c.config.ProgressTimeout, time.Duration(0); ; {
+func (c *progressConn) Write(data []byte) (total int, err error) {
+	if c.keepsBacklog {
+		return c.writeOrKeep(data)
+	}
+	hasSlot := false
+	defer func() {
+		if hasSlot {
+			c.server.closedWindowCount.Add(-1)
+		}
+	}()
+	for timeout, stalledTime := c.server.config.ProgressTimeout, time.Duration(0); ; {
 		count, err := c.Conn.Write(data[total:])
 		if total += count; !errors.Is(err, os.ErrDeadlineExceeded) || failpoint.IsEnabled("time-out-slow-reader") {
 			return total, err
@@ -47,7 +69,9 @@ func (c progressConn) Write(data []byte) (total int, err error) {
 		}
 		if stalledTime += timeout; err == nil || count+probeCount >= progressSize {
 			stalledTime = 0
-		} else if stalledTime >= c.config.ClosedWindowTimeout || !c.isClientReadingSlowly() {
+		} else if stalledTime >= c.server.config.ClosedWindowTimeout || !c.isClientReadingSlowly() {
+			return total, err
+		} else if hasSlot = hasSlot || c.server.acquireClosedWindowSlot(); !hasSlot {
 			return total, err
 		}
 		// The caller may write further TLS records under this deadline.

@@ -41,6 +41,8 @@ type body struct {
 	// chunk is fetched but not yet delivered. It is valid until the next call on current.
 	chunk []byte
 	err   error
+	// isSuspended is set from Suspend until a stream is open again.
+	isSuspended bool
 }
 
 // openBody fetches the first chunk, so that an unreadable object fails before any header is sent. That may take
@@ -89,8 +91,8 @@ func (b *body) fetchChunk() error {
 		chunk, err := b.current.Next()
 		if err == nil {
 			b.chunk = chunk
+			b.layout.unpinExtentsBefore(b.position) // Suspend may return to any byte of chunk.
 			b.position += uint64(len(chunk))
-			b.layout.unpinExtentsBefore(b.position)
 			b.prefetchNextPart()
 			continue
 		}
@@ -115,6 +117,10 @@ func (b *body) advancePart() (err error) {
 	if b.current, b.next = b.next, (partStream{}); b.current.Stream == nil {
 		b.current, err = b.openPart(b.position)
 	}
+	if err == nil && b.isSuspended {
+		b.current.StartSlowly()
+		b.isSuspended = false
+	}
 	return err
 }
 
@@ -128,7 +134,7 @@ func (b *body) openPart(offset uint64) (partStream, error) {
 
 // prefetchNextPart keeps the read-ahead running across the boundary between two parts.
 func (b *body) prefetchNextPart() {
-	if b.next.Stream == nil && b.current.end < b.end && b.current.end-b.position <= prefetchDistance {
+	if b.next.Stream == nil && b.current.end < b.end && b.current.end-b.position <= prefetchDistance && !b.current.IsSlow() {
 		// advancePart reports an error when the body reaches that part.
 		if next, err := b.openPart(b.current.end); err == nil {
 			b.next = next
@@ -216,6 +222,12 @@ func (b *body) WriteTo(writer io.Writer) (total int64, err error) {
 			return total, err
 		}
 	}
+}
+
+func (b *body) Suspend() {
+	b.position, b.chunk, b.isSuspended = b.position-uint64(len(b.chunk)), nil, true
+	b.current.release()
+	b.next.release()
 }
 
 func (b *body) Close() error {

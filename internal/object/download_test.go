@@ -113,3 +113,25 @@ func TestBodyStopsRetryingAtTheTimeoutOrAtShutdown(t *testing.T) {
 		})
 	}
 }
+
+func TestSuspendedBodyKeepsItsPinsAndResumesAtTheSameByte(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		expected, body := f.openMultipartObject()
+		record, err := f.writer.host.ReadObject(background, testBucket, "key")
+		require.NoError(f, err)
+		var actual bytes.Buffer
+		for err == nil {
+			_, err = io.CopyN(&actual, body, 700_001)
+			body.Suspend()
+			for _, part := range record.Parts {
+				for _, segment := range part.Segments {
+					if int(part.Offset+segment.Start)+int(segment.Length) > actual.Len() {
+						require.True(f, f.reader.reader.IsExtentPinned(extent.ID(segment.ExtentId)), "offset %d", actual.Len())
+					}
+				}
+			}
+		}
+		require.ErrorIs(f, err, io.EOF)
+		require.True(f, bytes.Equal(expected, actual.Bytes()))
+	})
+}

@@ -104,6 +104,8 @@ type Body interface {
 	io.ReadCloser
 	// WriteTo passes each chunk to the writer without copying it.
 	io.WriterTo
+	// Suspend frees the fetched bytes while the client does not read. The next Read or WriteTo fetches them again.
+	Suspend()
 }
 
 // Payload is the body of PutObject or UploadPart, with what the client declared about it.

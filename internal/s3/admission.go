@@ -10,6 +10,8 @@ import (
 const (
 	// maxActiveRequests bounds the requests of one controller in any state, and with them their memory.
 	maxActiveRequests = 16384
+	// A low memory limit admits one read and one write for each bytesPerRequestPair. The live heap is measured too late for a burst.
+	bytesPerRequestPair = 384 << 10
 	// minActiveRequests are admitted by one controller even while memory is exhausted, which something else may have caused.
 	minActiveRequests = 16
 	// slotsPerThread is several times the concurrency at which a scheduler thread is saturated.
@@ -31,8 +33,9 @@ type admissionController struct {
 	slotCount  int
 	slotPeriod time.Duration
 	// demand counts the requests that are admitted, or wait for a slot or for their refusal.
-	demand   limit
-	overload *overloadDetector
+	demand    limit
+	maxDemand int64
+	overload  *overloadDetector
 	// reserveSlots is always full below its reserve, whose slots add to slotCount and do not expire.
 	reserveSlots limit
 
@@ -68,14 +71,21 @@ func newAdmissionControllers(slotCount int) (readAdmission, writeAdmission *admi
 	writeAdmission = &admissionController{slotCount: slotCount, slotPeriod: writeSlotPeriod, overload: overload}
 	overload.demands = [2]*limit{&readAdmission.demand, &writeAdmission.demand}
 	for _, a := range []*admissionController{readAdmission, writeAdmission} {
+		a.maxDemand = maxActiveRequests
 		a.reserveSlots.used.Store(int64(slotCount - slotCount/reserveDivisor))
 	}
 	return readAdmission, writeAdmission
 }
 
+// applyMemoryLimit must precede the first request.
+func (s *Server) applyMemoryLimit(limitBytes int64) {
+	maxDemand := min(limitBytes/bytesPerRequestPair, maxActiveRequests)
+	s.readAdmission.maxDemand, s.writeAdmission.maxDemand = maxDemand, maxDemand
+}
+
 // acquirePermit admits a request that arrived at now within queueTimeout, or refuses it within maxRefusalDelay.
 func (a *admissionController) acquirePermit(accessKeyID string, now time.Time) (_ permit, isAdmitted bool) {
-	demand, isAdmitted := a.demand.tryAcquire(accessKeyID, 1, maxActiveRequests)
+	demand, isAdmitted := a.demand.tryAcquire(accessKeyID, 1, a.maxDemand)
 	if !isAdmitted {
 		return permit{}, false
 	}

@@ -126,3 +126,10 @@ func TestExhaustedMemoryAdmitsOnlyAFewRequests(t *testing.T) {
 	memory.ObserveUsage(0)
 	require.Equal(t, http.StatusOK, server.send(createPut("x")).status)
 }
+
+func TestLowMemoryLimitBoundsTheRequestsInProgress(t *testing.T) {
+	server := startServer(t, Config{Objects: &recordingStore{}, Memory: flow.NewMemory(flow.MinMemoryLimit, flow.MinCacheBytes)})
+	require.Equal(t, http.StatusOK, server.send(createPut("x")).status)
+	server.writeAdmission.demand.used.Add(flow.MinMemoryLimit / bytesPerRequestPair)
+	require.Equal(t, "SlowDown", server.send(createPut("x")).code)
+}

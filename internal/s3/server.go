@@ -90,6 +90,7 @@ func NewServer(config Config) *Server {
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
 	s.readAdmission, s.writeAdmission = newAdmissionControllers(slotsPerThread * runtime.GOMAXPROCS(0))
+	s.applyMemoryLimit(config.Memory.GetBudget().Limit)
 	s.calls.New = func() any { return new(call) }
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{

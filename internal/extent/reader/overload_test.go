@@ -3,6 +3,7 @@ package reader_test
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
+	"github.com/tyto-store/tyto/internal/extent/reader"
+	"github.com/tyto-store/tyto/internal/flow"
 )
 
 // limitDiskRates returns the time in which the disks of object can supply it readCount times.
@@ -70,5 +73,30 @@ func TestLargeReadLeavesAStalledDiskWhileTheOthersAreBusy(t *testing.T) {
 		require.Less(t, time.Since(startedAt), 4*time.Second)
 		stalled.Resume()
 		time.Sleep(time.Minute)
+	})
+}
+
+func TestDownloadsHoldAtMostTheirSharesOfALowMemoryLimit(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		object, memory := extenttest.WriteFiveCopies(gateway, 1<<20), flow.NewMemory(flow.MinMemoryLimit, flow.DefaultCacheBytes)
+		budget := memory.GetBudget()
+		budget.LargeReads, budget.SlowReads = 3<<20, 1<<20
+		limited := reader.New(reader.Config{Transport: gateway.Transport, View: gateway.View, Table: cluster.Table, Memory: memory})
+		streams := make(chan *reader.Stream, 30)
+		var heldBytes atomic.Int64
+		for range cap(streams) {
+			go func() {
+				stream := limited.Open(t.Context(), object.Owner.WriteID, object.Segments, 0, 1<<20)
+				chunk, err := stream.Next()
+				assert.NoError(t, err)
+				heldBytes.Add(int64(len(chunk)))
+				streams <- stream
+			}()
+		}
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, heldBytes.Load(), budget.LargeReads+budget.SlowReads)
+		for range cap(streams) {
+			(<-streams).Close()
+		}
 	})
 }

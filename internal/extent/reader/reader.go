@@ -47,11 +47,12 @@ type Config struct {
 
 // Reader fetches and verifies blocks. It is safe for concurrent use, and has no goroutine of its own.
 type Reader struct {
-	config    Config
-	client    *extent.Client
-	health    *health.Tracker
-	budget    *semaphore.Weighted
-	latencies *health.ReadLatencies
+	config Config
+	client *extent.Client
+	health *health.Tracker
+	// fallbackBudget has the small fetches of the long ranges that budget has no room for.
+	budget, fallbackBudget *semaphore.Weighted
+	latencies              *health.ReadLatencies
 
 	smallLatency, bulkLatency flow.MovingMean
 	congestion                congestionDetector
@@ -112,14 +113,15 @@ func New(config Config) *Reader {
 	reader := &Reader{
 		config: config, client: client, health: health.NewTracker(client, config.View), budget: semaphore.NewWeighted(config.Memory.GetBudget().LargeReads),
 		latencies: health.NewReadLatencies(), pins: pinTable{counts: make(map[extent.ID]int)},
-		locations:    newLocationCache(),
-		smallDecodes: extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
-		bulkDecodes:  extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
-		fetches:      extent.NewCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
-		fetchedBytes: extent.NewCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
-		hedges:       extent.NewCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
-		busyReads:    extent.NewCounter(config.Registerer, "busy_reads", "Reads that left the queue of a busy disk for that of another."),
-		corruptReads: extent.NewCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
+		locations:      newLocationCache(),
+		fallbackBudget: semaphore.NewWeighted(config.Memory.GetBudget().SlowReads),
+		smallDecodes:   extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
+		bulkDecodes:    extent.NewDecodeLimiter(config.Memory.GetBudget().LargeReads),
+		fetches:        extent.NewCounter(config.Registerer, "fetches", "Reads that missed the block cache."),
+		fetchedBytes:   extent.NewCounter(config.Registerer, "fetched_bytes", "Bytes of those reads."),
+		hedges:         extent.NewCounter(config.Registerer, "hedged_reads", "Reads sent to another replica after a delay."),
+		busyReads:      extent.NewCounter(config.Registerer, "busy_reads", "Reads that left the queue of a busy disk for that of another."),
+		corruptReads:   extent.NewCounter(config.Registerer, "corrupt_reads", "Responses that failed verification."),
 	}
 	extent.PinsMethod.Handle(config.Transport, reader.servePins)
 	return reader

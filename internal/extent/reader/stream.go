@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sort"
@@ -15,6 +16,8 @@ const (
 	bulkFetchBlocks  = 16
 	smallFetchBlocks = 2
 	maxReadAhead     = 3
+	// slowStartBytes is what a client that has stalled must accept again before its fetches are large.
+	slowStartBytes = 4 << 20
 	// maxCachedRead is the longest read whose blocks enter the cache. Above extent.MaxSmallSize they do so only at their second miss,
 	// because most ranges are not read again through the same gateway, and caching them costs half as much as fetching them.
 	maxCachedRead = 4 << 20
@@ -36,6 +39,8 @@ type Stream struct {
 	offset, end   int64       // What remains to be returned.
 	current       fetchResult // Its first block holds offset.
 	reservedBytes int64       // The budget that current holds.
+	fallbackBytes int64       // The same, of Reader.fallbackBudget.
+	slowEnd       int64       // The offset up to which fetches are small.
 	readAhead     []*prefetch
 	err           error
 }
@@ -132,10 +137,14 @@ func (s *Stream) fetchNext() (err error) {
 	if err != nil {
 		return err
 	}
-	if size := int64(blocks.getStoredSize()); blocks.count <= smallFetchBlocks || !s.reader.budget.TryAcquire(size) {
-		blocks.count = min(blocks.count, smallFetchBlocks)
-	} else {
+	if size := int64(blocks.getStoredSize()); blocks.count > smallFetchBlocks && !s.IsSlow() && s.reader.budget.TryAcquire(size) {
 		s.reservedBytes = size
+	} else if blocks.count = min(blocks.count, smallFetchBlocks); s.isLong {
+		size = int64(blocks.getStoredSize())
+		if err := s.reader.fallbackBudget.Acquire(s.ctx, size); err != nil {
+			return errors.Join(extent.ErrOverloaded, err)
+		}
+		s.fallbackBytes = size
 	}
 	if s.needsAdmission {
 		s.isCached, s.needsAdmission = s.reader.config.Cache.CountMiss(s.writeID, blocks.getSequenceIndex(0)) > 1, false
@@ -165,6 +174,12 @@ func planFetch(writeID extent.WriteID, segments []*extent.Segment, blockIndex, e
 	}, nil
 }
 
+// StartSlowly makes the first fetches small and without read-ahead, for a client that will probably stall. Call it before Next.
+func (s *Stream) StartSlowly() { s.slowEnd = s.offset + slowStartBytes }
+
+// IsSlow reports whether StartSlowly still applies.
+func (s *Stream) IsSlow() bool { return s.offset < s.slowEnd }
+
 // Prefetch starts the first fetches of a long stream without waiting for them. Call it before Next.
 func (s *Stream) Prefetch() {
 	if !s.isCached {
@@ -174,7 +189,7 @@ func (s *Stream) Prefetch() {
 
 // startReadAhead starts the fetches from block nextIndex that are not yet running, as far as the budget allows.
 func (s *Stream) startReadAhead(nextIndex int64) {
-	for len(s.readAhead) < maxReadAhead && !s.reader.congestion.isCongested() {
+	for len(s.readAhead) < maxReadAhead && !s.IsSlow() && !s.reader.congestion.isCongested() {
 		if len(s.readAhead) > 0 {
 			nextIndex = s.readAhead[len(s.readAhead)-1].blocks.getEndIndex()
 		}
@@ -203,8 +218,11 @@ func (s *Stream) releaseBlocks() {
 	if s.reservedBytes > 0 {
 		s.reader.budget.Release(s.reservedBytes)
 	}
+	if s.fallbackBytes > 0 {
+		s.reader.fallbackBudget.Release(s.fallbackBytes)
+	}
 	s.current.buffer.Release()
-	s.current, s.reservedBytes = fetchResult{}, 0
+	s.current, s.reservedBytes, s.fallbackBytes = fetchResult{}, 0, 0
 }
 
 // Close stops the read-ahead and frees the stream's memory. Further calls do nothing.

@@ -14,6 +14,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
 - [A bucket's configuration changes only while the bucket is closed](decisions/bucket-configuration.md)
 - [Deleting a bucket: closed markers instead of open markers](decisions/bucket-deletion.md)
+- [Downloads on saturated disks, and clients that stall](decisions/busy-disks.md)
 - [The cost of a large byte](decisions/bytes-per-byte.md)
 - [Checking every answer at full speed](decisions/checking-answers.md)
 - [Running CI side by side](decisions/ci-runner.md)

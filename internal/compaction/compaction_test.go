@@ -42,7 +42,8 @@ func (f *fixture) uploadParts(key string, partCount int) (parts []*metadata.Part
 
 func (f *fixture) completeUpload(key string, parts []*metadata.Part, data []byte) {
 	object := &metadata.Object{WriteId: parts[0].WriteId, Size: uint64(len(data))}
-	require.NoError(f.t, f.gateway.CompleteUpload(f.t.Context(), bucketName, key, []byte("id"), object, parts, nil))
+	_, completionErr := f.gateway.CompleteUpload(f.t.Context(), bucketName, key, []byte("id"), object, parts, nil)
+	require.NoError(f.t, completionErr)
 	f.expected[key] = data
 }
 

@@ -14,7 +14,6 @@ var (
 	// bucket ID, so the caller must resolve the name and write the bytes again.
 	ErrBucketReplaced     = errors.New("bucket was deleted and created again")
 	ErrNoSuchKey          = errors.New("key does not exist")
-	ErrNoSuchVersion      = errors.New("version does not exist")
 	ErrPreconditionFailed = errors.New("condition does not hold")
 	ErrNoSuchUpload       = errors.New("upload does not exist")
 	// ErrPartChanged means that a part of a completion was uploaded again after it was listed.

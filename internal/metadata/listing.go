@@ -18,6 +18,8 @@ type ListQuery struct {
 	StartAfter string
 	// StartAfterUploadID makes ListUploads include the uploads of key StartAfter with a higher ID.
 	StartAfterUploadID []byte
+	// StartAfterSequence makes ListVersions include the versions of key StartAfter with a lower Object.version_sequence.
+	StartAfterSequence *uint64
 	// Limit counts keys and common prefixes together.
 	Limit int
 }

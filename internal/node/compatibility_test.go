@@ -102,7 +102,7 @@ func writeFixture(t *testing.T, cluster *testCluster) {
 		putObject("deleted", nil)
 	}
 	time.Sleep(time.Minute)
-	require.NoError(t, objects.DeleteObject(t.Context(), fixtureBucket, object.Deletion{Key: "deleted"}))
+	require.NoError(t, objects.DeleteObject(t.Context(), fixtureBucket, object.Deletion{Key: "deleted"}).Err)
 	putObject("in-log/ü +", makeFixtureBody("in-log/ü +"))
 
 	var archive bytes.Buffer

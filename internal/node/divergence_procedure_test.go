@@ -41,7 +41,7 @@ func (c *testCluster) divergeOneVoter(bucketID uint64, absence time.Duration) st
 	require.Equal(c.t, voters, c.listManifestVoters(bucketID))
 	lagging := c.stopNodes(voters[5:])
 	time.Sleep(5 * time.Second)
-	require.NoError(c.t, c.getObjects(holder).DeleteObject(c.t.Context(), "bucket", object.Deletion{Key: "deleted"}))
+	require.NoError(c.t, c.getObjects(holder).DeleteObject(c.t.Context(), "bucket", object.Deletion{Key: "deleted"}).Err)
 	time.Sleep(time.Second)
 	holders := c.stopNodes(voters[:5])
 	for index, snapshot := range snapshots {

@@ -69,7 +69,7 @@ func TestDownloadOutlastsItsBucketTheTableLeaderAndItsDisks(t *testing.T) {
 		_, err = io.CopyN(&actual, output.Body, int64(first.Start)+int64(first.Length))
 		require.NoError(t, err)
 		require.NoError(t, cluster.putObject("b1", "bucket", "key", "newer"))
-		require.NoError(t, objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "key"}))
+		require.NoError(t, objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "key"}).Err)
 		require.NoError(t, objects.DeleteBucket(ctx, "bucket"))
 		waitUntilDeleted(first)
 

@@ -32,7 +32,7 @@ func (c *testCluster) listStoredExtents(names ...string) (ids []extent.ID) {
 
 func (c *testCluster) waitUntilDeleted(key string) {
 	c.waitUntil(func() error {
-		return c.getObjects("a1").DeleteObject(c.t.Context(), "bucket", object.Deletion{Key: key})
+		return c.getObjects("a1").DeleteObject(c.t.Context(), "bucket", object.Deletion{Key: key}).Err
 	})
 }
 

@@ -23,7 +23,7 @@ func (c *testCluster) createOneObject() {
 func (c *testCluster) deleteOneObject() error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 	defer cancel()
-	return c.getObjects("c3").DeleteObject(ctx, "bucket", object.Deletion{Key: "key"})
+	return c.getObjects("c3").DeleteObject(ctx, "bucket", object.Deletion{Key: "key"}).Err
 }
 
 func TestKnownIssueZoneAndTwoJournalDisksStopTheShards(t *testing.T) {

@@ -145,7 +145,7 @@ func (b *body) prefetchNextPart() {
 
 // resolveAgain loads the new location of the same version (I12), after a compaction that missed the pins.
 func (b *body) resolveAgain() error {
-	record, err := b.service.metadata.GetObject(b.ctx, b.bucket, b.key)
+	record, err := b.service.metadata.ReadVersion(b.ctx, b.bucket, b.key, b.record.GetVersionID())
 	switch {
 	case errors.Is(err, metadata.ErrNoSuchKey), errors.Is(err, metadata.ErrNoSuchBucket),
 		err == nil && !bytes.Equal(record.WriteId, b.record.WriteId):

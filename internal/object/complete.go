@@ -49,9 +49,11 @@ func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInp
 			return WriteOutput{}, err
 		}
 		record.ModifiedTime, record.RequestId = s.getTimestamp(), conditions.GetRequestId()
-		err = s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, conditions)
+		receipt, err := s.metadata.CompleteUpload(ctx, input.Bucket, input.Key, id, record, parts, conditions)
 		if err == nil {
-			return toWriteOutput(record), nil
+			output := toWriteOutput(record)
+			output.VersionID = formatVersionID(receipt.VersionID)
+			return output, nil
 		}
 		// A concurrent request replaced a part or ended the upload; the next listing tells which.
 		hasRaced := errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrNoSuchUpload)

@@ -44,12 +44,12 @@ func (c *Conditions) checkCopySource(info *Info) error {
 }
 
 // isModifiedSince compares whole seconds, the resolution of an HTTP date. A client that sends a shared
-// date may hold the earlier version.
+// date may hold the earlier version, and one that sends a date up to PromotionTime may hold a deleted one.
 func (i *Info) isModifiedSince(date time.Time) bool {
 	if i.ModificationTime.Unix() == date.Unix() {
 		return i.IsDateShared && !failpoint.IsEnabled("shared-date-is-unmodified")
 	}
-	return i.ModificationTime.After(date)
+	return i.ModificationTime.After(date) || !i.PromotionTime.IsZero() && i.PromotionTime.Unix() >= date.Unix()
 }
 
 // normalizeIfNoneMatch gives the weak comparison, which If-None-Match uses. It also unquotes the wildcard, which

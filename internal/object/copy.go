@@ -12,8 +12,8 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// CopyObject copies the bytes of the source's current version, because each frame has one owner. A copy of
-// an object onto itself changes only the record, unless it asks for a new checksum.
+// CopyObject copies the bytes of the source, because each frame has one owner. A copy within one key
+// changes only the record, or adds a version that shares the bytes, unless it asks for a new checksum.
 func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output WriteOutput, err error) {
 	if err := validateObject(input.Key, input.Tags); err != nil {
 		return WriteOutput{}, err
@@ -23,7 +23,7 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output Write
 	conditions := s.getCopyConditions(&input)
 	switch {
 	case !input.isSelfCopy():
-		output, err = s.copyCurrentVersion(ctx, openContext, &input, conditions)
+		output, err = s.copyVersion(ctx, openContext, &input, conditions)
 	case input.ChecksumAlgorithm == ChecksumNone:
 		output, err = s.replaceAttributes(openContext, &input, conditions)
 	default:
@@ -40,7 +40,7 @@ func (s *Service) getCopyConditions(input *CopyInput) *metadata.Conditions {
 	}
 	options := fmt.Sprint(input.ReplaceHeaders, input.ReplaceTags, input.ChecksumAlgorithm,
 		source.Conditions.IfModifiedSince.Unix(), source.Conditions.IfUnmodifiedSince.Unix())
-	return s.addRequestID(conditions, input.Attempt, "copy", input.Bucket, input.Key, source.Bucket, source.Key,
+	return s.addRequestID(conditions, input.Attempt, "copy", input.Bucket, input.Key, source.Bucket, source.Key, source.VersionID,
 		source.Conditions.IfMatch, source.Conditions.IfNoneMatch, string(input.Headers), string(input.Tags), options)
 }
 
@@ -56,7 +56,7 @@ func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInp
 		hasTransferred = true
 	}
 	for attempt, attemptContext := 1, openContext; ; attempt++ {
-		output, err := s.copyCurrentVersion(ctx, attemptContext, input, conditions)
+		output, err := s.copyVersion(ctx, attemptContext, input, conditions)
 		if hasTransferred {
 			// A transfer can outlast openContext, so each step of a later attempt has its own deadline.
 			attemptContext = ctx
@@ -67,13 +67,13 @@ func (s *Service) rewriteObject(ctx, openContext context.Context, input *CopyInp
 	}
 }
 
-func (s *Service) copyCurrentVersion(ctx, openContext context.Context, input *CopyInput, conditions *metadata.Conditions) (WriteOutput, error) {
+func (s *Service) copyVersion(ctx, openContext context.Context, input *CopyInput, conditions *metadata.Conditions) (WriteOutput, error) {
 	source, err := s.openCopySource(ctx, openContext, input.Source, Range{})
 	if err != nil {
 		return WriteOutput{}, err
 	}
 	target := &destination{bucket: input.Bucket, key: input.Key, conditions: conditions, onTransferStart: input.Source.OnTransferStart}
-	if input.isSelfCopy() {
+	if input.isSelfCopy() && !source.IsNoncurrent {
 		target.conditions = cmp.Or(conditions.CloneVT(), &metadata.Conditions{})
 		target.conditions.WriteId, target.conditions.Revision = source.record.WriteId, source.record.Revision
 	}
@@ -93,28 +93,48 @@ func (c *CopyInput) selectAttributes(source *Info) (headers, tags Pairs) {
 	return headers, tags
 }
 
-// replaceAttributes is how clients change the metadata of an object. It keeps the bytes and the ETag.
+// replaceAttributes is how clients change the metadata of an object, or restore a version. It keeps the bytes and the ETag.
 func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, conditions *metadata.Conditions) (output WriteOutput, err error) {
-	if !input.ReplaceHeaders && !input.ReplaceTags {
+	if !input.ReplaceHeaders && !input.ReplaceTags && input.Source.VersionID == "" {
 		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags or checksum.")
 	}
-	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
+	versionID, err := parseVersionID(input.Source.VersionID)
+	if err != nil {
+		return output, err
+	}
+	err = s.readVersion(ctx, input.Bucket, input.Key, input.Source.VersionID, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
 		source := toInfo(record)
 		if err := input.Source.Conditions.checkCopySource(&source); err != nil {
 			return err
 		}
 		update := &metadata.Object{WriteId: record.WriteId, Revision: record.Revision, ModifiedTime: s.getTimestamp(), RequestId: conditions.GetRequestId()}
 		update.Headers, update.Tags = input.selectAttributes(&source)
-		storedTime, err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, update, conditions)
+		receipt, err := s.metadata.SetAttributes(ctx, input.Bucket, input.Key, versionID, update, conditions)
 		if err != nil {
 			return err
 		}
-		update.Revision++
+		if update.Revision++; receipt.VersionID != nil {
+			update.WriteId, update.Revision = receipt.VersionID, 0
+		}
 		output = toWriteOutput(record)
-		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, storedTime)
+		output.VersionID, output.SourceVersionID = formatVersionID(receipt.VersionID), cmp.Or(input.Source.VersionID, source.VersionID)
+		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, receipt.StoredTime)
 		return nil
 	})
-	return output, translateWriteRace(err)
+	return output, translateWriteRace(describeAbsentSource(&input.Source, err))
+}
+
+// describeAbsentSource returns any other error unchanged.
+func describeAbsentSource(source *CopySource, err error) error {
+	switch failure, _ := errors.AsType[*Error](err); {
+	case errors.Is(err, ErrVersionIsMarker):
+		return ErrInvalidRequest.withMessage("The source of a copy cannot be a delete marker.")
+	case errors.Is(err, ErrNoSuchKey), errors.Is(err, ErrNoSuchVersion), errors.Is(err, ErrNoSuchBucket):
+		failure = failure.WithField("BucketName", source.Bucket).WithField("Key", source.Key)
+		failure.DeleteMarker = nil
+		return failure
+	}
+	return err
 }
 
 // resolveStoredTime returns the time that the shard gave to a committed record. If the commit reported none, it
@@ -149,14 +169,12 @@ func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (Writ
 }
 
 func (s *Service) openCopySource(ctx, openContext context.Context, source CopySource, byteRange Range) (GetOutput, error) {
-	output, err := s.openObject(ctx, openContext, GetInput{Bucket: source.Bucket, Key: source.Key, Conditions: source.Conditions, Range: byteRange})
+	output, err := s.openObject(ctx, openContext, GetInput{Bucket: source.Bucket, Key: source.Key, VersionID: source.VersionID, Conditions: source.Conditions, Range: byteRange})
 	switch {
 	case errors.Is(err, ErrNotModified), errors.Is(err, ErrPreconditionFailed):
 		err = cmp.Or(source.Conditions.checkCopySource(&output.Info), err)
-	case errors.Is(err, ErrNoSuchKey), errors.Is(err, ErrNoSuchBucket):
-		absence, _ := errors.AsType[*Error](err)
-		err = absence.WithField("BucketName", source.Bucket).WithField("Key", source.Key)
 	case err != nil:
+		err = describeAbsentSource(&source, err)
 	case byteRange.Kind == RangeBounded && byteRange.Last >= output.Size:
 		err = ErrInvalidRange.withMessage("The range ends at %d, but the source has %d bytes.", byteRange.Last, output.Size).
 			WithField("ActualObjectSize", output.Size)
@@ -176,5 +194,7 @@ func (s *Service) copyBytes(ctx context.Context, source *GetOutput, algorithm Ch
 		defer source.Body.Close()
 		payload.Reader = source.Body
 	}
-	return s.writePayload(ctx, &payload, target)
+	output, err := s.writePayload(ctx, &payload, target)
+	output.SourceVersionID = source.VersionID
+	return output, err
 }

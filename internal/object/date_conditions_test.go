@@ -51,7 +51,7 @@ func TestDateConditionsSeeEveryKindOfNewerVersion(t *testing.T) {
 			"copy onto itself": func(key string) { copyObject(key, key) },
 			"multipart":        func(key string) { f.complete(f.uploadParts(CreateUploadInput{Key: key}, data)) },
 			"delete and put": func(key string) {
-				require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: key}))
+				require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: key}).Err)
 				f.put(key, data)
 			},
 			"batch delete and put": func(key string) {
@@ -119,7 +119,7 @@ func TestUnreportedStoredTimeIsProvenOrOmitted(t *testing.T) {
 		require.Equal(f, expected, resolve(current.WriteId, current.ModifiedTime-5000))
 		require.Equal(f, expected, resolve([]byte("replaced"), current.ModifiedTime))
 		require.Zero(f, resolve([]byte("replaced"), current.ModifiedTime-5000))
-		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}).Err)
 		require.Zero(f, resolve(current.WriteId, current.ModifiedTime))
 	})
 }

@@ -62,15 +62,15 @@ func TestEveryOperationFailsInTimeWithoutMajority(t *testing.T) {
 			"streamed PUT": func() error { return f.tryPut("key", streamPayload(data)) },
 			"cached GET":   func() error { return getError(f.get(GetInput{Key: "key"})) },
 			"absent GET":   func() error { return getError(f.get(GetInput{Key: "absent"})) },
-			"DeleteObject": func() error { return s.DeleteObject(background, testBucket, Deletion{Key: "key"}) },
+			"DeleteObject": func() error { return s.DeleteObject(background, testBucket, Deletion{Key: "key"}).Err },
 			"DeleteObjects": func() error {
 				results, err := s.DeleteObjects(background, testBucket, []Deletion{{Key: "key"}})
 				if err != nil {
 					return err
 				}
-				return results[0]
+				return results[0].Err
 			},
-			"SetObjectTags": func() error { return s.SetObjectTags(background, testBucket, "key", nil) },
+			"SetObjectTags": func() error { return s.SetObjectTags(background, testBucket, "key", "", nil) },
 			"ListObjects":   func() error { return getError(s.ListObjects(background, ListInput{Bucket: testBucket})) },
 			"CopyObject": func() error {
 				return getError(s.CopyObject(background, CopyInput{Source: source, Bucket: testBucket, Key: "copy"}))

@@ -14,6 +14,8 @@ type Error struct {
 	Message string
 	// Fields are the further elements of the S3 error document, such as ActualObjectSize.
 	Fields []ErrorField
+	// DeleteMarker is set if a read has found one.
+	DeleteMarker *DeleteMarker
 	// cause is for logs only: it can name nodes and disks.
 	cause error
 }
@@ -67,6 +69,8 @@ var (
 	ErrNotModified        = &Error{Code: "NotModified", Message: "The object has not been modified."}
 	ErrNoSuchBucket       = &Error{Code: "NoSuchBucket", Message: "The bucket does not exist."}
 	ErrNoSuchKey          = &Error{Code: "NoSuchKey", Message: "The key does not exist."}
+	ErrNoSuchVersion      = &Error{Code: "NoSuchVersion", Message: "The version does not exist."}
+	ErrVersionIsMarker    = &Error{Code: "MethodNotAllowed", Message: "The version is a delete marker, which can only be deleted."}
 	ErrNoSuchUpload       = &Error{Code: "NoSuchUpload", Message: "The upload does not exist, or was completed or aborted."}
 	ErrBucketExists       = &Error{Code: "BucketAlreadyOwnedByYou", Message: "The bucket already exists."}
 	ErrBucketNotEmpty     = &Error{Code: "BucketNotEmpty", Message: "The bucket is not empty."}

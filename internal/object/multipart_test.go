@@ -26,7 +26,7 @@ func TestMultipartObjectIsReadByRangeAndPart(t *testing.T) {
 			require.Equal(f, ChecksumTypeComposite, actual.ChecksumType)
 		}
 		composite := Checksum{ChecksumSHA256, computeChecksum(ChecksumSHA256, digests).Digest, 3}
-		expected := Info{int64(len(data)), ETag{md5.Sum(md5s), 3}, written.ModificationTime, false, composite, headers, nil}
+		expected := Info{Size: int64(len(data)), ETag: ETag{md5.Sum(md5s), 3}, ModificationTime: written.ModificationTime, Checksum: composite, Headers: headers}
 		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
 		for _, boundary := range []int64{MinPartSize + 3, 2*MinPartSize + 3} {
 			f.requireBytes(GetInput{Key: "key", Range: Range{Kind: RangeBounded, First: boundary - 1, Last: boundary}}, data[boundary-1:][:2])
@@ -34,7 +34,7 @@ func TestMultipartObjectIsReadByRangeAndPart(t *testing.T) {
 		}
 		require.ErrorIs(f, getError(f.get(GetInput{Key: "key", PartNumber: 4})), ErrInvalidPart)
 
-		attributes, err := f.reader.GetObjectAttributes(background, testBucket, "key", Conditions{}, PartPage{PartNumberMarker: 1, MaxParts: 1})
+		attributes, err := f.reader.GetObjectAttributes(background, GetInput{Bucket: testBucket, Key: "key"}, PartPage{PartNumberMarker: 1, MaxParts: 1})
 		require.NoError(f, err)
 		secondPart := Part{2, WriteOutput{Size: MinPartSize, Checksum: computeChecksum(ChecksumSHA256, parts[1])}}
 		require.Equal(f, AttributesOutput{expected, PartList{[]Part{secondPart}, true, 2}}, attributes)

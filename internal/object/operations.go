@@ -14,19 +14,22 @@ type Operations interface {
 	// ListBuckets returns every bucket, ordered by name.
 	ListBuckets(ctx context.Context) ([]Bucket, error)
 	DeleteBucket(ctx context.Context, name string) error
+	GetVersioning(ctx context.Context, bucket string) (Versioning, error)
+	SetVersioning(ctx context.Context, bucket string, versioning Versioning) error
 
 	PutObject(ctx context.Context, input PutInput) (WriteOutput, error)
 	CopyObject(ctx context.Context, input CopyInput) (WriteOutput, error)
 	GetObject(ctx context.Context, input GetInput) (GetOutput, error)
 	// HeadObject is GetObject without the body. Its output includes the tags.
 	HeadObject(ctx context.Context, input GetInput) (GetOutput, error)
-	GetObjectAttributes(ctx context.Context, bucket, key string, conditions Conditions, page PartPage) (AttributesOutput, error)
+	GetObjectAttributes(ctx context.Context, input GetInput, page PartPage) (AttributesOutput, error)
 	// SetObjectTags replaces the tags; an empty list deletes them.
-	SetObjectTags(ctx context.Context, bucket, key string, tags Pairs) error
-	DeleteObject(ctx context.Context, bucket string, deletion Deletion) error
-	// DeleteObjects returns one result per deletion, nil for success, unless the whole request fails.
-	DeleteObjects(ctx context.Context, bucket string, deletions []Deletion) ([]error, error)
+	SetObjectTags(ctx context.Context, bucket, key, versionID string, tags Pairs) error
+	DeleteObject(ctx context.Context, bucket string, deletion Deletion) DeletionResult
+	// DeleteObjects returns one result per deletion, unless the whole request fails.
+	DeleteObjects(ctx context.Context, bucket string, deletions []Deletion) ([]DeletionResult, error)
 	ListObjects(ctx context.Context, input ListInput) (ListOutput, error)
+	ListVersions(ctx context.Context, input ListVersionsInput) (ListVersionsOutput, error)
 
 	CreateUpload(ctx context.Context, input CreateUploadInput) (Upload, error)
 	UploadPart(ctx context.Context, input UploadPartInput) (WriteOutput, error)

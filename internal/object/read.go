@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -11,14 +12,14 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// GetObject returns the selected bytes of the current version.
+// GetObject returns the selected bytes of a version.
 func (s *Service) GetObject(ctx context.Context, input GetInput) (GetOutput, error) {
 	return s.openObject(ctx, ctx, input)
 }
 
 // openObject reads the record and the first block before openContext ends. The body lasts until ctx ends.
 func (s *Service) openObject(ctx, openContext context.Context, input GetInput) (output GetOutput, err error) {
-	err = s.readCurrentVersion(openContext, input.Bucket, input.Key, input.predictRange(), func(stepContext context.Context, record *metadata.Object) error {
+	err = s.readVersion(openContext, input.Bucket, input.Key, input.VersionID, input.predictRange(), func(stepContext context.Context, record *metadata.Object) error {
 		if err := s.selectBytes(stepContext, &input, record, &output); err != nil || output.Length == 0 {
 			return err
 		}
@@ -70,7 +71,7 @@ var previousHead atomic.Pointer[GetOutput]
 
 // HeadObject is GetObject without the body.
 func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOutput, err error) {
-	err = s.readCurrentVersion(ctx, input.Bucket, input.Key, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
+	err = s.readVersion(ctx, input.Bucket, input.Key, input.VersionID, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
 		return s.selectBytes(ctx, &input, record, &output)
 	})
 	if failpoint.IsEnabled("repeat-previous-head") && err == nil {
@@ -81,17 +82,18 @@ func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOut
 	return output, err
 }
 
-// GetObjectAttributes describes the current version and one page of its parts. As in GetInput, the parts
+// GetObjectAttributes describes a version and one page of its parts. As in GetInput, the parts
 // are numbered from 1 without gaps, whatever their numbers in the upload were.
-func (s *Service) GetObjectAttributes(ctx context.Context, bucket, key string, conditions Conditions, page PartPage) (output AttributesOutput, err error) {
-	err = s.readCurrentVersion(ctx, bucket, key, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
+func (s *Service) GetObjectAttributes(ctx context.Context, input GetInput, page PartPage) (output AttributesOutput, err error) {
+	err = s.readVersion(ctx, input.Bucket, input.Key, input.VersionID, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
 		output = AttributesOutput{Info: toInfo(record)}
+		output.VersionID = cmp.Or(input.VersionID, output.VersionID)
 		first := max(page.PartNumberMarker, 0)
 		count := min(clampPageSize(page.MaxParts), output.ETag.PartCount-first)
-		if err := conditions.checkRead(&output.Info); err != nil || count <= 0 {
+		if err := input.Conditions.checkRead(&output.Info); err != nil || count <= 0 {
 			return err
 		}
-		parts, err := s.metadata.ReadPartsByIndex(ctx, bucket, key, record, first, count)
+		parts, err := s.metadata.ReadPartsByIndex(ctx, input.Bucket, input.Key, record, first, count)
 		for index, part := range parts {
 			output.Parts = append(output.Parts, Part{
 				PartNumber:  first + index + 1,
@@ -105,16 +107,17 @@ func (s *Service) GetObjectAttributes(ctx context.Context, bucket, key string, c
 	return output, err
 }
 
-// readCurrentVersion calls read with the key's record, and again with the newer record if read returns
-// metadata.ErrObjectReplaced.
-func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, byteRange coherence.Range, read func(context.Context, *metadata.Object) error) error {
-	if err := validateKey(key); err != nil {
+// readVersion calls read with the record of the version with versionText or else of the current one, and again with the newer
+// record if read returns metadata.ErrObjectReplaced.
+func (s *Service) readVersion(ctx context.Context, bucket, key, versionText string, byteRange coherence.Range, read func(context.Context, *metadata.Object) error) error {
+	versionID, err := parseVersionID(versionText)
+	if err = cmp.Or(validateKey(key), err); err != nil {
 		return err
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
 	for record, err := s.metadata.GetObjectForRange(ctx, bucket, key, byteRange); ; record, err = s.metadata.ReadObjectWithLayout(ctx, bucket, key) {
-		if err == nil {
+		if record, err = s.selectVersion(ctx, bucket, key, versionID, record, err); err == nil {
 			err = read(ctx, record)
 		}
 		if !errors.Is(err, metadata.ErrObjectReplaced) {
@@ -129,6 +132,7 @@ func (s *Service) readCurrentVersion(ctx context.Context, bucket, key string, by
 // selectBytes applies the conditions, and then the range or the part number, to record.
 func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *metadata.Object, output *GetOutput) error {
 	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record}
+	output.VersionID = cmp.Or(input.VersionID, output.VersionID)
 	if failpoint.IsEnabled("omit-last-byte") {
 		output.Length = max(0, output.Length-1)
 	}

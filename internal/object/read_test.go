@@ -156,7 +156,7 @@ func TestBodyFailsWhenItsVersionIsReclaimed(t *testing.T) {
 	for name, replace := range map[string]func(*fixture){
 		"overwritten": func(f *fixture) { f.put("key", make([]byte, 2*MinPartSize)) },
 		"deleted": func(f *fixture) {
-			require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+			require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}).Err)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -32,7 +32,7 @@ func toETag(md5 []byte, partCount uint32) ETag {
 }
 
 func toInfo(record *metadata.Object) Info {
-	return Info{
+	info := Info{
 		Size:             int64(record.Size),
 		ETag:             toETag(record.Md5, record.PartCount),
 		ModificationTime: toTime(record.ModifiedTime),
@@ -40,12 +40,18 @@ func toInfo(record *metadata.Object) Info {
 		Checksum:         decodeChecksum(record.Checksum, record.PartCount),
 		Headers:          record.Headers,
 		Tags:             record.Tags,
+		VersionID:        getVersionID(record),
+		IsNoncurrent:     !record.IsLatest(),
 	}
+	if record.PromotionTime != 0 {
+		info.PromotionTime = toTime(record.PromotionTime)
+	}
+	return info
 }
 
 func toWriteOutput(record *metadata.Object) WriteOutput {
 	info := toInfo(record)
-	return WriteOutput{Size: info.Size, ETag: info.ETag, ModificationTime: info.ModificationTime, Checksum: info.Checksum}
+	return WriteOutput{Size: info.Size, ETag: info.ETag, ModificationTime: info.ModificationTime, Checksum: info.Checksum, VersionID: info.VersionID}
 }
 
 func toPart(record *metadata.Part) Part {

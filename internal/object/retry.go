@@ -54,14 +54,25 @@ func (s *Service) resolveRetry(ctx context.Context, bucket, key string, conditio
 	return WriteOutput{}, ErrUnavailable.withCause(errors.Join(errors.New("the result of a retried request is not available"), readErr))
 }
 
-// checkIdenticalVersion returns nil if the current version has the bytes of refused, whose condition has failed.
-func (s *Service) checkIdenticalVersion(ctx context.Context, target *destination, refused *metadata.Object) error {
+// resolveVersionID takes the version ID in a successful command. If that was a retry, an earlier attempt may have stored another.
+func (s *Service) resolveVersionID(ctx context.Context, bucket, key string, conditions *metadata.Conditions, proposedID []byte) (string, error) {
+	if proposedID == nil {
+		return "", nil
+	}
+	output, err := s.resolveRetry(ctx, bucket, key, conditions, WriteOutput{VersionID: formatVersionID(proposedID)}, nil)
+	return output.VersionID, err
+}
+
+// checkIdenticalVersion succeeds if the current version has the bytes of refused, whose condition has failed.
+func (s *Service) checkIdenticalVersion(ctx context.Context, target *destination, refused *metadata.Object) (WriteOutput, error) {
 	current, err := s.metadata.ReadObject(ctx, target.bucket, target.key)
 	if err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
-		return err
+		return WriteOutput{}, err
 	}
 	if current.GetPartCount() > 0 || current.GetSize() != refused.Size || !bytes.Equal(current.GetMd5(), refused.Md5) {
-		return metadata.ErrPreconditionFailed
+		return WriteOutput{}, metadata.ErrPreconditionFailed
 	}
-	return nil
+	output := toWriteOutput(refused)
+	output.VersionID = getVersionID(current)
+	return output, nil
 }

@@ -47,7 +47,7 @@ func TestRetriedConditionalWriteGetsItsFirstResult(t *testing.T) {
 			"delete": func(key string) func(*gateway, Attempt) (WriteOutput, error) {
 				etag := f.put(key, nil).ETag.String()
 				return func(g *gateway, attempt Attempt) (WriteOutput, error) {
-					return WriteOutput{}, g.DeleteObject(background, testBucket, Deletion{Key: key, IfMatch: etag, Attempt: attempt})
+					return WriteOutput{}, g.DeleteObject(background, testBucket, Deletion{Key: key, IfMatch: etag, Attempt: attempt}).Err
 				}
 			},
 			"delete-objects": func(key string) func(*gateway, Attempt) (WriteOutput, error) {
@@ -56,8 +56,8 @@ func TestRetriedConditionalWriteGetsItsFirstResult(t *testing.T) {
 					deletion := Deletion{Key: key, IfMatch: etag, Attempt: attempt}
 					outcomes, err := g.DeleteObjects(background, testBucket, []Deletion{deletion, deletion})
 					require.NoError(f, err)
-					require.Error(f, outcomes[1], "the key is listed twice")
-					return WriteOutput{}, outcomes[0]
+					require.Error(f, outcomes[1].Err, "the key is listed twice")
+					return WriteOutput{}, outcomes[0].Err
 				}
 			},
 		} {

@@ -30,7 +30,7 @@ func TestSelfCopyWithChecksumKeepsConcurrentWrite(t *testing.T) {
 		require.Equal(f, 1, callCount)
 
 		require.NoError(f, f.copyOntoItself(Conditions{}, func() {
-			require.NoError(f, f.reader.SetObjectTags(background, testBucket, "key", generateTags(1)))
+			require.NoError(f, f.reader.SetObjectTags(background, testBucket, "key", "", generateTags(1)))
 		}))
 		current := f.requireBytes(GetInput{Key: "key"}, newData)
 		require.Equal(f, generateTags(1), current.Tags)
@@ -39,7 +39,7 @@ func TestSelfCopyWithChecksumKeepsConcurrentWrite(t *testing.T) {
 		f.requireBytes(GetInput{Key: "key"}, oldData)
 
 		require.ErrorIs(f, f.copyOntoItself(Conditions{}, func() {
-			require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+			require.NoError(f, f.reader.DeleteObject(background, testBucket, Deletion{Key: "key"}).Err)
 		}), ErrNoSuchKey)
 		require.ErrorIs(f, getError(f.get(GetInput{Key: "key"})), ErrNoSuchKey)
 	})
@@ -49,7 +49,7 @@ func TestLostRacesAreRetriedUntilShortlyBeforeTheDeadline(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.put("key", nil)
 		loseRaces := func(raceCount int) error {
-			return f.writer.readCurrentVersion(background, testBucket, "key", coherence.Range{}, func(context.Context, *metadata.Object) error {
+			return f.writer.readVersion(background, testBucket, "key", "", coherence.Range{}, func(context.Context, *metadata.Object) error {
 				time.Sleep(5 * time.Millisecond)
 				if raceCount--; raceCount >= 0 {
 					return metadata.ErrObjectReplaced

@@ -36,6 +36,11 @@ type Info struct {
 	ModificationTime time.Time
 	// IsDateShared means that an earlier version of the key may be from the same second.
 	IsDateShared bool
+	// PromotionTime, unless zero, is when deleting a newer version made this one current again.
+	PromotionTime time.Time
+	// VersionID is empty if the request names none and the object is older than the bucket's versioning.
+	VersionID    string
+	IsNoncurrent bool
 	Checksum     Checksum
 	// Headers holds the content headers and the user metadata, under the names that the writer chose.
 	Headers Pairs
@@ -73,8 +78,10 @@ type Range struct {
 // GetInput is the input of GetObject and HeadObject.
 type GetInput struct {
 	Bucket, Key string
-	Conditions  Conditions
-	Range       Range
+	// VersionID is empty for the current version.
+	VersionID  string
+	Conditions Conditions
+	Range      Range
 	// PartNumber selects one part, counted from 1. It is 0 when absent, and excludes Range.
 	PartNumber int
 }
@@ -143,12 +150,14 @@ type WriteOutput struct {
 	ETag             ETag
 	ModificationTime time.Time
 	Checksum         Checksum
+	// VersionID is empty without versioning. SourceVersionID is the Info.VersionID of the source of a copy.
+	VersionID, SourceVersionID string
 }
 
 // CopySource names the object that a copy reads. A failed condition is always ErrPreconditionFailed.
 type CopySource struct {
-	Bucket, Key string
-	Conditions  Conditions
+	Bucket, Key, VersionID string
+	Conditions             Conditions
 	// OnTransferStart, if not nil, is called at most once, on the caller's goroutine: when the source and
 	// the destination have passed every check, and a transfer begins that can take long.
 	OnTransferStart func()
@@ -167,11 +176,18 @@ type CopyInput struct {
 	Attempt           Attempt
 }
 
-// Deletion names one key to delete. IfMatch is as in Conditions.
+// Deletion names one key to delete, or one version of it to remove for good. IfMatch is as in Conditions.
 type Deletion struct {
-	Key     string
-	IfMatch string
-	Attempt Attempt
+	Key, VersionID string
+	IfMatch        string
+	Attempt        Attempt
+}
+
+// DeletionResult is the outcome of one Deletion.
+type DeletionResult struct {
+	// MarkerID is the version ID of the delete marker that it has added or removed, if any.
+	MarkerID string
+	Err      error
 }
 
 // ListInput is the input of ListObjects, which serves every version of the listing API.

@@ -219,26 +219,34 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		part.Md5, part.Checksum = nil, nil
 		record.Parts = []*metadata.Part{part}
 	}
-	storedTime, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions, body)
+	receipt, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions, body)
 	if target.acceptsIdenticalVersion && errors.Is(err, metadata.ErrPreconditionFailed) {
-		err = s.checkIdenticalVersion(ctx, target, record)
+		return s.checkIdenticalVersion(ctx, target, record)
 	}
 	if err != nil {
 		return WriteOutput{}, err
 	}
 	output := toWriteOutput(record)
 	if target.readsStoredTime {
-		output.ModificationTime = s.resolveStoredTime(ctx, target.bucket, target.key, record, storedTime)
+		output.ModificationTime = s.resolveStoredTime(ctx, target.bucket, target.key, record, receipt.StoredTime)
 	}
-	return output, nil
+	output.VersionID, err = s.resolveVersionID(ctx, target.bucket, target.key, conditions, receipt.VersionID)
+	return output, err
 }
 
-// SetObjectTags replaces the tags of the current version; an empty list deletes them.
-func (s *Service) SetObjectTags(ctx context.Context, bucket, key string, tags Pairs) error {
-	if err := validateObject(key, tags); err != nil {
+// SetObjectTags replaces the tags of the version with versionText, or else of the current one. An empty list deletes them.
+func (s *Service) SetObjectTags(ctx context.Context, bucket, key, versionText string, tags Pairs) error {
+	versionID, err := parseVersionID(versionText)
+	if err = cmp.Or(validateObject(key, tags), err); err != nil {
 		return err
 	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
-	return translateError(s.metadata.SetTags(ctx, bucket, key, tags))
+	if err = s.metadata.SetTags(ctx, bucket, key, versionID, tags); errors.Is(err, metadata.ErrNoSuchKey) {
+		// The read distinguishes a delete marker from an absent version.
+		if _, readErr := s.selectVersion(ctx, bucket, key, versionID, nil, err); readErr != nil {
+			err = readErr
+		}
+	}
+	return translateError(err)
 }

@@ -94,14 +94,14 @@ func TestConditionalPutAndDelete(t *testing.T) {
 			require.NoError(f, putIf(conditions), "%+v", conditions)
 		}
 
-		require.ErrorIs(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key", IfMatch: "malformed"}), ErrPreconditionFailed)
+		require.ErrorIs(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key", IfMatch: "malformed"}).Err, ErrPreconditionFailed)
 		f.put("other", nil)
 		actual, err := f.writer.DeleteObjects(background, testBucket, []Deletion{
 			{Key: strings.Repeat("k", MaxKeyLength+1)}, {Key: "other", IfMatch: etag}, {Key: "key", IfMatch: etag}, {Key: "absent", IfMatch: etag},
 		})
 		require.NoError(f, err)
-		require.ErrorIs(f, actual[0], ErrKeyTooLong)
-		require.Equal(f, []error{ErrPreconditionFailed, nil, ErrNoSuchKey}, actual[1:])
+		require.ErrorIs(f, actual[0].Err, ErrKeyTooLong)
+		require.Equal(f, []DeletionResult{{Err: ErrPreconditionFailed}, {}, {Err: ErrNoSuchKey}}, actual[1:])
 		_, err = f.get(GetInput{Key: "key"})
 		require.ErrorIs(f, err, ErrNoSuchKey)
 		f.requireBytes(GetInput{Key: "other"}, nil)
@@ -116,10 +116,10 @@ func TestOneOfConcurrentConditionalDeletesSucceeds(t *testing.T) {
 		for index := range 8 {
 			go func() {
 				if index%2 == 0 {
-					results <- f.writer.DeleteObject(background, testBucket, deletion)
+					results <- f.writer.DeleteObject(background, testBucket, deletion).Err
 				} else {
 					outcomes, err := f.reader.DeleteObjects(background, testBucket, []Deletion{deletion})
-					results <- cmp.Or(append(outcomes, err)...)
+					results <- cmp.Or(err, append(outcomes, DeletionResult{})[0].Err)
 				}
 			}()
 		}
@@ -128,8 +128,8 @@ func TestOneOfConcurrentConditionalDeletesSucceeds(t *testing.T) {
 			counts[<-results]++
 		}
 		require.Equal(f, map[error]int{nil: 1, ErrNoSuchKey: 7}, counts)
-		require.ErrorIs(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "lock", IfMatch: "*"}), ErrNoSuchKey)
-		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "lock"}))
+		require.ErrorIs(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "lock", IfMatch: "*"}).Err, ErrNoSuchKey)
+		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "lock"}).Err)
 	})
 }
 
@@ -138,14 +138,14 @@ func TestPutAfterBucketIsCreatedAgain(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		data := generateBytes(1000)
 		for _, payload := range []Payload{{Data: data}, streamPayload(data)} {
-			require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+			require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}).Err)
 			require.NoError(f, f.reader.DeleteBucket(background, testBucket))
 			require.NoError(f, f.reader.CreateBucket(background, testBucket))
 			require.NoError(f, f.tryPut("key", payload))
 			f.requireBytes(GetInput{Key: "key"}, data)
 			require.ErrorIs(f, f.reader.DeleteBucket(background, testBucket), ErrBucketNotEmpty)
 		}
-		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}))
+		require.NoError(f, f.writer.DeleteObject(background, testBucket, Deletion{Key: "key"}).Err)
 		require.NoError(f, f.reader.DeleteBucket(background, testBucket))
 		require.ErrorIs(f, f.tryPut("key", streamPayload(data)), ErrNoSuchBucket)
 		require.ErrorIs(f, f.tryPut("key", Payload{Data: data}), ErrNoSuchBucket)
@@ -158,9 +158,9 @@ func TestCopyAndTags(t *testing.T) {
 		checksum := computeChecksum(ChecksumCRC32C, data)
 		source, err := f.writer.PutObject(background, PutInput{Bucket: testBucket, Key: "source", Headers: headers, Payload: Payload{Data: data, Checksum: checksum}})
 		require.NoError(f, err)
-		require.NoError(f, f.writer.SetObjectTags(background, testBucket, "source", generateTags(MaxTagCount)))
-		require.ErrorIs(f, f.writer.SetObjectTags(background, testBucket, "source", generateTags(MaxTagCount+1)), ErrInvalidTag)
-		require.ErrorIs(f, f.writer.SetObjectTags(background, testBucket, "absent", nil), ErrNoSuchKey)
+		require.NoError(f, f.writer.SetObjectTags(background, testBucket, "source", "", generateTags(MaxTagCount)))
+		require.ErrorIs(f, f.writer.SetObjectTags(background, testBucket, "source", "", generateTags(MaxTagCount+1)), ErrInvalidTag)
+		require.ErrorIs(f, f.writer.SetObjectTags(background, testBucket, "absent", "", nil), ErrNoSuchKey)
 
 		tryCopy := func(input CopyInput) error {
 			input.Bucket, input.Source.Bucket, input.Source.Key = testBucket, testBucket, "source"
@@ -178,9 +178,12 @@ func TestCopyAndTags(t *testing.T) {
 		require.NoError(f, tryCopy(CopyInput{Key: "source", ReplaceHeaders: true, ReplaceTags: true, ChecksumAlgorithm: ChecksumSHA1}))
 
 		copied := f.requireBytes(GetInput{Key: "copy"}, data).Info
-		require.Equal(f, Info{source.Size, source.ETag, copied.ModificationTime, false, checksum, headers, generateTags(MaxTagCount)}, copied)
+		require.Equal(f, Info{Size: source.Size, ETag: source.ETag, ModificationTime: copied.ModificationTime, Checksum: checksum, Headers: headers, Tags: generateTags(MaxTagCount)}, copied)
 		replaced := f.requireBytes(GetInput{Key: "source"}, data).Info
-		require.Equal(f, Info{source.Size, source.ETag, replaced.ModificationTime, replaced.ModificationTime.Unix() == source.ModificationTime.Unix(), computeChecksum(ChecksumSHA1, data), nil, nil}, replaced)
+		require.Equal(f, Info{
+			Size: source.Size, ETag: source.ETag, ModificationTime: replaced.ModificationTime,
+			IsDateShared: replaced.ModificationTime.Unix() == source.ModificationTime.Unix(), Checksum: computeChecksum(ChecksumSHA1, data),
+		}, replaced)
 	})
 }
 
@@ -199,12 +202,15 @@ func TestCopyOntoItselfChangesOnlyTheRecord(t *testing.T) {
 		copied, err := f.writer.CopyObject(background, input)
 		require.NoError(f, err)
 		require.Greater(f, copied.ModificationTime, written.ModificationTime)
-		expected := Info{written.Size, written.ETag, copied.ModificationTime, copied.ModificationTime.Unix() == written.ModificationTime.Unix(), Checksum{}, headers, generateTags(1)}
+		expected := Info{
+			Size: written.Size, ETag: written.ETag, ModificationTime: copied.ModificationTime,
+			IsDateShared: copied.ModificationTime.Unix() == written.ModificationTime.Unix(), Headers: headers, Tags: generateTags(1),
+		}
 		require.Equal(f, expected, f.requireBytes(GetInput{Key: "key"}, data).Info)
 
-		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", before, nil)), metadata.ErrObjectReplaced, "older revision")
+		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", nil, before, nil)), metadata.ErrObjectReplaced, "older revision")
 		f.put("key", data)
-		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", before, nil)), metadata.ErrObjectReplaced, "older version")
+		require.ErrorIs(f, getError(f.writer.host.SetAttributes(background, testBucket, "key", nil, before, nil)), metadata.ErrObjectReplaced, "older version")
 	})
 }
 

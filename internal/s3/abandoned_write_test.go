@@ -18,11 +18,11 @@ type delayedStore struct {
 	results chan error
 }
 
-func (s *delayedStore) DeleteObject(ctx context.Context, _ string, _ object.Deletion) error {
+func (s *delayedStore) DeleteObject(ctx context.Context, _ string, _ object.Deletion) object.DeletionResult {
 	time.Sleep(200 * time.Millisecond)
 	err := metadataclient.CheckCancellation(ctx)
 	s.results <- err
-	return err
+	return object.DeletionResult{Err: err}
 }
 
 func TestWriteIsCanceledOnlyByAClosedConnection(t *testing.T) {

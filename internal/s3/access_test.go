@@ -78,7 +78,7 @@ func TestGrantsAreEnforcedOnEveryOperation(t *testing.T) {
 		"PutObject", "CopyObject", "DeleteObject", "DeleteObjects", "PutObjectTagging", "PutObjectAcl", "DeleteObjectTagging",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload",
 	})
-	all := slices.Concat(writes, []string{"CreateBucket", "DeleteBucket", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle", "PutBucketAcl"})
+	all := slices.Concat(writes, []string{"CreateBucket", "DeleteBucket", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle", "PutBucketAcl", "PutBucketVersioning"})
 
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})

@@ -8,7 +8,10 @@ import (
 	"github.com/tyto-store/tyto/internal/object"
 )
 
-const copySourceHeader = "x-amz-copy-source"
+const (
+	copySourceHeader      = "x-amz-copy-source"
+	sourceVersionIDHeader = "x-amz-copy-source-version-id"
+)
 
 func init() {
 	registerFeature(feature{
@@ -47,6 +50,8 @@ func (c *call) copyObject() (err error) {
 	if err != nil {
 		return err
 	}
+	c.addWrittenVersionHeader(&output)
+	c.addVersionHeader(sourceVersionIDHeader, output.SourceVersionID)
 	const root = "CopyObjectResult"
 	result := c.startResult(root)
 	if !output.ModificationTime.IsZero() {
@@ -75,6 +80,6 @@ func (c *call) parseCopySource() (source object.CopySource, err error) {
 	if err := c.authorizeObject("s3:GetObject", source.Bucket, source.Key, versionID); err != nil {
 		return source, err
 	}
-	source.Conditions = c.parseConditions(&sourceConditionHeaders)
-	return source, checkVersionID(versionID)
+	source.VersionID, source.Conditions = versionID, c.parseConditions(&sourceConditionHeaders)
+	return source, nil
 }

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"net/http"
 
@@ -17,9 +18,15 @@ func init() {
 }
 
 func (c *call) deleteObject() error {
-	if err := c.objects.DeleteObject(c.ctx, c.bucket, object.Deletion{Key: c.key, IfMatch: c.joinHeader("if-match"), Attempt: c.parseAttempt()}); err != nil {
-		return err
+	deletion := object.Deletion{Key: c.key, VersionID: c.getVersionID(), IfMatch: c.joinHeader("if-match"), Attempt: c.parseAttempt()}
+	result := c.objects.DeleteObject(c.ctx, c.bucket, deletion)
+	if result.Err != nil {
+		return result.Err
 	}
+	if result.MarkerID != "" {
+		c.exchange.AddHeader(deleteMarkerHeader, "true")
+	}
+	c.addVersionHeader(versionIDHeader, cmp.Or(result.MarkerID, deletion.VersionID))
 	return c.respond(http.StatusNoContent, nil)
 }
 
@@ -49,7 +56,7 @@ func (c *call) checkDeletion(entry *deleteRequestEntry) error {
 	if entry.ETag.isPresent && entry.ETag.value == "" {
 		return newEmptyConditionError("ETag")
 	}
-	return checkVersionID(entry.VersionID.value)
+	return nil
 }
 
 func (c *call) deleteObjects() error {
@@ -66,10 +73,10 @@ func (c *call) deleteObjects() error {
 	for index := range request.Objects {
 		entry := &request.Objects[index]
 		if refusals[index] = c.checkDeletion(entry); refusals[index] == nil {
-			deletions = append(deletions, object.Deletion{Key: entry.Key.value, IfMatch: entry.ETag.value, Attempt: attempt})
+			deletions = append(deletions, object.Deletion{Key: entry.Key.value, VersionID: entry.VersionID.value, IfMatch: entry.ETag.value, Attempt: attempt})
 		}
 	}
-	var outcomes []error
+	var outcomes []object.DeletionResult
 	if len(deletions) > 0 {
 		var err error
 		if outcomes, err = c.objects.DeleteObjects(c.ctx, c.bucket, deletions); err != nil {
@@ -77,8 +84,8 @@ func (c *call) deleteObjects() error {
 		}
 	}
 	// SDKs retry only a failed request, and s3fs ignores the errors of keys.
-	for _, err := range outcomes {
-		if err != nil && statusByCode[classifyError(err).Code] >= http.StatusInternalServerError {
+	for _, outcome := range outcomes {
+		if err := outcome.Err; err != nil && statusByCode[classifyError(err).Code] >= http.StatusInternalServerError {
 			return err
 		}
 	}
@@ -86,16 +93,20 @@ func (c *call) deleteObjects() error {
 	const root = "DeleteResult"
 	result := c.startResult(root)
 	for index, entry := range request.Objects {
-		err := refusals[index]
-		if err == nil {
-			err, outcomes = outcomes[0], outcomes[1:]
+		outcome := object.DeletionResult{Err: refusals[index]}
+		if outcome.Err == nil {
+			outcome, outcomes = outcomes[0], outcomes[1:]
 		}
-		if err != nil {
-			classified := classifyError(err)
+		if outcome.Err != nil {
+			classified := classifyError(outcome.Err)
 			result = result.open("Error").text("Key", entry.Key.value).optionalText("VersionId", entry.VersionID.value)
 			result = result.text("Code", classified.Code).text("Message", classified.Message).close("Error")
 		} else if !request.Quiet.value {
-			result = result.open("Deleted").text("Key", entry.Key.value).optionalText("VersionId", entry.VersionID.value).close("Deleted")
+			result = result.open("Deleted").text("Key", entry.Key.value).optionalText("VersionId", entry.VersionID.value)
+			if outcome.MarkerID != "" {
+				result = result.boolean("DeleteMarker", true).text("DeleteMarkerVersionId", outcome.MarkerID)
+			}
+			result = result.close("Deleted")
 		}
 	}
 	return c.respondResult(root, result)

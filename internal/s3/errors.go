@@ -88,6 +88,7 @@ func (c *call) respondError(err error) {
 	if status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
 		c.logFailure(err)
 	}
+	c.addMarkerHeaders(classified)
 	document := c.startDocument().open("Error")
 	document = document.text("Code", classified.Code).text("Message", toXMLText(classified.Message))
 	document = c.appendErrorFields(document, err, classified)

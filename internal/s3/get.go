@@ -32,7 +32,7 @@ func init() {
 // getObject serves GetObject and HeadObject.
 func (c *call) getObject() error {
 	input := object.GetInput{
-		Bucket: c.bucket, Key: c.key,
+		Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID(),
 		Conditions: c.parseConditions(&targetConditionHeaders),
 		Range:      parseRange(c.getHeader("range")),
 	}
@@ -90,8 +90,11 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	c.addETagHeader(output.ETag)
 	c.addLastModifiedHeader(output.ModificationTime)
 	c.exchange.AddHeader("Accept-Ranges", "bytes")
+	c.addVersionHeader(versionIDHeader, output.VersionID)
 	c.addStoredHeaders(output.Headers)
-	c.addExpirationHeader(output.Size, output.Tags, output.ModificationTime)
+	if !output.IsNoncurrent {
+		c.addExpirationHeader(output.Size, output.Tags, output.ModificationTime)
+	}
 	if len(output.Tags) > 0 {
 		c.addCountHeader("x-amz-tagging-count", output.Tags.Len())
 	}
@@ -140,13 +143,15 @@ func (c *call) getObjectAttributes() error {
 	if err != nil {
 		return err
 	}
-	output, err := c.objects.GetObjectAttributes(c.ctx, c.bucket, c.key, c.parseConditions(&targetConditionHeaders), page)
+	input := object.GetInput{Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID(), Conditions: c.parseConditions(&targetConditionHeaders)}
+	output, err := c.objects.GetObjectAttributes(c.ctx, input, page)
 	if errors.Is(err, object.ErrNotModified) {
 		return c.respond(http.StatusNotModified, nil)
 	} else if err != nil {
 		return err
 	}
 	c.addLastModifiedHeader(output.ModificationTime)
+	c.addVersionHeader(versionIDHeader, output.VersionID)
 	const root = "GetObjectAttributesResponse"
 	result := c.startResult(root)
 	if requested["ETag"] {

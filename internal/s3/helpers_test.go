@@ -100,24 +100,39 @@ func (s *recordingStore) HeadObject(ctx context.Context, input object.GetInput) 
 	return s.GetObject(ctx, input)
 }
 
-func (s *recordingStore) GetObjectAttributes(_ context.Context, bucket, key string, _ object.Conditions, page object.PartPage) (object.AttributesOutput, error) {
-	return object.AttributesOutput{}, s.record(bucket, key, page)
+func (s *recordingStore) GetObjectAttributes(_ context.Context, input object.GetInput, page object.PartPage) (object.AttributesOutput, error) {
+	return object.AttributesOutput{}, s.record(input, page)
 }
 
-func (s *recordingStore) SetObjectTags(_ context.Context, bucket, key string, tags object.Pairs) error {
+func (s *recordingStore) SetObjectTags(_ context.Context, bucket, key, _ string, tags object.Pairs) error {
 	return s.record(bucket, key, tags)
 }
 
-func (s *recordingStore) DeleteObject(_ context.Context, bucket string, deletion object.Deletion) error {
-	return s.record(bucket, deletion)
+func (s *recordingStore) DeleteObject(_ context.Context, bucket string, deletion object.Deletion) object.DeletionResult {
+	return object.DeletionResult{Err: s.record(bucket, deletion)}
 }
 
-func (s *recordingStore) DeleteObjects(_ context.Context, bucket string, deletions []object.Deletion) ([]error, error) {
-	return make([]error, len(deletions)), s.record(bucket, deletions)
+func (s *recordingStore) DeleteObjects(_ context.Context, bucket string, deletions []object.Deletion) ([]object.DeletionResult, error) {
+	return make([]object.DeletionResult, len(deletions)), s.record(bucket, deletions)
 }
 
 func (s *recordingStore) ListObjects(_ context.Context, input object.ListInput) (object.ListOutput, error) {
 	return s.list, s.record(input)
+}
+
+func (s *recordingStore) ListVersions(_ context.Context, input object.ListVersionsInput) (output object.ListVersionsOutput, err error) {
+	for _, entry := range s.list.Objects {
+		output.Versions = append(output.Versions, object.ListedVersion{ListEntry: entry, VersionID: object.NullVersionID, IsLatest: true})
+	}
+	return output, s.record(input.ListInput)
+}
+
+func (s *recordingStore) GetVersioning(_ context.Context, bucket string) (object.Versioning, error) {
+	return "", s.record(bucket)
+}
+
+func (s *recordingStore) SetVersioning(_ context.Context, bucket string, versioning object.Versioning) error {
+	return s.record(bucket, versioning)
 }
 
 func (s *recordingStore) CreateUpload(_ context.Context, input object.CreateUploadInput) (object.Upload, error) {
@@ -315,6 +330,7 @@ var validRequests = map[string]testRequest{
 	"ListMultipartUploads":    {line: "GET /lake?uploads&prefix=data/"},
 	"GetBucketLocation":       {line: "GET /lake?location"},
 	"GetBucketVersioning":     {line: "GET /lake?versioning"},
+	"PutBucketVersioning":     {line: "PUT /lake?versioning", body: "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"},
 	"ListObjects":             {line: "GET /lake?prefix=data/"},
 	"HeadBucket":              {line: "HEAD /lake?"},
 	"CreateBucket":            {line: "PUT /lake?"},

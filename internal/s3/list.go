@@ -68,11 +68,15 @@ func (c *call) listPage(startAfter string) (listing, object.ListOutput, error) {
 	if err != nil {
 		return l, object.ListOutput{}, err
 	}
-	page, err := c.objects.ListObjects(c.ctx, object.ListInput{
+	page, err := c.objects.ListObjects(c.ctx, c.newListInput(&l, startAfter))
+	return l, page, err
+}
+
+func (c *call) newListInput(l *listing, startAfter string) object.ListInput {
+	return object.ListInput{
 		Bucket: l.bucket, Prefix: l.prefix, Delimiter: l.delimiter, StartAfter: startAfter, MaxKeys: l.pageSize,
 		IncludesMetadata: c.getParameter(metadataParameter) == "true",
-	})
-	return l, page, err
+	}
 }
 
 func (l *listing) appendEncoded(d document, key string) document {
@@ -111,18 +115,22 @@ func (l *listing) appendCommonPrefixes(d document, prefixes []string) document {
 	return d
 }
 
-// appendPage appends each object between the markup of start and end, and then the common prefixes.
-func (l *listing) appendPage(d document, page *object.ListOutput, start, end string) document {
+// appendEntry appends the elements that every listing has of an object.
+func (l *listing) appendEntry(d document, entry *object.ListEntry) document {
+	d = l.appendEncoded(d.raw("<Key>"), entry.Key).raw("</Key>")
+	d = d.timestamp("LastModified", entry.ModificationTime).etag(entry.ETag)
+	d = strconv.AppendInt(d.raw("<Size>"), entry.Size, 10)
+	d = d.raw("</Size>" + storageClassElement)
+	if entry.Metadata != nil {
+		d = d.objectMetadata(entry.Metadata)
+	}
+	return d
+}
+
+// appendPage appends each object, followed by the markup of end, and then the common prefixes.
+func (l *listing) appendPage(d document, page *object.ListOutput, end string) document {
 	for index := range page.Objects {
-		entry := &page.Objects[index]
-		d = l.appendEncoded(d.raw(start).raw("<Key>"), entry.Key).raw("</Key>")
-		d = d.timestamp("LastModified", entry.ModificationTime).etag(entry.ETag)
-		d = strconv.AppendInt(d.raw("<Size>"), entry.Size, 10)
-		d = d.raw("</Size>" + storageClassElement)
-		if entry.Metadata != nil {
-			d = d.objectMetadata(entry.Metadata)
-		}
-		d = d.raw(end)
+		d = l.appendEntry(d.raw("<Contents>"), &page.Objects[index]).raw(end)
 	}
 	return l.appendCommonPrefixes(d, page.CommonPrefixes)
 }
@@ -159,7 +167,7 @@ func (c *call) listObjectsV2() error {
 	if ascii.EqualFold(c.getParameter("fetch-owner"), "true") {
 		end = ownerElement + "</Contents>"
 	}
-	return c.respondResult(listResultRoot, l.appendPage(result, &page, "<Contents>", end))
+	return c.respondResult(listResultRoot, l.appendPage(result, &page, end))
 }
 
 func (c *call) listObjectsV1() error {
@@ -179,7 +187,7 @@ func (c *call) listObjectsV1() error {
 	if page.IsTruncated {
 		result = l.appendKey(result, "NextMarker", page.NextStartAfter)
 	}
-	return c.respondResult(listResultRoot, l.appendPage(result, &page, "<Contents>", ownerElement+"</Contents>"))
+	return c.respondResult(listResultRoot, l.appendPage(result, &page, ownerElement+"</Contents>"))
 }
 
 // needsURLEncoding reports whether URL decoding gives character a meaning, or XML 1.0 forbids it.

@@ -99,6 +99,7 @@ func (c *call) uploadPartCopy() (err error) {
 	if err != nil {
 		return err
 	}
+	c.addVersionHeader(sourceVersionIDHeader, output.SourceVersionID)
 	const root = "CopyPartResult"
 	result := c.startResult(root).timestamp("LastModified", output.ModificationTime).etag(output.ETag)
 	return c.respondResult(root, result.checksum(output.Checksum))
@@ -168,6 +169,7 @@ func (c *call) completeUpload() (err error) {
 	if err != nil {
 		return err
 	}
+	c.addWrittenVersionHeader(&output)
 	const root = "CompleteMultipartUploadResult"
 	result := c.startResult(root).raw("<Location>http")
 	if c.server.config.TLS != nil {

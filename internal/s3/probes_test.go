@@ -18,7 +18,7 @@ func TestProbesAnswerAsS3Does(t *testing.T) {
 	emptyServer := startServer(t, Config{Objects: &recordingStore{err: object.ErrNoSuchBucket}})
 	otherBucketKey := server.createKey("read:other")
 	for expected, targets := range map[string]string{
-		"200 ": "?abac ?accelerate ?acl ?logging ?notification ?ownershipControls ?requestPayment ?versioning " +
+		"200 ": "?abac ?accelerate ?acl ?logging ?notification ?ownershipControls ?requestPayment " +
 			"?analytics ?intelligent-tiering ?inventory ?metrics /key?acl /key?annotation /key?annotation&annotation-prefix=a&max-annotation-results=5",
 		"400 InvalidRequest":                                 "/key?legal-hold /key?retention&versionId=null",
 		"404 NoSuchBucketPolicy":                             "?policy ?policyStatus",

@@ -48,6 +48,7 @@ func (c *call) putObject() (err error) {
 func (c *call) respondStored(output *object.WriteOutput, checksumType object.ChecksumType) error {
 	c.receivedBytes = output.Size
 	c.addETagHeader(output.ETag)
+	c.addWrittenVersionHeader(output)
 	c.addChecksumHeaders(output.Checksum, checksumType)
 	return c.respond(http.StatusOK, nil)
 }

@@ -136,7 +136,7 @@ func BenchmarkListPage(b *testing.B) {
 	}
 	var result document
 	for b.Loop() {
-		result = new(listing).appendPage(result[:0], &page, "<Contents>", "</Contents>")
+		result = new(listing).appendPage(result[:0], &page, "</Contents>")
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 func TestEveryOperationIsRouted(t *testing.T) {
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
-	// TestProbesAnswerAsS3Does covers the probes, of which only GetBucketVersioning is in validRequests.
+	// TestProbesAnswerAsS3Does covers the probes.
 	for _, operation := range operations[1:] {
 		require.True(t, operation.isProbe || validRequests[operation.name].line != "", operation.name)
 	}
@@ -39,7 +39,7 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	for name, valid := range validRequests {
 		var requests []testRequest
-		for _, parameter := range []string{"acl", "policy", "retention", "legal-hold", "website", "encryption", "renameObject", "versionId=3"} {
+		for _, parameter := range []string{"acl", "policy", "retention", "legal-hold", "website", "encryption", "renameObject"} {
 			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
 				continue // That request is a probe.
 			}
@@ -47,7 +47,7 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 				continue
 			}
 			request := valid
-			request.line = strings.Replace(request.line, "versionId=null", "", 1) + "&" + parameter
+			request.line = request.line + "&" + parameter
 			requests = append(requests, request)
 		}
 		for _, header := range []string{
@@ -79,11 +79,12 @@ func TestInvalidRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 	for expected, requests := range map[string][]testRequest{
 		"501 NotImplemented": {
 			{line: "PUT /lake/key?acl", headers: []string{"x-amz-acl: private"}, body: "<AccessControlPolicy/>"}, {line: "GET /lake/key?annotation&annotationName=a"},
-			{line: "PUT /lake?versioning"}, {line: "PUT /lake?tagging"}, {line: "DELETE /lake?tagging"}, {line: "DELETE /lake?uploads"},
+			{line: "PUT /lake?versioning", body: "<VersioningConfiguration><Status>Enabled</Status><MfaDelete>Enabled</MfaDelete></VersioningConfiguration>"},
+			{line: "PUT /lake?tagging"}, {line: "DELETE /lake?tagging"}, {line: "DELETE /lake?uploads"},
 			{line: "PUT /lake/key?partNumber=1"}, {line: "PUT /lake/key?uploads"}, {line: "POST /lake"}, {line: "POST /lake/key?select"},
 			{line: "DELETE /lake/key?tagging&uploadId=u"}, {line: "PUT /lake/key?x-amz-acl=public-read"},
 			{line: "DELETE /lake/key", headers: []string{"if-none-match: *"}},
-			{line: "PUT /lake/key", headers: []string{"x-amz-copy-source: a/b?versionId=3"}},
+			{line: "PUT /lake/key?versionId=null"},
 			{line: "PUT /lake", body: "<CreateBucketConfiguration><Tags/></CreateBucketConfiguration>"},
 			put.withHeaders("content-range: bytes 0-4/10"), put.withHeaders("if-unmodified-since: Sat, 29 Oct 1994 19:43:31 GMT"),
 			put.withHeaders("x-amz-content-sha256: STREAMING-AWS4-ECDSA-P256-SHA256-PAYLOAD"),

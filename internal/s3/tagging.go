@@ -34,10 +34,11 @@ func parseTaggingHeader(text string) (tags object.Pairs, err error) {
 }
 
 func (c *call) getObjectTagging() error {
-	output, err := c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key})
+	output, err := c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID()})
 	if err != nil {
 		return err
 	}
+	c.addVersionHeader(versionIDHeader, output.VersionID)
 	const root = "Tagging"
 	result := c.startResult(root).open("TagSet")
 	for name, value := range output.Tags.All() {
@@ -68,15 +69,15 @@ func (c *call) putObjectTagging() error {
 	for _, tag := range request.TagSets[0].Tags {
 		tags = object.AppendPair(tags, tag.Key.value, tag.Value.value)
 	}
-	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, tags); err != nil {
-		return err
-	}
-	return c.respond(http.StatusOK, nil)
+	return c.setObjectTags(tags, http.StatusOK)
 }
 
-func (c *call) deleteObjectTagging() error {
-	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, nil); err != nil {
+func (c *call) deleteObjectTagging() error { return c.setObjectTags(nil, http.StatusNoContent) }
+
+func (c *call) setObjectTags(tags object.Pairs, status int) error {
+	if err := c.objects.SetObjectTags(c.ctx, c.bucket, c.key, c.getVersionID(), tags); err != nil {
 		return err
 	}
-	return c.respond(http.StatusNoContent, nil)
+	c.addVersionHeader(versionIDHeader, c.getVersionID())
+	return c.respond(status, nil)
 }

@@ -135,7 +135,7 @@ func uploadOnePart(ctx context.Context, objects *object.Service, bucket, key str
 func (w *workload) delete(ctx context.Context, gateway *machine, historyKey, ifMatch string) error {
 	request := history.Request{Kind: history.Delete, Key: historyKey, IfMatch: ifMatch}
 	_, err := w.send(ctx, gateway, request, func(ctx context.Context, objects *object.Service, bucket, key string) (history.Response, error) {
-		return history.Response{}, objects.DeleteObject(ctx, bucket, object.Deletion{Key: key, IfMatch: ifMatch})
+		return history.Response{}, objects.DeleteObject(ctx, bucket, object.Deletion{Key: key, IfMatch: ifMatch}).Err
 	})
 	return err
 }

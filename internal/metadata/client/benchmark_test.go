@@ -128,7 +128,8 @@ func BenchmarkOnePartUpload(b *testing.B) {
 		if err != nil {
 			return err
 		}
-		return client.CompleteUpload(ctx, bucketName, key, id[:], makeCurrentObject(key), page.Parts, nil)
+		_, err = client.CompleteUpload(ctx, bucketName, key, id[:], makeCurrentObject(key), page.Parts, nil)
+		return err
 	})
 }
 

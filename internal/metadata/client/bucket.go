@@ -187,6 +187,7 @@ func newCommand(bucket *metadata.Bucket, operation metadata.Operation, key strin
 // here, so that a write that a shard has refused is repeated under the new configuration.
 func setBucketFields(command *metadata.Command, bucket *metadata.Bucket) {
 	command.BucketGeneration, command.TimeFloor = bucket.Generation, bucket.TimeFloor
+	setVersioningFields(command, bucket)
 }
 
 func (c *Client) readBucketRow(ctx context.Context, name string) (*metadata.Bucket, uint64, error) {

@@ -70,7 +70,10 @@ func TestRefusedGatewayRepeatsItsRequestUnderTheNewConfiguration(t *testing.T) {
 			},
 			"DeleteObjects": func() error {
 				results, err := f.client.DeleteObjects(f.ctx, bucketName, []metadataclient.Deletion{{Key: "key"}})
-				return errors.Join(append(results, err)...)
+				if err != nil {
+					return err
+				}
+				return results[0].Err
 			},
 			"GetBucket": func() error { _, err := f.client.GetBucket(f.ctx, bucketName); return err },
 		} {

@@ -11,7 +11,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 )
 
-// DeleteBucket deletes a bucket that has no objects, whatever uploads it has.
+// DeleteBucket deletes a bucket that has no versions and no delete markers, whatever uploads it has.
 //
 // An attempt makes the generation odd, closes every shard of the bucket for it, and checks that each
 // is empty. Only a higher generation passes a closed shard, and none exists while the root row has
@@ -66,6 +66,9 @@ func (c *Client) startDeletion(ctx context.Context, name string) (*bucketClosure
 func (c *Client) checkBucketIsEmpty(ctx context.Context, bucket *metadata.Bucket) error {
 	return floor.VisitSpans(ctx, c, keys.GetBucketContentSpan(bucket.Id), func(ctx context.Context, span keys.Span) error {
 		request := &metadata.ReadRequest{Query: metadata.Query_QUERY_OBJECT_PAGE, Key: span.Start, EndKey: span.End, BucketGeneration: bucket.Generation, Limit: 1}
+		if bucket.GetVersioning() != metadata.Versioning_VERSIONING_UNSPECIFIED {
+			request.Query = metadata.Query_QUERY_VERSION_PAGE
+		}
 		return c.ReadPages(ctx, request, func(response *metadata.ReadResponse) error {
 			if response.EntryCount > 0 {
 				return metadata.ErrBucketNotEmpty

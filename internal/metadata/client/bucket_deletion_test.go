@@ -28,7 +28,7 @@ func TestDeleteObjectsReportsTheKeysThatEmptiedADeletedBucket(t *testing.T) {
 		})
 		results, err := f.client.DeleteObjects(f.ctx, bucketName, []metadataclient.Deletion{{Key: "a"}, {Key: "b", Conditions: makeIfMatch("content")}, {Key: "z"}})
 		require.NoError(t, err)
-		require.Equal(t, []error{nil, metadata.ErrNoSuchKey, nil}, results)
+		require.Equal(t, []metadataclient.DeletionResult{{}, {Err: metadata.ErrNoSuchKey}, {}}, results)
 	})
 }
 

@@ -131,7 +131,7 @@ func (c *Client) FindShardSpan(key []byte) keys.Span { return c.router.Find(key)
 // whatever splits happen meanwhile. It advances request.Key.
 func (c *Client) ReadPages(ctx context.Context, request *metadata.ReadRequest, visit func(*metadata.ReadResponse) error) error {
 	read := c.Read
-	if request.Query == metadata.Query_QUERY_OBJECT_PAGE || request.Query == metadata.Query_QUERY_UPLOAD_PAGE {
+	if request.Query == metadata.Query_QUERY_OBJECT_PAGE || request.Query == metadata.Query_QUERY_UPLOAD_PAGE || request.Query == metadata.Query_QUERY_VERSION_PAGE {
 		read = c.readWithinListLimits
 	}
 	for !request.GetSpan().IsEmpty() {

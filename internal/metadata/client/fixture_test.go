@@ -106,5 +106,6 @@ func (f *fixture) createUpload(key, id string, parts ...*metadata.Part) {
 func (f *fixture) completeUpload(key, id string, conditions *metadata.Conditions, parts ...*metadata.Part) error {
 	object := makeObject(id, parts...)
 	object.Parts, object.PartCount = nil, uint32(len(parts))
-	return f.client.CompleteUpload(f.ctx, bucketName, key, []byte(id), object, parts, conditions)
+	_, err := f.client.CompleteUpload(f.ctx, bucketName, key, []byte(id), object, parts, conditions)
+	return err
 }

@@ -101,7 +101,7 @@ func (f *fixture) changeRandomKeys(random *rand.Rand, sizes map[string]uint64) {
 	}
 	results, err := f.client.DeleteObjects(f.ctx, bucketName, deletions)
 	require.NoError(f.t, err)
-	require.Equal(f.t, make([]error, len(deletions)), results)
+	require.Equal(f.t, make([]metadataclient.DeletionResult, len(deletions)), results)
 }
 
 func TestListingCrossesALongRunOfDeletedKeys(t *testing.T) {

@@ -74,7 +74,7 @@ func TestLookupSeesEveryKindOfChange(t *testing.T) {
 		require.Less(f.t, f.overwrite(), 20*time.Millisecond)
 
 		f.acquireLease(f.reader)
-		require.NoError(f.t, f.writer.SetTags(ctx, bucketName, manifestKey, []byte("tags")))
+		require.NoError(f.t, f.writer.SetTags(ctx, bucketName, manifestKey, nil, []byte("tags")))
 		object, err := f.reader.GetObject(ctx, bucketName, manifestKey)
 		require.NoError(f.t, err)
 		require.Equal(f.t, []byte("tags"), object.Tags)

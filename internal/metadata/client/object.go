@@ -19,8 +19,17 @@ import (
 
 // Deletion is one key of DeleteObjects.
 type Deletion struct {
-	Key        string
+	Key string
+	// VersionID, if not nil, selects a version or a delete marker to remove for good. Conditions are then about that.
+	VersionID  []byte
 	Conditions *metadata.Conditions
+}
+
+// DeletionResult is the outcome of one Deletion.
+type DeletionResult struct {
+	// MarkerID is the version ID of the delete marker that the deletion has added, or nil.
+	MarkerID []byte
+	Err      error
 }
 
 func (c *Client) newDeleteCommand(conditions *metadata.Conditions) *metadata.Command {
@@ -34,11 +43,10 @@ func (c *Client) PutObject(ctx context.Context, bucket *metadata.Bucket, key str
 	return err
 }
 
-// PutVersion is PutObject that also returns the modification time that the shard stored. That is 0 if the reply to
-// the first attempt was lost. body is nil, or else the only part of object has no segments yet.
+// PutVersion is PutObject that also describes the stored version. body is nil, or else the only part of object has no segments yet.
 func (c *Client) PutVersion(
 	ctx context.Context, bucket *metadata.Bucket, key string, object *metadata.Object, conditions *metadata.Conditions, body *Body,
-) (storedTime int64, err error) {
+) (Receipt, error) {
 	command := newCommand(bucket, metadata.Operation_OPERATION_PUT_OBJECT, key)
 	command.Conditions, command.ExtentIds = conditions, metadata.GetExtentIDs(object.Parts...)
 	if !metadata.IsLayoutInline(object.Parts) {
@@ -48,25 +56,26 @@ func (c *Client) PutVersion(
 	command.Value, command.GatewayTime = metadata.EncodeRecord(object), object.ModifiedTime
 	if failpoint.IsEnabled("refuse-writes-with-node-down") &&
 		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
-		return 0, metadata.ErrUnavailable
+		return Receipt{}, metadata.ErrUnavailable
 	}
-	storedTime, err = c.commitInBucket(ctx, bucket, command, body)
+	storedTime, err := c.commitInBucket(ctx, bucket, command, body)
 	if failpoint.IsEnabled("acknowledge-failed-commit") && (ctx.Err() != nil || errors.Is(err, metadata.ErrOutcomeUnknown)) {
-		return 0, nil
+		err = nil
 	}
-	return storedTime, err
+	return newReceipt(command, object.WriteId, storedTime), err
 }
 
 // commitByName resolves the bucket and commits command for key.
 func (c *Client) commitByName(ctx context.Context, bucketName, key string, command *metadata.Command) error {
-	_, err := c.commitVersionByName(ctx, bucketName, key, command)
+	_, err := c.commitVersionByName(ctx, bucketName, key, nil, command)
 	return err
 }
 
-func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string, command *metadata.Command) (storedTime int64, err error) {
+func (c *Client) commitVersionByName(ctx context.Context, bucketName, key string, versionID []byte, command *metadata.Command) (storedTime int64, err error) {
 	err = c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
-		command.Key = keys.EncodeObject(bucket.Id, key)
-		setBucketFields(command, bucket)
+		if err := c.addressCommand(command, bucket, key, versionID); err != nil {
+			return err
+		}
 		storedTime, err = c.commitVersion(ctx, bucket, command, nil)
 		return err
 	})
@@ -87,26 +96,41 @@ func (c *Client) readByName(ctx context.Context, bucketName, key string, request
 
 // DeleteObject succeeds for an absent key, unless an If-Match condition makes that ErrNoSuchKey.
 func (c *Client) DeleteObject(ctx context.Context, bucketName, key string, conditions *metadata.Conditions) error {
-	return c.commitByName(ctx, bucketName, key, c.newDeleteCommand(conditions))
+	return c.DeleteVersion(ctx, bucketName, Deletion{Key: key, Conditions: conditions}).Err
 }
 
-// DeleteObjects returns the result of DeleteObject for each deletion, or one error for the bucket. That error is
+// DeleteVersion is DeleteObject for a bucket that may have versioning.
+func (c *Client) DeleteVersion(ctx context.Context, bucketName string, deletion Deletion) DeletionResult {
+	command := c.newDeleteCommand(deletion.Conditions)
+	_, err := c.commitVersionByName(ctx, bucketName, deletion.Key, deletion.VersionID, command)
+	return newDeletionResult(command, err)
+}
+
+func newDeletionResult(command *metadata.Command, err error) DeletionResult {
+	if err != nil {
+		return DeletionResult{Err: err}
+	}
+	return DeletionResult{MarkerID: newReceipt(command, command.NewWriteId, 0).VersionID}
+}
+
+// DeleteObjects returns the result of DeleteVersion for each deletion, or one error for the bucket. That error is
 // ErrNoSuchBucket only if no deletion can have had an effect.
-func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions []Deletion) ([]error, error) {
-	results := slices.Repeat([]error{metadata.ErrBucketClosed}, len(deletions))
+func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions []Deletion) ([]DeletionResult, error) {
+	results := slices.Repeat([]DeletionResult{{Err: metadata.ErrBucketClosed}}, len(deletions))
 	err := c.runInBucket(ctx, bucketName, func(bucket *metadata.Bucket) (err error) {
 		var commands []*metadata.Command
 		var indexes []int
 		for index, deletion := range deletions {
-			if errors.Is(results[index], metadata.ErrBucketClosed) {
+			if errors.Is(results[index].Err, metadata.ErrBucketClosed) {
 				command := c.newDeleteCommand(deletion.Conditions)
-				command.Key = keys.EncodeObject(bucket.Id, deletion.Key)
-				setBucketFields(command, bucket)
+				if err := c.addressCommand(command, bucket, deletion.Key, deletion.VersionID); err != nil {
+					return err
+				}
 				commands, indexes = append(commands, command), append(indexes, index)
 			}
 		}
 		for position, result := range c.commitAllInBucket(ctx, bucket, commands) {
-			if results[indexes[position]] = result; errors.Is(result, metadata.ErrBucketClosed) {
+			if results[indexes[position]] = newDeletionResult(commands[position], result); errors.Is(result, metadata.ErrBucketClosed) {
 				err = result
 			}
 		}
@@ -115,39 +139,43 @@ func (c *Client) DeleteObjects(ctx context.Context, bucketName string, deletions
 	if err == nil {
 		return results, nil
 	}
-	if !slices.Contains(results, nil) {
-		if index := slices.IndexFunc(results, func(result error) bool { return errors.Is(result, metadata.ErrOutcomeUnknown) }); index >= 0 {
-			return nil, results[index]
+	if !slices.ContainsFunc(results, func(result DeletionResult) bool { return result.Err == nil }) {
+		if index := slices.IndexFunc(results, func(result DeletionResult) bool { return errors.Is(result.Err, metadata.ErrOutcomeUnknown) }); index >= 0 {
+			return nil, results[index].Err
 		}
 		return nil, err
 	}
 	for index, deletion := range deletions {
 		switch {
-		case !errors.Is(results[index], metadata.ErrBucketClosed):
+		case !errors.Is(results[index].Err, metadata.ErrBucketClosed):
 		case !errors.Is(err, metadata.ErrNoSuchBucket):
-			results[index] = err
+			results[index].Err = err
 		case deletion.Conditions.IsEmpty():
 			// The bucket was deleted during this call, so the key was absent.
-			results[index] = nil
+			results[index].Err = nil
 		default:
-			results[index] = deletion.Conditions.Check(nil)
+			results[index].Err = deletion.Conditions.Check(nil)
 		}
 	}
 	return results, nil
 }
 
-// SetTags replaces the tags of the current version of key.
-func (c *Client) SetTags(ctx context.Context, bucketName, key string, tags []byte) error {
-	return c.commitByName(ctx, bucketName, key, &metadata.Command{Operation: metadata.Operation_OPERATION_SET_TAGS, Value: tags})
+// SetTags replaces the tags of the version of key with versionID or, if that is nil, of the current one.
+func (c *Client) SetTags(ctx context.Context, bucketName, key string, versionID, tags []byte) error {
+	_, err := c.commitVersionByName(ctx, bucketName, key, versionID, &metadata.Command{Operation: metadata.Operation_OPERATION_SET_TAGS, Value: tags})
+	return err
 }
 
-// SetAttributes stores the headers, tags and modification time of update in the record of key. It returns
-// ErrObjectReplaced unless that record has the write ID and revision of update. storedTime is as in PutVersion.
-func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, update *metadata.Object, conditions *metadata.Conditions) (storedTime int64, err error) {
-	return c.commitVersionByName(ctx, bucketName, key, &metadata.Command{
+// SetAttributes stores the headers, tags and modification time of update in the record of key. With versioning, it adds a
+// version that shares the bytes of the one with versionID, or else of the current one. It returns ErrObjectReplaced unless
+// the source has the write ID and revision of update. conditions are about the current version.
+func (c *Client) SetAttributes(ctx context.Context, bucketName, key string, versionID []byte, update *metadata.Object, conditions *metadata.Conditions) (Receipt, error) {
+	command := &metadata.Command{
 		Operation: metadata.Operation_OPERATION_SET_ATTRIBUTES, Value: metadata.EncodeRecord(update), Conditions: conditions,
 		GatewayTime: update.ModifiedTime,
-	})
+	}
+	storedTime, err := c.commitVersionByName(ctx, bucketName, key, versionID, command)
+	return newReceipt(command, command.NewWriteId, storedTime), err
 }
 
 // GetObject returns the current version of key, which is shared and must not be modified. Under a key
@@ -195,7 +223,7 @@ func (c *Client) readObject(ctx context.Context, bucketName, key string, maxLayo
 
 // ReadParts returns the parts of object that overlap length bytes at offset, with at least the
 // segments that do. The result must not be modified. If the parts are not in the record and object
-// is no longer current, it returns ErrObjectReplaced.
+// no longer exists, it returns ErrObjectReplaced.
 func (c *Client) ReadParts(ctx context.Context, bucketName, key string, object *metadata.Object, offset, length uint64) ([]*metadata.Part, error) {
 	end := min(offset+length, object.Size)
 	if offset >= end {
@@ -236,7 +264,7 @@ func (c *Client) ReadPartsByIndex(ctx context.Context, bucketName, key string, o
 
 // readLayout returns at least one part.
 func (c *Client) readLayout(ctx context.Context, bucketName, key string, object *metadata.Object, request *metadata.ReadRequest) ([]*metadata.Part, error) {
-	request.Query, request.WriteId = metadata.Query_QUERY_LAYOUT, object.WriteId
+	request.Query, request.WriteId, request.ContentId = metadata.Query_QUERY_LAYOUT, object.WriteId, object.ContentId
 	response, err := c.readByName(ctx, bucketName, key, request)
 	if err != nil {
 		return nil, err
@@ -276,6 +304,8 @@ func getListSpan(bucketID uint64, query metadata.ListQuery) keys.Span {
 		start = metadata.EncodePrefixEnd(start, bucketID, commonPrefix)
 	case len(query.StartAfterUploadID) > 0:
 		start = keys.GetSuccessor(keys.EncodeUpload(start, query.StartAfterUploadID))
+	case query.StartAfterSequence != nil:
+		start = keys.GetSuccessor(keys.EncodeVersion(start, *query.StartAfterSequence))
 	default:
 		start = keys.GetRowSpan(start).End
 	}

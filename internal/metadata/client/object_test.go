@@ -23,12 +23,12 @@ func makeIfMatch(content string) *metadata.Conditions {
 func TestObjectLifecycle(t *testing.T) {
 	runInCluster(t, nil, func(f *fixture) {
 		f.requireAbsent("key")
-		require.ErrorIs(t, f.client.SetTags(f.ctx, bucketName, "key", []byte("tags")), metadata.ErrNoSuchKey)
+		require.ErrorIs(t, f.client.SetTags(f.ctx, bucketName, "key", nil, []byte("tags")), metadata.ErrNoSuchKey)
 		expected := makeObject("content", makePart(0, 1, 1))
 		f.putObject("key", expected)
 		require.True(t, expected.EqualVT(f.readObject("key")))
 
-		require.NoError(t, f.client.SetTags(f.ctx, bucketName, "key", []byte("tags")))
+		require.NoError(t, f.client.SetTags(f.ctx, bucketName, "key", nil, []byte("tags")))
 		expected.Tags, expected.Revision = []byte("tags"), 1
 		require.True(t, expected.EqualVT(f.readObject("key")))
 
@@ -94,7 +94,7 @@ func TestDeleteObjectsAcrossShards(t *testing.T) {
 			{Key: "z"}, {Key: "b", Conditions: makeIfMatch("other")}, {Key: "absent"}, {Key: "a", Conditions: makeIfMatch("a")},
 		})
 		require.NoError(t, err)
-		require.Equal(t, []error{nil, metadata.ErrPreconditionFailed, nil, nil}, results)
+		require.Equal(t, []metadataclient.DeletionResult{{}, {Err: metadata.ErrPreconditionFailed}, {}, {}}, results)
 		f.requireAbsent("a")
 		f.requireAbsent("z")
 		require.Equal(t, computeMD5("b"), f.readObject("b").Md5)

@@ -63,7 +63,7 @@ func TestRevocationFloorFailsOnlyTheCommitsOfTheRevokedKey(t *testing.T) {
 			ctx := metadataclient.WithCaller(f.ctx, outdatedCaller{gateway.View, expected != nil})
 			results, err := gateway.DeleteObjects(ctx, bucketName, []metadataclient.Deletion{{Key: "a"}, {Key: "z"}})
 			require.NoError(f.t, err)
-			require.Equal(f.t, []error{expected, expected}, results)
+			require.Equal(f.t, []metadataclient.DeletionResult{{Err: expected}, {Err: expected}}, results)
 		}
 		f.requireAbsent("a")
 		f.requireAbsent("z")

@@ -48,14 +48,15 @@ func (c *Client) ListParts(ctx context.Context, bucketName, key string, uploadID
 
 // CompleteUpload replaces the upload by object, in one journal entry. parts come from ListParts and
 // ascend by number; the shard fills in object's parts and upload ID. Repeating a completion
-// succeeds, and changes nothing, for as long as its object is current.
-func (c *Client) CompleteUpload(ctx context.Context, bucketName, key string, uploadID []byte, object *metadata.Object, parts []*metadata.Part, conditions *metadata.Conditions) error {
+// changes nothing. Without versioning, it succeeds for as long as its object is current.
+func (c *Client) CompleteUpload(ctx context.Context, bucketName, key string, uploadID []byte, object *metadata.Object, parts []*metadata.Part, conditions *metadata.Conditions) (Receipt, error) {
 	command := &metadata.Command{Operation: metadata.Operation_OPERATION_COMPLETE_UPLOAD, UploadId: uploadID, Value: metadata.EncodeRecord(object), Conditions: conditions}
 	command.GatewayTime = object.ModifiedTime
 	for _, part := range parts {
 		command.Parts = append(command.Parts, &metadata.Part{Number: part.Number, WriteId: part.WriteId})
 	}
-	return c.commitByName(ctx, bucketName, key, command)
+	storedTime, err := c.commitVersionByName(ctx, bucketName, key, nil, command)
+	return newReceipt(command, object.WriteId, storedTime), err
 }
 
 // AbortUpload deletes an upload and its parts.

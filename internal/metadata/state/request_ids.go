@@ -78,7 +78,7 @@ func summarizeResult(version *metadata.Object, requestID []byte) *metadata.Objec
 		Checksum: version.GetChecksum(), RequestId: requestID,
 	}
 	if version.GetVersionSequence() > 0 {
-		result.WriteId, result.HasVersionId, result.IsDeleteMarker = version.WriteId, version.HasVersionId, version.IsDeleteMarker
+		result.WriteId, result.HasVersionId, result.VersionSequence = version.WriteId, version.HasVersionId, version.VersionSequence
 	}
 	return result
 }

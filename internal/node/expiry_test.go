@@ -174,7 +174,7 @@ func TestRulesExpireOnlyWhatTheySelect(t *testing.T) {
 		require.Len(t, uploads.Uploads, 1)
 		require.Equal(t, "logs/upload", uploads.Uploads[0].Key)
 
-		require.NoError(t, objects.SetObjectTags(ctx, "bucket", "tagged", object.AppendPair(nil, "state", "deleted")))
+		require.NoError(t, objects.SetObjectTags(ctx, "bucket", "tagged", "", object.AppendPair(nil, "state", "deleted")))
 		cluster.skipDays(1)
 		require.Equal(t, []string{"logs", "old/a", "untagged"}, cluster.listKeys())
 		cluster.waitUntilReclaimed(expiredExtent)
@@ -187,14 +187,14 @@ func TestExpiryRechecksVersionTagsAndRule(t *testing.T) {
 		tags := object.AppendPair(nil, "state", "deleted")
 		cluster.putKeys("overwritten", "retagged", "unchanged", "untagged")
 		for _, key := range cluster.listKeys() {
-			require.NoError(t, objects.SetObjectTags(ctx, "bucket", key, tags))
+			require.NoError(t, objects.SetObjectTags(ctx, "bucket", key, "", tags))
 		}
 		cluster.skipDays(20)
 		cluster.runBeforeCommit(func() {
 			cluster.setRules(newExpirationRule(10, &lifecycle.Filter{Tags: []*lifecycle.Tag{{Key: "state", Value: "deleted"}}}))
 		}, func() error {
 			_, err := objects.PutObject(ctx, object.PutInput{Bucket: "bucket", Key: "overwritten", Tags: tags})
-			return errors.Join(err, objects.SetObjectTags(ctx, "bucket", "untagged", nil), objects.SetObjectTags(ctx, "bucket", "retagged", tags))
+			return errors.Join(err, objects.SetObjectTags(ctx, "bucket", "untagged", "", nil), objects.SetObjectTags(ctx, "bucket", "retagged", "", tags))
 		})
 		require.Equal(t, []string{"overwritten", "untagged"}, cluster.listKeys())
 

@@ -91,7 +91,7 @@ func parseVersionID(text string) ([]byte, error) {
 		return metadata.NullVersionID, nil
 	}
 	id, err := hex.DecodeString(text)
-	if err != nil || len(id) != metadata.ObjectIDSize && len(id) != metadata.MarkerIDSize || text != strings.ToLower(text) {
+	if err != nil || len(id) != metadata.ObjectIDSize && len(id) != metadata.MarkerIDSize || text != formatVersionID(id) {
 		return nil, NewArgumentError("versionId", text, "%q is not a version ID.", text)
 	}
 	return id, nil

@@ -22,6 +22,8 @@ const (
 	suspended   = metadata.Versioning_VERSIONING_SUSPENDED
 )
 
+const entryFormat = "%q %x marker=%t latest=%t tags=%s"
+
 // modelFrame is the only frame of a part. No other frame is ever in its extent.
 type modelFrame struct {
 	key      string
@@ -225,7 +227,7 @@ func (m *versionModel) listVersions(limit uint32) (listed []string) {
 			require.NoError(m.t, metadata.DecodeRecord(row.Value, version))
 			require.True(m.t, version.IsLatest() || version.ModifiedTime <= min(previousTime, version.NoncurrentTime), "times of %q", row.Key)
 			previousTime = version.ModifiedTime
-			listed = append(listed, fmt.Sprint(string(row.Key), version.GetVersionID(), version.IsDeleteMarker, version.IsLatest(), string(version.Tags)))
+			listed = append(listed, fmt.Sprintf(entryFormat, row.Key, version.GetVersionID(), version.IsDeleteMarker, version.IsLatest(), version.Tags))
 		}
 		request.Key = response.ResumeKey
 	}
@@ -248,7 +250,7 @@ func (m *versionModel) check() {
 	for _, key := range slices.Sorted(maps.Keys(m.versions)) {
 		m.run(metadata.Operation_OPERATION_DROP_LAYOUT, key, &metadata.Command{})
 		for index, version := range m.versions[key] {
-			expectedListing = append(expectedListing, fmt.Sprint(key, version.id, version.isMarker, index == 0, version.tags))
+			expectedListing = append(expectedListing, fmt.Sprintf(entryFormat, key, version.id, version.isMarker, index == 0, version.tags))
 			stored := m.readVersion(key, version.id)
 			if stored.ExternalPartCount > 0 {
 				stored.Parts = m.read(&metadata.ReadRequest{

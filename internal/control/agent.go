@@ -202,9 +202,14 @@ func (a *Agent) startAction(ctx context.Context, action *ShardAction) {
 	}
 	a.actions.Go(func() {
 		defer a.releaseShard(action.ShardId)
-		err := a.executeAction(ctx, replica, action)
-		a.config.Logger.Info("shard action ended", "shard", action.ShardId,
-			"replaced_store", action.ReplacedStore, "target_store", action.TargetStore, "error", err)
+		for _, step := range action.listSteps() {
+			err := a.executeAction(ctx, replica, step)
+			a.config.Logger.Info("shard action ended", "shard", action.ShardId,
+				"replaced_store", step.ReplacedStore, "target_store", step.TargetStore, "error", err)
+			if err != nil || a.isStopping.Load() {
+				return
+			}
+		}
 	})
 }
 

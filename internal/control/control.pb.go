@@ -334,7 +334,10 @@ type ShardAction struct {
 	ReplacedStore uint64 `protobuf:"varint,3,opt,name=replaced_store,json=replacedStore,proto3" json:"replaced_store,omitempty"`
 	TargetStore   uint64 `protobuf:"varint,4,opt,name=target_store,json=targetStore,proto3" json:"target_store,omitempty"`
 	// target_store becomes a further voter of a shard that a rebuild left with fewer than nine.
-	IsAddition    bool `protobuf:"varint,5,opt,name=is_addition,json=isAddition,proto3" json:"is_addition,omitempty"`
+	IsAddition bool `protobuf:"varint,5,opt,name=is_addition,json=isAddition,proto3" json:"is_addition,omitempty"`
+	// Further actions on the shard, each of which starts once the previous one has succeeded. Only their stores count.
+	// Release 0.3 ignores them, and the controller then plans them again.
+	NextActions   []*ShardAction `protobuf:"bytes,6,rep,name=next_actions,json=nextActions,proto3" json:"next_actions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +405,13 @@ func (x *ShardAction) GetIsAddition() bool {
 		return x.IsAddition
 	}
 	return false
+}
+
+func (x *ShardAction) GetNextActions() []*ShardAction {
+	if x != nil {
+		return x.NextActions
+	}
+	return nil
 }
 
 type HeartbeatRequest struct {
@@ -2094,7 +2104,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\x12\x12\n" +
 	"\x04load\x18\a \x01(\rR\x04load\x12\x1f\n" +
 	"\vslow_voters\x18\x0f \x03(\x04R\n" +
-	"slowVotersJ\x04\b\x06\x10\a\"\xb3\x01\n" +
+	"slowVotersJ\x04\b\x06\x10\a\"\xf1\x01\n" +
 	"\vShardAction\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1e\n" +
 	"\n" +
@@ -2103,7 +2113,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x0ereplaced_store\x18\x03 \x01(\x04R\rreplacedStore\x12!\n" +
 	"\ftarget_store\x18\x04 \x01(\x04R\vtargetStore\x12\x1f\n" +
 	"\vis_addition\x18\x05 \x01(\bR\n" +
-	"isAddition\"\x85\b\n" +
+	"isAddition\x12<\n" +
+	"\fnext_actions\x18\x06 \x03(\v2\x19.tyto.control.ShardActionR\vnextActions\"\x85\b\n" +
 	"\x10HeartbeatRequest\x12>\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1a.tyto.control.RegistrationR\fregistration\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -2307,37 +2318,38 @@ var file_internal_control_control_proto_depIdxs = []int32{
 	1,  // 0: tyto.control.Registration.disks:type_name -> tyto.control.DiskReport
 	24, // 1: tyto.control.DiskReport.state:type_name -> tyto.topology.DiskState
 	25, // 2: tyto.control.ShardReport.shard:type_name -> tyto.topology.Shard
-	0,  // 3: tyto.control.HeartbeatRequest.registration:type_name -> tyto.control.Registration
-	2,  // 4: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
-	5,  // 5: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
-	26, // 6: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
-	27, // 7: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
-	28, // 8: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
-	3,  // 9: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
-	7,  // 10: tyto.control.HeartbeatResponse.map_offer:type_name -> tyto.control.MapOffer
-	29, // 11: tyto.control.MapOffer.manifest:type_name -> tyto.topology.MapManifest
-	26, // 12: tyto.control.MapPageResponse.page:type_name -> tyto.topology.Map
-	29, // 13: tyto.control.MapPageResponse.manifest:type_name -> tyto.topology.MapManifest
-	0,  // 14: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
-	26, // 15: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
-	7,  // 16: tyto.control.JoinResponse.map_offer:type_name -> tyto.control.MapOffer
-	26, // 17: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
-	22, // 18: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
-	7,  // 19: tyto.control.DiscoveryResponse.map_offer:type_name -> tyto.control.MapOffer
-	30, // 20: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
-	30, // 21: tyto.control.ChangeRequest.set_grants:type_name -> tyto.topology.AccessKey
-	5,  // 22: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
-	5,  // 23: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
-	26, // 24: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
-	23, // 25: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
-	7,  // 26: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
-	21, // 27: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
-	4,  // 28: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	3,  // 3: tyto.control.ShardAction.next_actions:type_name -> tyto.control.ShardAction
+	0,  // 4: tyto.control.HeartbeatRequest.registration:type_name -> tyto.control.Registration
+	2,  // 5: tyto.control.HeartbeatRequest.shards:type_name -> tyto.control.ShardReport
+	5,  // 6: tyto.control.HeartbeatResponse.outcome:type_name -> tyto.control.Outcome
+	26, // 7: tyto.control.HeartbeatResponse.map:type_name -> tyto.topology.Map
+	27, // 8: tyto.control.HeartbeatResponse.map_delta:type_name -> tyto.topology.MapDelta
+	28, // 9: tyto.control.HeartbeatResponse.liveness:type_name -> tyto.topology.Liveness
+	3,  // 10: tyto.control.HeartbeatResponse.actions:type_name -> tyto.control.ShardAction
+	7,  // 11: tyto.control.HeartbeatResponse.map_offer:type_name -> tyto.control.MapOffer
+	29, // 12: tyto.control.MapOffer.manifest:type_name -> tyto.topology.MapManifest
+	26, // 13: tyto.control.MapPageResponse.page:type_name -> tyto.topology.Map
+	29, // 14: tyto.control.MapPageResponse.manifest:type_name -> tyto.topology.MapManifest
+	0,  // 15: tyto.control.JoinRequest.registration:type_name -> tyto.control.Registration
+	26, // 16: tyto.control.JoinResponse.map:type_name -> tyto.topology.Map
+	7,  // 17: tyto.control.JoinResponse.map_offer:type_name -> tyto.control.MapOffer
+	26, // 18: tyto.control.DiscoveryResponse.map:type_name -> tyto.topology.Map
+	22, // 19: tyto.control.DiscoveryResponse.addresses:type_name -> tyto.control.DiscoveryResponse.AddressesEntry
+	7,  // 20: tyto.control.DiscoveryResponse.map_offer:type_name -> tyto.control.MapOffer
+	30, // 21: tyto.control.ChangeRequest.add_access_key:type_name -> tyto.topology.AccessKey
+	30, // 22: tyto.control.ChangeRequest.set_grants:type_name -> tyto.topology.AccessKey
+	5,  // 23: tyto.control.ChangeResponse.outcome:type_name -> tyto.control.Outcome
+	5,  // 24: tyto.control.ReportsResponse.outcome:type_name -> tyto.control.Outcome
+	26, // 25: tyto.control.ReportsResponse.map:type_name -> tyto.topology.Map
+	23, // 26: tyto.control.ReportsResponse.heartbeats:type_name -> tyto.control.ReportsResponse.HeartbeatsEntry
+	7,  // 27: tyto.control.ReportsResponse.map_offer:type_name -> tyto.control.MapOffer
+	21, // 28: tyto.control.Traffic.latencies:type_name -> tyto.control.LatencyHistogram
+	4,  // 29: tyto.control.ReportsResponse.HeartbeatsEntry.value:type_name -> tyto.control.HeartbeatRequest
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_control_proto_init() }

@@ -128,6 +128,13 @@ func (m *ShardAction) CloneVT() *ShardAction {
 	r.ReplacedStore = m.ReplacedStore
 	r.TargetStore = m.TargetStore
 	r.IsAddition = m.IsAddition
+	if rhs := m.NextActions; rhs != nil {
+		tmpContainer := make([]*ShardAction, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NextActions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -922,6 +929,23 @@ func (this *ShardAction) EqualVT(that *ShardAction) bool {
 	}
 	if this.IsAddition != that.IsAddition {
 		return false
+	}
+	if len(this.NextActions) != len(that.NextActions) {
+		return false
+	}
+	for i, vx := range this.NextActions {
+		vy := that.NextActions[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ShardAction{}
+			}
+			if q == nil {
+				q = &ShardAction{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2199,6 +2223,18 @@ func (m *ShardAction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NextActions) > 0 {
+		for iNdEx := len(m.NextActions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NextActions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
 	}
 	if m.IsAddition {
 		i--
@@ -4153,6 +4189,12 @@ func (m *ShardAction) SizeVT() (n int) {
 	if m.IsAddition {
 		n += 2
 	}
+	if len(m.NextActions) > 0 {
+		for _, e := range m.NextActions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5838,6 +5880,40 @@ func (m *ShardAction) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAddition = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextActions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextActions = append(m.NextActions, &ShardAction{})
+			if err := m.NextActions[len(m.NextActions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11083,6 +11159,40 @@ func (m *ShardAction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAddition = bool(v != 0)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextActions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextActions = append(m.NextActions, &ShardAction{})
+			if err := m.NextActions[len(m.NextActions)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,6 +36,8 @@ type observations struct {
 	actions map[topology.NodeID][]*ShardAction
 
 	loads loadEstimates
+	// sequences is planner.sequences.
+	sequences map[topology.ShardID]*ShardAction
 
 	recentMaps recentMaps
 	ledShards  ledShardCache
@@ -135,7 +137,7 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 	if now.Sub(o.lastPlan) < settleTime {
 		return
 	}
-	plan := &planner{snapshot: snapshot, voterGracePeriod: voterGracePeriod, conditions: map[topology.NodeID]nodeCondition{}}
+	plan := &planner{snapshot: snapshot, voterGracePeriod: voterGracePeriod, sequences: o.sequences, conditions: map[topology.NodeID]nodeCondition{}}
 	for id, node := range o.nodes {
 		heartbeat := o.getHeartbeat(id, now)
 		plan.conditions[id] = nodeCondition{
@@ -149,6 +151,7 @@ func (o *observations) planActions(snapshot *topology.Snapshot, now clock.Instan
 	plan.shards = slices.Collect(maps.Values(o.ledShards.shards))
 	o.loads.updateLoads(plan.shards)
 	o.actions, o.lastPlan = plan.planActions(), now
+	o.sequences = plan.sequences
 }
 
 func (o *observations) collectChanges(snapshot *topology.Snapshot, now clock.Instant, epochAge, epochInterval time.Duration) mapChanges {

@@ -53,6 +53,8 @@ type planner struct {
 	shards     []LedShard
 	// voterGracePeriod is how long a node may be down before its voters move to other nodes.
 	voterGracePeriod time.Duration
+	// sequences has the actions with next actions that earlier plans have started. planActions updates it.
+	sequences map[topology.ShardID]*ShardAction
 
 	voters, leaders roleWeights
 	// medianStolenShare is over the stable nodes.
@@ -93,7 +95,12 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 		actions[shard.Leader] = append(actions[shard.Leader], action)
 		changingShards[action.ShardId] = true
 		budget -= p.countAction(shard, action)
+		for _, next := range action.NextActions {
+			p.countAction(shard, next)
+			p.sequences[action.ShardId] = action
+		}
 	}
+	p.countRemainingActions()
 	for _, shard := range p.shards {
 		if shard.Report.IsBusy {
 			changingShards[shard.Report.Shard.Id] = true
@@ -111,6 +118,9 @@ func (p *planner) planActions() map[topology.NodeID][]*ShardAction {
 		}
 	}
 	hotCount := sort.Search(len(p.shards), func(index int) bool { return p.shards[index].load == 0 })
+	planMoves(p.shards[:hotCount], func(shard LedShard, _ weightSummaries) *ShardAction {
+		return p.planSequence(shard, leaderSummaries, voterSummaries)
+	}, nil)
 	for _, shards := range [][]LedShard{p.shards[:hotCount], p.shards[hotCount:]} {
 		planMoves(shards, p.planLeaderMove, leaderSummaries)
 		planMoves(shards, p.planVoterMove, voterSummaries)

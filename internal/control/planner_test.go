@@ -56,45 +56,53 @@ func newPlannedCluster(t require.TestingT, nodesPerZone, shardCount int) *planne
 	return cluster
 }
 
+func (c *plannedCluster) newPlanner() *planner {
+	plan := &planner{snapshot: topology.NewSnapshot(c.clusterMap), voterGracePeriod: time.Minute, conditions: map[topology.NodeID]nodeCondition{}}
+	for _, node := range c.clusterMap.Nodes {
+		plan.conditions[node.Id] = nodeCondition{downtime: c.downtimes[node.Id], isStable: c.downtimes[node.Id] == 0, stolenCPUShare: c.stolenShares[node.Id]}
+	}
+	for _, shard := range c.clusterMap.Shards {
+		live := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
+			node := plan.snapshot.FindNode(topology.GetStoreNode(voter))
+			return c.downtimes[node.GetId()] > 0 || node.GetStoreId() != voter
+		})
+		plan.shards = append(plan.shards, LedShard{Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], load: c.loads[shard.Id]})
+	}
+	return plan
+}
+
 // converge executes actions until none is planned, checking I1 after each, and returns their count.
 func (c *plannedCluster) converge() int {
 	for actionCount := 0; ; {
 		require.Less(c.t, actionCount, 2000, "the planner does not converge")
-		plan := &planner{snapshot: topology.NewSnapshot(c.clusterMap), voterGracePeriod: time.Minute, conditions: map[topology.NodeID]nodeCondition{}}
-		for _, node := range c.clusterMap.Nodes {
-			plan.conditions[node.Id] = nodeCondition{downtime: c.downtimes[node.Id], isStable: c.downtimes[node.Id] == 0, stolenCPUShare: c.stolenShares[node.Id]}
-		}
-		for _, shard := range c.clusterMap.Shards {
-			live := slices.DeleteFunc(slices.Clone(shard.Voters), func(voter topology.StoreID) bool {
-				node := plan.snapshot.FindNode(topology.GetStoreNode(voter))
-				return c.downtimes[node.GetId()] > 0 || node.GetStoreId() != voter
-			})
-			plan.shards = append(plan.shards, LedShard{
-				Report: &ShardReport{Shard: shard, LiveVoters: live}, Leader: c.leaders[shard.Id], load: c.loads[shard.Id],
-			})
-		}
-		planned := plan.planActions()
+		planned := c.newPlanner().planActions()
 		if len(planned) == 0 {
 			return actionCount
 		}
 		c.roundCount++
 		for _, actions := range planned {
 			for _, action := range actions {
-				actionCount++
-				shard := c.clusterMap.Shards[action.ShardId-1]
-				if action.IsAddition {
-					shard.Voters = append(shard.Voters, action.TargetStore)
-					continue
+				for _, step := range action.listSteps() {
+					actionCount++
+					c.executeStep(c.clusterMap.Shards[action.ShardId-1], step)
 				}
-				if action.ReplacedStore == 0 {
-					c.leaders[shard.Id] = topology.GetStoreNode(action.TargetStore)
-				} else {
-					shard.Voters[slices.Index(shard.Voters, action.ReplacedStore)] = action.TargetStore
-				}
-				c.requireThreeNodesPerZone(shard)
 			}
 		}
 	}
+}
+
+func (c *plannedCluster) executeStep(shard *topology.Shard, step *ShardAction) {
+	if step.IsAddition {
+		shard.Voters = append(shard.Voters, step.TargetStore)
+		return
+	}
+	if step.ReplacedStore == 0 {
+		require.Contains(c.t, shard.Voters, step.TargetStore)
+		c.leaders[shard.Id] = topology.GetStoreNode(step.TargetStore)
+	} else {
+		shard.Voters[slices.Index(shard.Voters, step.ReplacedStore)] = step.TargetStore
+	}
+	c.requireThreeNodesPerZone(shard)
 }
 
 func (c *plannedCluster) requireThreeNodesPerZone(shard *topology.Shard) {

@@ -51,7 +51,9 @@ const (
 	minPartShare = 0.4
 	// nodesPerExtentShard spreads repair and compaction, which the leaders of the extent shards run.
 	nodesPerExtentShard = 8
-	resizeTimeout       = time.Minute
+	// The resizer looks at the loads checksPerInterval times in an interval, so that a sudden one ends it early.
+	checksPerInterval = 4
+	resizeTimeout     = time.Minute
 	// Shard IDs are random, so that a split needs no controller. They stay exact as JSON numbers.
 	minRandomShardID, maxRandomShardID = 1 << 20, 1 << 53
 )
@@ -89,8 +91,21 @@ type shardHistory struct {
 	// hotKeys is the sample of the previous interval if that exceeded the split load, and otherwise nil.
 	hotKeys [][]byte
 	coldFor time.Duration
-	// load is that of the previous interval, in key accesses a second.
-	load float64
+	// load is that of the previous interval, in key accesses a second, if isMeasured.
+	load       float64
+	isMeasured bool
+	// intervalStart is when the replica's load was last taken.
+	intervalStart time.Time
+}
+
+// hasIntervalEnded is true after half of the usual interval for a shard with twice splitLoad, and for the first
+// measurement of a hot one. Shorter samples would split keys that are ordered by the second.
+func (h *shardHistory) hasIntervalEnded(interval time.Duration, splitLoad float64, accessCount uint64, now time.Time) bool {
+	elapsed, minLoad := now.Sub(h.intervalStart), 2*splitLoad
+	if !h.isMeasured {
+		minLoad = min(minLoad, hotLoad)
+	}
+	return elapsed >= interval || elapsed >= interval/2 && float64(accessCount) >= minLoad*elapsed.Seconds()
 }
 
 // resize is at most one decision.
@@ -102,7 +117,7 @@ type resize struct {
 }
 
 func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapshot, clusterLoad float64, status journal.Status, load journal.Load) resize {
-	h.load = float64(load.KeyCount+scanLoad*load.ScanCount) / config.Interval.Seconds()
+	h.load, h.isMeasured = float64(load.KeyCount+scanLoad*load.ScanCount)/config.Interval.Seconds(), true
 	shard, nodeCount := status.Shard, countStoreNodes(snapshot)
 	previousKeys, splitLoad := h.hotKeys, config.getSplitLoad(nodeCount, max(clusterLoad, h.load))
 	hasKeyLoad := float64(load.KeyCount) >= min(minSplitKeyCount, splitLoad*config.Interval.Seconds())
@@ -192,31 +207,40 @@ func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
 	config.applyDefaults()
 	// A change of the range gives the shard a new handle, and so an empty history.
 	histories := map[*journal.Replica]*shardHistory{}
-	for lastRound := time.Now(); clock.Sleep(ctx, config.Interval); {
-		// A resize lengthens the period that the next loads cover.
-		measured := config
-		measured.Interval, lastRound = time.Since(lastRound), time.Now()
-		previous := histories
+	for clock.Sleep(ctx, config.Interval/checksPerInterval) {
+		previous, shardLoads := histories, map[topology.ShardID]uint32{}
 		histories = map[*journal.Replica]*shardHistory{}
-		shardLoads := map[topology.ShardID]uint32{}
+		splitLoad := config.getSplitLoad(countStoreNodes(a.config.View.Snapshot()), float64(a.clusterLoad.Load()))
 		for _, replica := range a.listLedReplicas() {
-			load := replica.TakeLoad()
-			if histories[replica] = previous[replica]; histories[replica] == nil {
-				histories[replica] = &shardHistory{}
-				continue // The load is not that of one interval.
+			history := previous[replica]
+			if history == nil {
+				replica.TakeLoad() // Its period is unknown.
+				history = &shardHistory{intervalStart: time.Now()}
+			} else if history.hasIntervalEnded(config.Interval, splitLoad, replica.CountAccesses(), time.Now()) && a.tryResize(ctx, replica, history, config) {
+				histories[replica] = history
+				continue
 			}
-			decision := histories[replica].planResize(measured, a.config.View.Snapshot(), float64(a.clusterLoad.Load()), replica.Status(), load)
-			shardLoads[replica.ShardID()] = histories[replica].getReportedLoad()
-			if (decision.splitKeys != nil || decision.isSplitBySize || decision.isMergeAttempt) && a.reserveShard(replica.ShardID()) {
-				a.executeResize(ctx, replica, decision, config)
-				delete(shardLoads, replica.ShardID())
-				a.releaseShard(replica.ShardID())
+			if histories[replica] = history; history.isMeasured {
+				shardLoads[replica.ShardID()] = history.getReportedLoad()
 			}
 		}
 		a.mutex.Lock()
 		a.shardLoads = shardLoads
 		a.mutex.Unlock()
 	}
+}
+
+// tryResize ends the interval of history, and reports whether it has attempted a split or a merge.
+func (a *Agent) tryResize(ctx context.Context, replica *journal.Replica, history *shardHistory, config ResizeConfig) bool {
+	measured := config
+	measured.Interval, history.intervalStart = time.Since(history.intervalStart), time.Now()
+	decision := history.planResize(measured, a.config.View.Snapshot(), float64(a.clusterLoad.Load()), replica.Status(), replica.TakeLoad())
+	if decision.splitKeys == nil && !decision.isSplitBySize && !decision.isMergeAttempt || !a.reserveShard(replica.ShardID()) {
+		return false
+	}
+	defer a.releaseShard(replica.ShardID())
+	a.executeResize(ctx, replica, decision, config)
+	return true
 }
 
 func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, decision resize, config ResizeConfig) {

@@ -51,6 +51,9 @@ func (m *loadMeter) countAccesses() uint64 {
 // buffer, and runs only if the key is sampled.
 func (r *Replica) RecordKeyAccess(appendKey func(buffer []byte) []byte) { r.load.noteKey(appendKey) }
 
+// CountAccesses returns the sum of the counts that TakeLoad would return.
+func (r *Replica) CountAccesses() uint64 { return r.load.countAccesses() }
+
 // TakeLoad returns the load since the previous call.
 func (r *Replica) TakeLoad() Load {
 	meter := &r.load

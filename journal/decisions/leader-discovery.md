@@ -53,3 +53,12 @@ Only the last was built. A call that takes 160 ms now causes no probe instead of
 causes 56 instead of 200. The backoff of reads grows from 10 to 100 ms, so 4 s of refusals cost 49 retries
 instead of 400. In the test above, a killed and a silent leader take 826 and 825 ms. A leader that only the
 gateways reach takes 1,023 ms instead of 866, probably because its last replies restart the schedule.
+
+## A leader that has restarted
+
+Rolling restarts delayed requests by [206 to 287 ms](quiescence.md#results), and the guess was the CPU that a starting process takes. It was the protocol: `TestRollingRestartFailsNoRequest`
+shows the same in virtual time once its clients pause 40 ms instead of 400. 15 of 29,922 requests took 203 to 239 ms, and none between 90 and 200.
+
+A gateway that had sent nothing during the handover called the former leader after its restart. That node is reachable, and knows no leader until its recovery ends. So it counted as a slow leader, whose voters are asked
+only every 200 ms. A route whose last call was refused or failed now asks them every 40 ms.
+Afterwards the slowest of 31,260 requests took 84 ms.

@@ -50,6 +50,8 @@ type Route struct {
 
 	waitingCalls atomic.Int64
 	hasSucceeded atomic.Bool
+	// hasFailed is true if the last call that ended was not served, so that the presumed leader is not merely slow.
+	hasFailed    atomic.Bool
 	isTimerArmed atomic.Bool
 	probeCursor  atomic.Uint32
 	// stalledIntervals counts the consecutive probe intervals in which calls waited and none succeeded.
@@ -156,6 +158,9 @@ func (r *Route) EndCall(isServed bool) {
 	if isServed && !r.hasSucceeded.Load() {
 		r.hasSucceeded.Store(true)
 	}
+	if r.hasFailed.Load() == isServed {
+		r.hasFailed.Store(!isServed)
+	}
 	r.waitingCalls.Add(-1)
 }
 
@@ -203,7 +208,7 @@ func (r *Route) countOtherStalledCalls() (count int64) {
 func (r *Route) isProbeDue() bool {
 	stalledFor := time.Duration(r.stalledIntervals.Load()) * probeInterval
 	return stalledFor%slowProbeInterval == 0 || minElectionDelay <= stalledFor && stalledFor <= maxElectionDelay ||
-		stalledFor < outageDelay && !r.router.transport.IsReachable(r.leader.Load().GetAddress())
+		stalledFor < outageDelay && (r.hasFailed.Load() || !r.router.transport.IsReachable(r.leader.Load().GetAddress()))
 }
 
 func (r *Route) probeVoters() {

@@ -112,6 +112,23 @@ func TestCallLeavesASilentLeader(t *testing.T) {
 	})
 }
 
+// A leader that has handed over and restarted is reachable, and knows no leader during its recovery.
+func TestCallLeavesARefusingLeaderAfterOneProbeInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shard, hint := makeShard(1, 1, "", ""), &atomic.Pointer[Hint]{}
+		hint.Store(&Hint{Shard: shard, Leader: 1, Term: 1})
+		router, start := startVoters(t, hint), time.Now()
+		hint.Store(&Hint{Shard: shard, Leader: 2, Term: 2})
+		require.NoError(t, router.Call(t.Context(), nil, func(_ context.Context, leader *Leader) error {
+			if leader.Node == 1 {
+				return errors.New("not the leader")
+			}
+			return nil
+		}))
+		require.LessOrEqual(t, time.Since(start), probeInterval)
+	})
+}
+
 func TestProbesAreFrequentOnlyWhileANewLeaderIsLikely(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hint := &atomic.Pointer[Hint]{}

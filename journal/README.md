@@ -50,6 +50,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
 - [Levelling the leaders by load](decisions/load-levelling.md)
 - [Why a lookup waits longer than a call](decisions/lookup-waits.md)
+- [Spreading a new bucket](decisions/new-bucket.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)
 - [The admin API, the console and the config file](decisions/operator-interfaces.md)
 - [Deleting a replica needs a proof](decisions/orphan-proofs.md)

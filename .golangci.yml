@@ -163,6 +163,8 @@ linters:
             - github.com/tyto-store/tyto/internal/sigv4
             - github.com/tyto-store/tyto/internal/httpserver
             - github.com/tyto-store/tyto/internal/access
+            - github.com/tyto-store/tyto/internal/audit
+            - github.com/tyto-store/tyto/internal/webidentity
         clients:
           list-mode: lax
           files: ["**/internal/workload/**", "**/internal/history/**", "!$test", "!**/*test/**"]

@@ -5,11 +5,10 @@ import "strings"
 // Action is the IAM name of a permission, such as "s3:GetObject". An action that IsKnown rejects is always denied.
 type Action string
 
-// The actions that the evaluator or more than one operation names.
+// The actions that are checked besides the one that an operation declares.
 const (
 	GetObject        Action = "s3:GetObject"
 	PutObject        Action = "s3:PutObject"
-	DeleteObject     Action = "s3:DeleteObject"
 	GetObjectTagging Action = "s3:GetObjectTagging"
 	PutObjectTagging Action = "s3:PutObjectTagging"
 	ListBucket       Action = "s3:ListBucket"
@@ -52,8 +51,9 @@ var actionNamesByMode = map[mode]string{
 
 type actionProperties struct {
 	// index is the action's position in an actionSet.
-	index uint8
-	mode  mode
+	index     uint8
+	mode      mode
+	lowerName string
 }
 
 // knownActions is constant.
@@ -63,7 +63,7 @@ func indexActions() map[Action]actionProperties {
 	actions := map[Action]actionProperties{}
 	for minMode, names := range actionNamesByMode {
 		for name := range strings.FieldsSeq(names) {
-			actions[Action("s3:"+name)] = actionProperties{index: uint8(len(actions)), mode: minMode}
+			actions[Action("s3:"+name)] = actionProperties{index: uint8(len(actions)), mode: minMode, lowerName: "s3:" + strings.ToLower(name)}
 		}
 	}
 	return actions
@@ -81,4 +81,26 @@ func (a Action) SelectForVersion(versionID string) Action {
 		return versioned
 	}
 	return a
+}
+
+func (a Action) managesPolicy() bool {
+	return a == "s3:GetBucketPolicy" || a == "s3:PutBucketPolicy" || a == "s3:DeleteBucketPolicy"
+}
+
+// actionSet has one bit for each known action.
+type actionSet [2]uint64
+
+func (s *actionSet) contains(index uint8) bool { return s[index/64]>>(index%64)&1 != 0 }
+
+func (s *actionSet) invert() { s[0], s[1] = ^s[0], ^s[1] }
+
+// addMatches adds the actions whose names in lower case match selector, and reports whether there are any.
+func (s *actionSet) addMatches(selector pattern) (hasMatch bool) {
+	for _, action := range knownActions {
+		if selector.matches(action.lowerName) {
+			s[action.index/64] |= 1 << (action.index % 64)
+			hasMatch = true
+		}
+	}
+	return hasMatch
 }

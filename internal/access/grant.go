@@ -2,6 +2,7 @@ package access
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tyto-store/tyto/internal/topology"
@@ -10,30 +11,25 @@ import (
 // AllBuckets is the Grant.Bucket that matches every bucket.
 const AllBuckets = "*"
 
-const (
-	readMode      = "read"
-	readWriteMode = "read-write"
-)
+var modeNames = [...]string{modeRead: "read", modeReadPut: "read-put", modeReadWrite: "read-write"}
 
-// ParseGrant parses "read:BUCKET[/PREFIX]" or "read-write:BUCKET[/PREFIX]".
+// ParseGrant parses "MODE:BUCKET[/PREFIX]", where MODE is read, read-put or read-write.
 func ParseGrant(text string) (*topology.Grant, error) {
-	mode, path, _ := strings.Cut(text, ":")
+	modeName, path, _ := strings.Cut(text, ":")
 	bucket, prefix, _ := strings.Cut(path, "/")
+	parsed := mode(max(0, slices.Index(modeNames[:], modeName)))
 	switch {
-	case (mode != readMode && mode != readWriteMode) || bucket == "":
-		return nil, fmt.Errorf("grant %q: expected %s:BUCKET[/PREFIX] or %s:BUCKET[/PREFIX]", text, readMode, readWriteMode)
+	case parsed == 0 || bucket == "":
+		return nil, fmt.Errorf("grant %q: expected read:BUCKET[/PREFIX], read-put:BUCKET[/PREFIX] or read-write:BUCKET[/PREFIX]", text)
 	case bucket != AllBuckets && strings.Contains(bucket, "*"), strings.HasSuffix(prefix, "*"):
 		return nil, fmt.Errorf("grant %q: * can only replace the whole bucket name; a prefix is literal and needs no wildcard", text)
 	}
-	return &topology.Grant{Bucket: bucket, Prefix: prefix, Writable: mode == readWriteMode}, nil
+	return &topology.Grant{Bucket: bucket, Prefix: prefix, Writable: parsed == modeReadWrite, AllowsPut: parsed == modeReadPut}, nil
 }
 
 // FormatGrant returns the text that ParseGrant parses.
 func FormatGrant(grant *topology.Grant) string {
-	text := readMode + ":" + grant.Bucket
-	if grant.Writable {
-		text = readWriteMode + ":" + grant.Bucket
-	}
+	text := modeNames[getMode(grant)] + ":" + grant.Bucket
 	if grant.Prefix != "" {
 		text += "/" + grant.Prefix
 	}
@@ -41,8 +37,11 @@ func FormatGrant(grant *topology.Grant) string {
 }
 
 func getMode(grant *topology.Grant) mode {
-	if grant.Writable {
+	switch {
+	case grant.Writable:
 		return modeReadWrite
+	case grant.AllowsPut:
+		return modeReadPut
 	}
 	return modeRead
 }

@@ -25,22 +25,47 @@ var (
 	ErrUnknownKey = errors.New("the access key does not exist, or was revoked")
 	// ErrInvalidToken says that the session token is not valid for the access key.
 	ErrInvalidToken = errors.New("the session token is not valid")
+	// ErrExpiredKey and ErrExpiredToken are the results of Principal.CheckExpiry.
+	ErrExpiredKey   = errors.New("the access key has expired")
+	ErrExpiredToken = errors.New("the session token has expired")
 )
 
 // Resolver authenticates against the access keys of one node. It is safe for concurrent use.
 type Resolver struct {
-	View  *topology.View
-	Lease *Lease
+	View   *topology.View
+	Lease  *Lease
+	Tokens *Tokens
 	// GetTime returns Principal.Time.
 	GetTime func() time.Time
 }
 
-// Resolve returns the Principal of an access key ID and a session token. No token is valid, except the empty one.
-// The caller verifies the signature, and then Principal.IsExpired.
+// Resolve returns the Principal of an access key ID and a session token, which is empty unless the ID is a session's.
+// The caller verifies the signature, and then Principal.CheckExpiry.
 func (r *Resolver) Resolve(id, token string) (Principal, error) {
-	if token != "" {
-		return Principal{}, ErrInvalidToken
+	if token == "" {
+		return r.resolveKey(id)
 	}
+	session, err := r.Tokens.open(id, token)
+	if err != nil {
+		return Principal{}, err
+	}
+	principal, err := r.resolveKey(session.ParentID)
+	if err == nil && !session.hasParent(principal.Key) {
+		return Principal{}, ErrUnknownKey
+	}
+	principal.Session = session
+	return principal, err
+}
+
+// IssueSession is Tokens.Issue, once every node accepts tokens.
+func (r *Resolver) IssueSession(parent Principal, request SessionRequest) (*Session, error) {
+	if !r.View.Snapshot().Supports(topology.FeatureAccessPolicies) {
+		return nil, ErrUpgradePending
+	}
+	return r.Tokens.Issue(parent, request)
+}
+
+func (r *Resolver) resolveKey(id string) (Principal, error) {
 	var timeout <-chan time.Time
 	for now := r.Lease.clock.Now(); ; {
 		last := r.Lease.last.Load() // The view is updated before the renewal, so it is read after it.
@@ -66,16 +91,18 @@ func (r *Resolver) Resolve(id, token string) (Principal, error) {
 }
 
 // Confirm checks the key of principal against every revocation floor that the node has seen, without a clock. It
-// must follow a request's reads and precede its response. The result is the revocation version for its commits.
-func (r *Resolver) Confirm(principal Principal) (revocationVersion uint64, err error) {
+// must follow a request's reads and precede its response. It returns the key with its current grants, and the revocation
+// version for the request's commits.
+func (r *Resolver) Confirm(principal Principal) (current *topology.AccessKey, revocationVersion uint64, err error) {
 	snapshot, err := r.waitForFloor()
 	if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
-	if _, isFound := snapshot.FindAccessKey(principal.Key.Id); !isFound {
-		return 0, ErrUnknownKey
+	current, isFound := snapshot.FindAccessKey(principal.Key.Id)
+	if !isFound || current.Secret != principal.Key.Secret {
+		return nil, 0, ErrUnknownKey
 	}
-	return max(snapshot.RevocationVersion, topology.InitialRevocationVersion), nil
+	return current, max(snapshot.RevocationVersion, topology.InitialRevocationVersion), nil
 }
 
 // waitForFloor returns a snapshot with the revocations of every floor that the node saw before the call.

@@ -107,6 +107,12 @@ func (c Client) ListKeys(ctx context.Context) ([]Key, error) {
 	return callJSON[[]Key](ctx, c, http.MethodGet, "/v1/keys", nil)
 }
 
+// SetGrants replaces the grants of an access key. No node uses the earlier ones when the call returns.
+func (c Client) SetGrants(ctx context.Context, accessKey string, grants []string) error {
+	_, err := callJSON[struct{}](ctx, c, http.MethodPut, "/v1/keys/"+url.PathEscape(accessKey)+"/grants", grants)
+	return err
+}
+
 // RevokeKey deletes an access key, which every node that is up refuses when the call returns.
 func (c Client) RevokeKey(ctx context.Context, accessKey string, assumesRemovedNodesStopped bool) error {
 	path := fmt.Sprintf("/v1/keys/%s?assume_removed_nodes_stopped=%t", url.PathEscape(accessKey), assumesRemovedNodesStopped)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -31,6 +32,9 @@ type Key struct {
 // KeyOptions describes a key to create.
 type KeyOptions struct {
 	Name string `json:"name"`
+	// AccessKey and SecretKey import the credentials of another system. Without both, they are generated.
+	AccessKey string `json:"access_key,omitempty"`
+	SecretKey string `json:"secret_key,omitempty"`
 	// Grants are in the syntax of access.ParseGrant. Without any, the key is unrestricted.
 	Grants []string `json:"grants,omitempty"`
 	// Expires is zero for a key that never expires.
@@ -52,7 +56,7 @@ func describeKey(key *topology.AccessKey) Key {
 	return described
 }
 
-// checkGrantCanMatch returns an error if grant covers no valid bucket name or key. It applies only to new keys.
+// checkGrantCanMatch returns an error if grant covers no valid bucket name or key. It applies only to new grants.
 func checkGrantCanMatch(grant *topology.Grant) error {
 	if strings.HasSuffix(grant.Bucket, ":") && strings.HasPrefix(grant.Prefix, "/") {
 		return fmt.Errorf("omit the scheme, as in %q", strings.Replace(access.FormatGrant(grant), grant.Bucket+"//", "", 1))
@@ -92,13 +96,17 @@ func restrictKey(key *topology.AccessKey, options KeyOptions) error {
 func (s *server) createKey(request *http.Request, options KeyOptions) (Key, error) {
 	key := &topology.AccessKey{
 		Id:                 "TY" + rand.Text()[:18],
-		Secret:             (rand.Text() + rand.Text())[:40],
+		Secret:             access.GenerateSecret(),
 		Name:               options.Name,
 		CreatedUnixSeconds: time.Now().Unix(),
 	}
-	if err := restrictKey(key, options); err != nil {
+	if options.AccessKey != "" || options.SecretKey != "" {
+		key.Id, key.Secret = options.AccessKey, options.SecretKey
+	}
+	if err := cmp.Or(access.CheckCredentials(key.Id, key.Secret), restrictKey(key, options)); err != nil {
 		return Key{}, &control.RefusalError{Reason: err.Error()}
 	}
+	auditIssuedKey(request, key.Id)
 	created := describeKey(key)
 	created.SecretKey = key.Secret
 	return created, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_AddAccessKey{AddAccessKey: key}})
@@ -114,6 +122,14 @@ func (s *server) listKeys(request *http.Request, _ struct{}) ([]Key, error) {
 		keys = append(keys, describeKey(key))
 	}
 	return keys, nil
+}
+
+func (s *server) setGrants(request *http.Request, grants []string) (struct{}, error) {
+	key := &topology.AccessKey{Id: request.PathValue("id")}
+	if err := restrictKey(key, KeyOptions{Grants: grants}); err != nil {
+		return struct{}{}, &control.RefusalError{Reason: err.Error()}
+	}
+	return struct{}{}, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_SetGrants{SetGrants: key}})
 }
 
 func (s *server) revokeKey(request *http.Request, _ struct{}) (struct{}, error) {

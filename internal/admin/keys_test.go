@@ -34,5 +34,5 @@ func TestNewKeyRefusesGrantsThatCannotMatch(t *testing.T) {
 func TestStoredKeyKeepsAGrantThatCannotMatch(t *testing.T) {
 	key := &topology.AccessKey{Grants: []*topology.Grant{{Bucket: "s3:", Prefix: "/lake/raw"}}}
 	require.Equal(t, []string{"read:s3://lake/raw"}, describeKey(key).Grants)
-	require.False(t, access.Principal{Key: key}.HasGrantIn("lake"))
+	require.False(t, (&access.Principal{Key: key}).HasGrantIn("lake"))
 }

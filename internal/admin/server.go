@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tyto-store/tyto/internal/audit"
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/repair"
 )
@@ -39,6 +40,8 @@ type Config struct {
 	Gatherer prometheus.Gatherer
 	// FaultInjection adds the fault route. Without it, the route does not exist.
 	FaultInjection bool
+	// Audit may be nil.
+	Audit *audit.Log
 }
 
 type server struct{ Config }
@@ -64,6 +67,7 @@ func NewHandler(config Config) http.Handler {
 	private.Handle("POST /v1/recover", handleJSON(s.recoverShards))
 	private.Handle("GET /v1/keys", handleJSON(s.listKeys))
 	private.Handle("POST /v1/keys", handleJSON(s.createKey))
+	private.Handle("PUT /v1/keys/{id}/grants", handleJSON(s.setGrants))
 	private.Handle("DELETE /v1/keys/{id}", handleJSON(s.revokeKey))
 	private.HandleFunc("GET /debug/pprof/", pprof.Index)
 	private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -74,7 +78,8 @@ func NewHandler(config Config) http.Handler {
 
 	public := newProcessRoutes(config.Gatherer)
 	public.HandleFunc("GET /readyz", s.serveReadiness)
-	public.Handle("/", requirePassword(config.Token, map[string]http.Handler{UserName: s.requireCluster(private), ConsoleUserName: console}))
+	handlerByUser := map[string]http.Handler{UserName: s.requireCluster(private), ConsoleUserName: console}
+	public.Handle("/", auditRequests(config.Audit, requirePassword(config.Token, handlerByUser)))
 	return http.NewCrossOriginProtection().Handler(public)
 }
 

@@ -90,6 +90,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&readBack, "read-back", true, "read and list every key at the end")
 	flags.StringSliceVar(&config.Clients, "clients", nil, "HOST:PORT of each process that shares the run; start all with the same options")
 	flags.IntVar(&config.ClientIndex, "client-index", 0, "index of this process in --clients")
+	flags.UintVar(&config.Sessions, "sessions", 0, "sign with this many temporary credentials, from AssumeRole with a catalog's policy (default: the access key)")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")
 	command.MarkFlagsOneRequired("cluster", "endpoints")
@@ -101,6 +102,7 @@ func newBenchCommand() *cobra.Command {
 func loadBenchTarget(config *workload.Config, clusterFile string) error {
 	if clusterFile == "" {
 		config.AccessKey, config.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		config.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
 		config.Region = cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 		if config.AccessKey == "" || config.SecretKey == "" {
 			return errors.New("--endpoints needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -23,22 +24,26 @@ func newKeyCommand() *cobra.Command {
 
 	var options admin.KeyOptions
 	var lifetime time.Duration
+	addKey := func(command *cobra.Command, client admin.Client, name string) (admin.Key, error) {
+		if options.Name = name; command.Flags().Changed("expires-in") {
+			options.Expires = time.Now().Add(lifetime)
+		}
+		key, err := client.CreateKey(command.Context(), options)
+		if err == nil {
+			printGrantNotes(command, options.Grants)
+		}
+		return key, err
+	}
 	create := &cobra.Command{
 		Use: "create NAME", Short: "Create a key and print its secret, which is never shown again", Args: cobra.ExactArgs(1),
 		Long: "Create a key and print its secret, which is never shown again.\n\n" +
-			"Without --grant, the key may read, write and delete everything in every bucket.\n" +
+			"Without --grant, the key may read, write and delete everything in every bucket. read-put may not delete.\n" +
 			"A prefix is literal: lake/raw also covers lake/raw-2024/, so end it with / to mean a directory.",
-		Example: "  tyto key create ingest --grant read-write:lake/raw/ --grant read:reference --expires-in 720h",
+		Example: "  tyto key create ingest --grant read-put:lake/raw/ --grant read:reference --expires-in 720h",
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
-			if options.Name = arguments[0]; command.Flags().Changed("expires-in") {
-				options.Expires = time.Now().Add(lifetime)
-			}
-			key, err := client.CreateKey(command.Context(), options)
+			key, err := addKey(command, client, arguments[0])
 			if err != nil {
 				return err
-			}
-			for _, note := range describeBroadGrants(options.Grants) {
-				fmt.Fprintln(command.ErrOrStderr(), "note:", note)
 			}
 			if asJSON {
 				return printJSON(command.OutOrStdout(), key)
@@ -47,9 +52,41 @@ func newKeyCommand() *cobra.Command {
 			return err
 		}),
 	}
-	create.Flags().StringArrayVar(&options.Grants, "grant", nil,
-		"read:BUCKET[/PREFIX] or read-write:BUCKET[/PREFIX], where BUCKET may be *; repeat for several (default: read-write:*)")
-	create.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the key (default: unlimited)")
+	importKey := &cobra.Command{
+		Use: "import NAME ACCESS_KEY", Short: "Add a key that clients already have; its secret is read from standard input", Args: cobra.ExactArgs(2),
+		Example: "  tyto key import ingest OLDACCESSKEY --grant read-write:lake <secret.txt",
+		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
+			secret, err := io.ReadAll(io.LimitReader(command.InOrStdin(), 4096))
+			if err != nil {
+				return fmt.Errorf("read the secret from standard input: %w", err)
+			}
+			options.AccessKey, options.SecretKey = arguments[1], strings.TrimSpace(string(secret))
+			if err := access.CheckCredentials(options.AccessKey, options.SecretKey); err != nil {
+				return err
+			}
+			key, err := addKey(command, client, arguments[0])
+			if key.SecretKey = ""; err != nil || !asJSON {
+				return err
+			}
+			return printJSON(command.OutOrStdout(), key)
+		}),
+	}
+	for _, adding := range []*cobra.Command{create, importKey} {
+		adding.Flags().StringArrayVar(&options.Grants, "grant", nil,
+			"MODE:BUCKET[/PREFIX], where MODE is read, read-put or read-write and BUCKET may be *; repeat for several (default: read-write:*)")
+		adding.Flags().DurationVar(&lifetime, "expires-in", 0, "lifetime of the key (default: unlimited)")
+	}
+	setGrants := &cobra.Command{
+		Use: "set-grants ACCESS_KEY GRANT...", Short: "Replace the grants of a key and of its temporary credentials", Args: cobra.MinimumNArgs(2),
+		Example: "  tyto key set-grants ACCESS_KEY read-put:lake/raw/ read:reference",
+		RunE: connection.run(func(command *cobra.Command, client admin.Client, arguments []string) error {
+			err := client.SetGrants(command.Context(), arguments[0], arguments[1:])
+			if err == nil {
+				printGrantNotes(command, arguments[1:])
+			}
+			return err
+		}),
+	}
 
 	var assumesStopped bool
 	revoke := &cobra.Command{
@@ -61,7 +98,7 @@ func newKeyCommand() *cobra.Command {
 	revoke.Flags().BoolVar(&assumesStopped, "assume-removed-nodes-stopped", false,
 		"state that no decommissioned node still runs behind a partition, so that revocations during an upgrade or after a forced recovery no longer count those nodes")
 
-	command.AddCommand(create, &cobra.Command{
+	command.AddCommand(create, importKey, setGrants, &cobra.Command{
 		Use: "list", Short: "List the keys", Args: cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
 			keys, err := client.ListKeys(command.Context())
@@ -84,6 +121,12 @@ func newKeyCommand() *cobra.Command {
 		}),
 	}, revoke)
 	return command
+}
+
+func printGrantNotes(command *cobra.Command, grants []string) {
+	for _, note := range describeBroadGrants(grants) {
+		fmt.Fprintln(command.ErrOrStderr(), "note:", note)
+	}
 }
 
 // describeBroadGrants returns a sentence for each way in which grants may cover more than their author expects.

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/logqueue"
 )
 
 // exitCodeRefused tells a service manager that a restart is futile: the cluster has refused the node.
@@ -24,8 +25,8 @@ func Run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	command, err := newRootCommand().ExecuteContextC(ctx)
-	if queue, isQueue := command.ErrOrStderr().(*logQueue); isQueue {
-		defer queue.flush()
+	if queue, isQueue := command.ErrOrStderr().(*logqueue.Queue); isQueue {
+		defer queue.Flush()
 	}
 	if err != nil {
 		fmt.Fprintln(command.ErrOrStderr(), "tyto:", err)

@@ -25,6 +25,7 @@ import (
 	"github.com/tyto-store/tyto/internal/disk"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/lifecycle"
+	"github.com/tyto-store/tyto/internal/logqueue"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
 )
@@ -48,6 +49,7 @@ type serverOptions struct {
 	adminAddress    string
 	probeAddress    string
 	certificate     certificateFiles
+	access          accessOptions
 	drainDelay      time.Duration
 	memoryLimit     string
 	cacheSize       string
@@ -68,7 +70,7 @@ func newServerCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		PreRunE: func(command *cobra.Command, _ []string) error { return applySettings(command.Flags()) },
 		RunE: func(command *cobra.Command, _ []string) error {
-			log := &logQueue{output: command.ErrOrStderr()}
+			log := &logqueue.Queue{Output: command.ErrOrStderr()}
 			command.SetErr(log)
 			return options.runServer(command.Context(), log)
 		},
@@ -114,6 +116,7 @@ func newServerCommand() *cobra.Command {
 	flags.BoolVar(&options.logAsJSON, "log-json", false, "log JSON lines instead of key=value lines")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "let the admin API inject faults, which can destroy data; for tests only")
 	flags.DurationVar(&config.LifecycleDay, "lifecycle-day", lifecycle.Day, "length of a day in lifecycle rules; needs --fault-injection, because a shorter one deletes objects early")
+	options.access.addFlags(flags)
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	return command
 }
@@ -177,7 +180,7 @@ func (o *serverOptions) completeConfig() (err error) {
 		}
 		config.S3TLS = &tls.Config{GetCertificate: o.certificate.getCertificate}
 	}
-	return nil
+	return o.access.completeConfig(config)
 }
 
 func openDisk(path string) (*disk.Disk, error) {
@@ -204,7 +207,7 @@ func (o *serverOptions) openDisks() (err error) {
 	return nil
 }
 
-func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
+func (o *serverOptions) runServer(ctx context.Context, log *logqueue.Queue) error {
 	// A log collector that exits, or a hook that expects a reload, would otherwise stop every node at once.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	// The disks hold objects and secret keys.
@@ -212,6 +215,7 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 	if err := o.completeConfig(); err != nil {
 		return err
 	}
+	defer o.config.Audit.Flush()
 	budget := o.config.Memory.GetBudget()
 	if o.hugePages {
 		if err := adviseHugePages(budget.GetCacheBytes() + budget.Garbage); err != nil {
@@ -245,7 +249,7 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 }
 
 // runNode opens the listeners and the disks, and runs the result of startNode until that stops or ctx ends.
-func (o *serverOptions) runNode(ctx context.Context, log *logQueue, startNode func(node.Config) (*node.Node, error)) error {
+func (o *serverOptions) runNode(ctx context.Context, log *logqueue.Queue, startNode func(node.Config) (*node.Node, error)) error {
 	adminListener, err := net.Listen("tcp", o.adminAddress)
 	if err != nil {
 		return fmt.Errorf("--admin-listen: %w", err)
@@ -262,7 +266,8 @@ func (o *serverOptions) runNode(ctx context.Context, log *logQueue, startNode fu
 	o.config.GetStolenCPUShare = new(stolenCPUMeter).getShare
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "tyto_log_dropped_lines_total", Help: "Log lines that were lost because standard error was blocked or closed.",
-	}, func() float64 { return float64(log.droppedLines.Load()) }))
+	}, func() float64 { return float64(log.GetDroppedCount()) }))
+	registerAuditMetrics(registry, o.config.Audit)
 	if o.config.MarkerDisk, err = openMarkerDisk(); err != nil && len(o.diskPaths) > 0 {
 		o.config.Logger.Warn("the journal keeps no marker, so every restart counts as a reboot; set RUNTIME_DIRECTORY to a directory on tmpfs", "error", err)
 	}
@@ -283,7 +288,7 @@ func (o *serverOptions) runNode(ctx context.Context, log *logQueue, startNode fu
 		return err
 	}
 	adminServer.SetHandler(admin.NewHandler(admin.Config{
-		Backend: server, Token: o.config.Token, Gatherer: registry, FaultInjection: o.faultInjection,
+		Backend: server, Token: o.config.Token, Gatherer: registry, FaultInjection: o.faultInjection, Audit: o.config.Audit,
 	}))
 
 	stopped := make(chan error, 1)

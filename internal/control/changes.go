@@ -8,11 +8,6 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-const (
-	maxAccessKeys    = 1000
-	maxKeyNameLength = 128
-)
-
 // mapChanges are the updates of the map that follow from heartbeats. They are written in one batch.
 type mapChanges struct {
 	registrations []*Registration
@@ -82,18 +77,9 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
 	switch change := request.Change.(type) {
 	case *ChangeRequest_AddAccessKey:
-		key := change.AddAccessKey
-		switch {
-		case slices.Contains(clusterMap.RevokedAccessKeys, key.Id):
-			return newRefusal("access key %q has been revoked", key.Id)
-		case slices.ContainsFunc(clusterMap.AccessKeys, func(listed *topology.AccessKey) bool { return listed.Id == key.Id }):
-		case len(key.Name) > maxKeyNameLength:
-			return newRefusal("the key name has %d bytes: expected at most %d", len(key.Name), maxKeyNameLength)
-		case len(clusterMap.AccessKeys) >= maxAccessKeys:
-			return newRefusal("the cluster has %d access keys, which is the limit", maxAccessKeys)
-		default:
-			clusterMap.AccessKeys = append(clusterMap.AccessKeys, key)
-		}
+		return addAccessKey(clusterMap, change.AddAccessKey)
+	case *ChangeRequest_SetGrants:
+		return setGrants(clusterMap, change.SetGrants)
 	case *ChangeRequest_RevokeAccessKey:
 		if !revokeAccessKeys(clusterMap, change.RevokeAccessKey) {
 			return newRefusal("access key %q does not exist", change.RevokeAccessKey)

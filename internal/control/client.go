@@ -98,9 +98,12 @@ func (c *Client) GetReports(ctx context.Context) (*ReportsResponse, error) {
 	}
 }
 
-// ChangeMap applies change, and waits briefly until the nodes that are up have the new map. A revocation succeeds
-// only once every shard has it.
+// ChangeMap applies change, and waits briefly until the nodes that are up have the new map. A revocation or a change
+// of grants succeeds only once every shard has it.
 func (c *Client) ChangeMap(ctx context.Context, change *ChangeRequest) error {
+	if change.GetSetGrants() != nil {
+		return c.changeGrants(ctx, change)
+	}
 	isKeyKnown := false
 	if id := change.GetRevokeAccessKey(); id != "" {
 		reports, err := c.GetReports(ctx)

@@ -204,11 +204,11 @@ func (c *Controller) tryUpdateMap(ctx context.Context, change func(*topology.Map
 	if adopted := view.GetIncarnation(); adopted.Compare(changed.ClusterIncarnation) > 0 {
 		publishIncarnation(changed, adopted)
 	}
-	keyCount := len(changed.AccessKeys)
+	earlierKeys := slices.Clone(changed.AccessKeys)
 	if err := applyAndRecordMembership(changed, change); err != nil || base.Version == stored.getMapVersion() && changed.EqualVT(base) {
 		return err
 	}
-	if len(changed.AccessKeys) < keyCount {
+	if hasRemovedOrChangedKey(earlierKeys, changed.AccessKeys) {
 		advanceRevocationVersion(changed, c.config.CappedClock.Wall())
 	}
 	changed.AdvanceVersion()
@@ -343,6 +343,9 @@ func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) e
 				return err
 			}
 		}
+		if request.GetAddAccessKey() != nil {
+			purgeExpiredKeys(clusterMap, c.config.CappedClock.Wall())
+		}
 		return applyChange(clusterMap, request)
 	})
 	version := c.config.View.Snapshot().Version
@@ -350,12 +353,12 @@ func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) e
 	defer cancel()
 	// A repeated revocation is refused, and waits too, because the first attempt may have ended before its wait.
 	_, isRefusal := errors.AsType[*RefusalError](err)
-	if request.GetAddAccessKey() != nil && err == nil || request.GetRevokeAccessKey() != "" && (err == nil || isRefusal) {
+	if (request.GetAddAccessKey() != nil || request.GetSetGrants() != nil) && err == nil || request.GetRevokeAccessKey() != "" && (err == nil || isRefusal) {
 		// A later controller may have read the map before the change. The client's retry makes it read again.
 		if c.config.getRootStatus().Term != term {
 			return errNotController
 		}
-		if err := c.waitForKeyLeases(ctx, version, request.GetRevokeAccessKey() != ""); err != nil {
+		if err := c.waitForKeyLeases(ctx, version, request.restrictsKeys()); err != nil {
 			return err
 		}
 	}

@@ -43,7 +43,7 @@ func revokeAccessKeys(clusterMap *topology.Map, ids ...string) (isRevoked bool) 
 	return len(revoked) > 0
 }
 
-// advanceRevocationVersion follows the removal of a key. Only the increase matters for safety. The wall time keeps the
+// advanceRevocationVersion follows the removal of a key, or a change of its grants. Only the increase matters for safety. The wall time keeps the
 // versions after a restore above those of the lost history, which a gateway that is cut off may still have.
 func advanceRevocationVersion(clusterMap *topology.Map, now time.Time) {
 	clusterMap.RevocationVersion = max(clusterMap.RevocationVersion, topology.InitialRevocationVersion, uint64(max(0, now.UnixMilli()))) + 1

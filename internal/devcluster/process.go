@@ -65,6 +65,11 @@ func (c *Cluster) buildArguments(description *Description, node *Node) []string 
 	return append(arguments, description.ServerArguments...)
 }
 
+// GetAuditPath returns the path of a node's audit log.
+func (c *Cluster) GetAuditPath(name string) string {
+	return filepath.Join(c.Directory, name, "audit.jsonl")
+}
+
 // startProcess starts node and records its PID in description.
 func (c *Cluster) startProcess(ctx context.Context, description *Description, node *Node) error {
 	for _, path := range append([]string{filepath.Join(c.Directory, node.Name), node.JournalDisk}, node.Disks...) {
@@ -95,8 +100,9 @@ func (c *Cluster) startProcess(ctx context.Context, description *Description, no
 	// The nodes share the machine. With one scheduler thread per core each, idle threads spin.
 	// With only an equal share, the busiest shard leader cannot use the idle cores (journal/measurements/read-path-speed.md).
 	threadCount := max(2, (runtime.GOMAXPROCS(0)*5/2+len(description.Nodes)-1)/len(description.Nodes))
-	// No load balancer needs the drain delay. An older release ignores the variable, but would refuse the flag.
-	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "TYTO_DRAIN_DELAY=0s"}, os.Environ()...)
+	// No load balancer needs the drain delay. An older release ignores these variables, but would refuse the flags.
+	auditSetting := "TYTO_AUDIT_LOG=" + c.GetAuditPath(node.Name)
+	command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threadCount), "TYTO_DRAIN_DELAY=0s", auditSetting}, os.Environ()...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.isOwner() {
 		killWithParent(command.SysProcAttr)

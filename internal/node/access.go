@@ -1,6 +1,14 @@
 package node
 
-import "github.com/tyto-store/tyto/internal/access"
+import (
+	"github.com/tyto-store/tyto/internal/access"
+	"github.com/tyto-store/tyto/internal/topology"
+)
+
+// newTokens includes the cluster's ID, because clusters can share a join token and an imported key.
+func (s *services) newTokens() *access.Tokens {
+	return access.NewTokens([]byte(s.view.Snapshot().ClusterId + " " + s.node.config.Token))
+}
 
 // s3Access implements s3.Access for a node whose S3 server starts before it has joined.
 type s3Access struct{ node *Node }
@@ -13,6 +21,10 @@ func (a s3Access) Resolve(id, token string) (access.Principal, error) {
 	return started.resolver.Resolve(id, token)
 }
 
-func (a s3Access) Confirm(principal access.Principal) (revocationVersion uint64, err error) {
+func (a s3Access) Confirm(principal access.Principal) (current *topology.AccessKey, revocationVersion uint64, err error) {
 	return a.node.services.Load().resolver.Confirm(principal)
+}
+
+func (a s3Access) IssueSession(parent access.Principal, request access.SessionRequest) (*access.Session, error) {
+	return a.node.services.Load().resolver.IssueSession(parent, request)
 }

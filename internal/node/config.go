@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/tyto-store/tyto/internal/audit"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/control"
@@ -22,6 +23,7 @@ import (
 	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/s3"
+	"github.com/tyto-store/tyto/internal/webidentity"
 )
 
 const (
@@ -55,6 +57,9 @@ type Config struct {
 	Region     string
 	// Domains are the suffixes of virtual-hosted bucket names.
 	Domains []string
+	// WebIdentityRoles and Audit may be nil.
+	WebIdentityRoles *webidentity.Roles
+	Audit            *audit.Log
 	// Descriptors defaults to the budget of descriptors.DefaultLimit.
 	Descriptors descriptors.Budget
 

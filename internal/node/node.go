@@ -45,7 +45,10 @@ type Node struct {
 	isStopping atomic.Bool
 	// s3Server answers 503 until services is set. s3Objects is set before that.
 	s3Server  *s3.Server
-	s3Objects struct{ object.Operations }
+	s3Objects struct {
+		object.Operations
+		object.BucketPolicies
+	}
 
 	// ctx ends with the reason why the node stops.
 	ctx       context.Context
@@ -142,6 +145,7 @@ func (n *Node) startS3Server() {
 	config := n.config
 	n.s3Server = s3.NewServer(s3.Config{
 		Objects: &n.s3Objects, Access: s3Access{n}, Region: config.Region, Domains: config.Domains, TLS: config.S3TLS,
+		Policies: &n.s3Objects, WebIdentityRoles: config.WebIdentityRoles, Audit: config.Audit,
 		CheckReady: n.CheckReady, GetMaxConnections: n.getMaxS3Connections, Memory: config.Memory,
 		Clock: config.Clock, Logger: n.logger, Registerer: config.Registerer,
 	})

@@ -122,7 +122,7 @@ func TestDecommissionedNodesBehindAPartitionCannotUseARevokedKey(t *testing.T) {
 		defer cancel()
 		_, err = client.Read(ctx, &metadata.ReadRequest{Query: metadata.Query_QUERY_ROW, Key: view.Snapshot().Shards[index].StartKey})
 		require.NoError(t, err)
-		_, err = gateway.Confirm(principal)
+		_, _, err = gateway.Confirm(principal)
 		require.ErrorIs(t, err, access.ErrKeysOutdated)
 	})
 }

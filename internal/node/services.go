@@ -126,8 +126,8 @@ func (s *services) startGateway() {
 	s.objects = object.NewService(object.Config{
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.cappedClock, Stopped: s.node.ctx.Done(),
 	})
-	s.node.s3Objects.Operations = s.objects
-	s.resolver = &access.Resolver{View: s.view, Lease: s.keyLease.Lease, GetTime: s.cappedClock.GetExpiryTime}
+	s.node.s3Objects.Operations, s.node.s3Objects.BucketPolicies = s.objects, s.objects
+	s.resolver = &access.Resolver{View: s.view, Lease: s.keyLease.Lease, GetTime: s.cappedClock.GetExpiryTime, Tokens: s.newTokens()}
 }
 
 func (s *services) startControl(joiner *control.Joiner) {

@@ -5,9 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 
-	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 )
@@ -17,18 +17,43 @@ var errAbandonedWrite = newError("ServiceUnavailable",
 
 // writeCaller implements object.Caller for the client of one write.
 type writeCaller struct {
-	peer      *httpserver.Peer
-	cancel    context.CancelCauseFunc
-	access    Access
-	principal access.Principal
-	// hasTriedCommit is set by the first call of Authorize.
+	peer   *httpserver.Peer
+	cancel context.CancelCauseFunc
+	// mutex guards call, which is nil once its handler has returned, and the permissions of the call.
+	mutex sync.Mutex
+	call  *call
+	// hasTriedCommit is set by the first call of Authorize that succeeds.
 	hasTriedCommit atomic.Bool
 }
 
+var _ object.ClosureAuthorizer = (*writeCaller)(nil)
+
 func (w *writeCaller) Authorize() (revocationVersion uint64, err error) {
-	w.hasTriedCommit.Store(true)
-	revocationVersion, err = w.access.Confirm(w.principal)
-	return revocationVersion, translateAccessError(err)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.call == nil {
+		return 0, errAbandonedWrite
+	}
+	if revocationVersion, err = w.call.confirmPermissions(); err == nil {
+		w.hasTriedCommit.Store(true)
+	}
+	return revocationVersion, err
+}
+
+func (w *writeCaller) AuthorizeClosure(policy []byte) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.call == nil {
+		return errAbandonedWrite
+	}
+	w.call.replacePolicy(w.call.permissions.findBucket(w.call.bucket), object.BucketPolicy{Text: policy, HasBucket: true})
+	return w.call.permissions.err
+}
+
+func (w *writeCaller) detach() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.call = nil
 }
 
 func (w *writeCaller) IsConnected() bool { return w.peer.IsOpen() }
@@ -47,7 +72,8 @@ func (c *call) runWrite(parent context.Context) error {
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	c.caller = &writeCaller{peer: c.exchange.GetPeer(), cancel: cancel, access: c.server.config.Access, principal: c.principal}
+	c.caller = &writeCaller{peer: c.exchange.GetPeer(), cancel: cancel, call: c}
+	defer c.caller.detach()
 	c.ctx = object.WithCaller(ctx, c.caller)
 	err := c.operation.handle(c)
 	if err != nil && errors.Is(context.Cause(ctx), errAbandonedWrite) {

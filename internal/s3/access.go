@@ -1,40 +1,44 @@
 package s3
 
 import (
+	"cmp"
 	"errors"
+	"net/http"
 
 	"github.com/tyto-store/tyto/internal/access"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // Access is implemented by access.Resolver.
 type Access interface {
 	Resolve(id, token string) (access.Principal, error)
-	Confirm(principal access.Principal) (revocationVersion uint64, err error)
+	Confirm(principal access.Principal) (current *topology.AccessKey, revocationVersion uint64, err error)
+	IssueSession(parent access.Principal, request access.SessionRequest) (*access.Session, error)
 }
 
 const (
 	expectedOwnerHeader       = "x-amz-expected-bucket-owner"
 	expectedSourceOwnerHeader = "x-amz-source-expected-bucket-owner"
+	tokenHeader               = "x-amz-security-token"
+	tokenParameter            = "X-Amz-Security-Token"
 )
 
-// scope says which resource the action of an operation is checked against.
-type scope uint8
+func init() { registerFeature(feature{headers: []headerRule{{names: []string{tokenHeader}}}}) }
 
-const (
-	// scopeTarget is the object or bucket that the path names, in the version of the parameter versionId.
-	scopeTarget scope = iota
-	// scopePrefix is the bucket, with the prefix of a listing.
-	scopePrefix
-	// scopeEntries is each object that the body names; the handler calls authorizeObject.
-	scopeEntries
-)
-
-// authenticate verifies the signature, which does not cover the body; see openBody.
+// authenticate verifies the signature of an S3 request, which does not cover the body; see openBody.
 func (c *call) authenticate() error {
 	if err := c.authorization.Parse(&c.request); err != nil {
 		return err
 	}
-	principal, err := c.server.config.Access.Resolve(c.authorization.AccessKey, "") // route refuses a session token.
+	return c.verifySignature()
+}
+
+func (c *call) verifySignature() error {
+	token := c.getHeader(tokenHeader)
+	if c.authorization.IsPresigned {
+		token = cmp.Or(c.getParameter(tokenParameter), c.getParameter(tokenHeader), token)
+	}
+	principal, err := c.server.config.Access.Resolve(c.authorization.AccessKey, token)
 	if err != nil {
 		return translateAccessError(err)
 	}
@@ -42,11 +46,11 @@ func (c *call) authenticate() error {
 	if c.signatureTime = principal.Time; !c.authorization.IsPresigned {
 		c.signatureTime = c.server.config.Clock.Wall()
 	}
-	if err := c.server.verifier.Verify(&c.request, &c.authorization, principal.Key.Secret, c.signatureTime); err != nil {
+	if err := c.server.verifier.Verify(&c.request, &c.authorization, principal.GetSecret(), c.signatureTime); err != nil {
 		return err
 	}
-	if principal.IsExpired() {
-		return newError("InvalidAccessKeyId", "The access key has expired.")
+	if err := principal.CheckExpiry(); err != nil {
+		return translateAccessError(err)
 	}
 	c.principal = principal
 	return nil
@@ -58,57 +62,52 @@ func translateAccessError(err error) error {
 		return nil
 	case errors.Is(err, access.ErrUnknownKey):
 		return newError("InvalidAccessKeyId", "The access key does not exist, or was revoked.")
+	case errors.Is(err, access.ErrExpiredKey):
+		return newError("InvalidAccessKeyId", "The access key has expired.")
+	case errors.Is(err, access.ErrInvalidToken):
+		return newError("InvalidToken", "This cluster has not issued the session token for the access key.")
+	case errors.Is(err, access.ErrExpiredToken):
+		return newError("ExpiredToken", "The session token has expired.")
 	}
 	return newError("ServiceUnavailable", "Retry the request, because %v.", err)
 }
 
-// confirmAccess precedes every response, because the reply of a shard may have shown that the key is revoked. If it fails,
-// it removes the headers that describe the result. A request that has tried a commit is exempt: the shard has checked it,
-// and it may have taken effect.
+// confirmAccess precedes every response, because the reply of a shard may have shown that the key is revoked, or that its
+// permissions have changed. If it fails, it removes the headers that describe the result. A request that has tried a commit
+// is exempt: the shard has checked it, and it may have taken effect.
 func (c *call) confirmAccess() error {
 	if c.principal.Key == nil || c.isAccessConfirmed || c.caller != nil && c.caller.hasTriedCommit.Load() {
 		return nil
 	}
 	c.isAccessConfirmed = true
-	_, err := c.server.config.Access.Confirm(c.principal)
+	_, err := c.confirmPermissions()
 	if err != nil && !c.hasSentDeclaration {
 		c.exchange.ClearHeaders()
 		c.addRequestIDHeader()
 	}
-	return translateAccessError(err)
+	return err
 }
 
-// authorize checks the target of the request. Copy sources and the keys of DeleteObjects are checked
-// where they are parsed.
-func (c *call) authorize() error {
-	request := access.Request{Action: c.operation.action.SelectForVersion(c.getParameter("versionId")), Bucket: c.bucket, Key: c.key}
-	isAllowed := false
-	switch c.operation.scope {
-	case scopeTarget:
-		isAllowed = c.principal.Allows(&request)
-	case scopePrefix:
-		request.IsListing, request.Prefix = true, c.getParameter("prefix")
-		isAllowed = c.principal.Allows(&request)
-	case scopeEntries:
-		isAllowed = c.principal.HasGrantIn(c.bucket)
+// confirmFailure returns the error that a request gets instead of err.
+func (c *call) confirmFailure(err error) error {
+	code := classifyError(err).Code
+	if code == "NoSuchBucket" || statusByCode[code] >= http.StatusInternalServerError {
+		c.permissions.revealsNothing = true
 	}
-	if !isAllowed {
+	if accessErr := c.confirmAccess(); accessErr != nil {
+		return accessErr
+	}
+	if code == "NoSuchKey" && !c.mayRevealAbsence() {
+		c.exchange.ClearHeaders()
+		c.addRequestIDHeader()
 		return errAccessDenied
 	}
-	return c.checkExpectedOwners()
-}
-
-// authorizeObject checks an object that a header or the body names. versionID may be empty.
-func (c *call) authorizeObject(action access.Action, bucket, key, versionID string) error {
-	if !c.principal.Allows(&access.Request{Action: action.SelectForVersion(versionID), Bucket: bucket, Key: key}) {
-		return errAccessDenied
-	}
-	return nil
+	return err
 }
 
 func (c *call) checkExpectedOwners() error {
 	for _, header := range [...]string{expectedOwnerHeader, expectedSourceOwnerHeader} {
-		if expected := c.joinHeader(header); expected != "" && expected != ownerID {
+		if expected := c.joinHeader(header); expected != "" && expected != ownerID && expected != access.AccountID {
 			return newError("AccessDenied", "%s is %q, but the owner of every bucket is %q.", header, expected, ownerID)
 		}
 	}

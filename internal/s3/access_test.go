@@ -158,7 +158,7 @@ func TestSplittingASignedHeaderDoesNotChangeTheCopySource(t *testing.T) {
 
 func TestEveryOperationDeclaresAKnownAction(t *testing.T) {
 	for _, declared := range operations[1:] {
-		require.True(t, declared.action.IsKnown(), "%s has the action %q", declared.name, declared.action)
+		require.True(t, declared.isSTS || declared.action.IsKnown(), "%s has the action %q", declared.name, declared.action)
 	}
-	require.False(t, access.Principal{Key: unrestrictedKey}.Allows(&access.Request{Action: unknownOperation.action, Bucket: "lake"}))
+	require.False(t, (&access.Principal{Key: unrestrictedKey}).Allows(&access.Request{Action: unknownOperation.action, Bucket: "lake"}, nil, nil))
 }

@@ -194,7 +194,7 @@ func (c *call) admit() error {
 	return nil
 }
 
-// admitConnection counts the connection against the access key of its first authorized request. A refused
+// admitConnection counts the connection against the access key of its first authenticated request. A refused
 // connection stays open, but a new one can evict it.
 func (c *call) admitConnection() bool {
 	if c.exchange.HasCloseHook() {

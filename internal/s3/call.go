@@ -34,6 +34,7 @@ type call struct {
 	request       sigv4.Request
 	authorization sigv4.Authorization
 	principal     access.Principal
+	permissions   permissions
 	operation     *operation
 	bucket, key   string
 
@@ -41,6 +42,11 @@ type call struct {
 	signatureTime time.Time
 	// isAccessConfirmed is set once confirmAccess has nothing more to check.
 	isAccessConfirmed bool
+
+	// resultVersionID is the version that the request has read or written.
+	resultVersionID string
+	// issuedSession is the result of an STS operation.
+	issuedSession *access.Session
 
 	// caller is nil unless the request is a write.
 	caller *writeCaller
@@ -57,13 +63,14 @@ type call struct {
 	hasSentDeclaration bool
 
 	status                   int
+	errorCode                string
 	receivedBytes, sentBytes int64
 }
 
 func (c *call) start(server *Server, exchange *httpserver.Exchange) {
 	*c = call{
 		server: server, objects: server.config.Objects, exchange: exchange, ctx: context.Background(),
-		started: time.Now(), operation: unknownOperation, scratch: c.scratch,
+		started: time.Now(), operation: unknownOperation, scratch: c.scratch, permissions: c.permissions,
 		request: sigv4.Request{Method: exchange.Method, Path: exchange.Path, Headers: exchange.Headers, Query: c.request.Query[:0]},
 	}
 	c.scratch = binary.BigEndian.AppendUint64(c.scratch[:0], server.lastRequestID.Add(1))
@@ -88,16 +95,20 @@ func (c *call) dispatch() (err error) {
 	if err := c.parseTarget(); err != nil {
 		return err
 	}
+	if c.isSTSRequest() {
+		return c.serveSTS()
+	}
 	if err := c.authenticate(); err != nil {
 		return err
 	}
 	if err := c.route(); err != nil {
 		return err
 	}
-	if err := c.authorize(); err != nil {
+	// Admission comes first, because a refusal reads the bucket's policy.
+	if err := c.admit(); err != nil {
 		return err
 	}
-	if err := c.admit(); err != nil {
+	if err := c.authorize(); err != nil {
 		return err
 	}
 	if !c.operation.isWrite() {
@@ -113,6 +124,8 @@ func (c *call) dispatch() (err error) {
 func (c *call) finish() {
 	c.permit.release()
 	c.releaseBodyBuffer()
+	c.auditRequest()
+	c.permissions.reset()
 	c.server.metrics.observe(c, time.Since(c.started))
 	if cap(c.scratch) > maxRetainedScratchSize {
 		c.scratch = nil

@@ -97,6 +97,7 @@ func (c *call) deleteObjects() error {
 		if outcome.Err == nil {
 			outcome, outcomes = outcomes[0], outcomes[1:]
 		}
+		c.auditDeletion(entry.Key.value, cmp.Or(entry.VersionID.value, outcome.MarkerID), outcome.Err)
 		if outcome.Err != nil {
 			classified := classifyError(outcome.Err)
 			result = result.open("Error").text("Key", entry.Key.value).optionalText("VersionId", entry.VersionID.value)

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	errAccessDenied = newError("AccessDenied", "The access key has no grant for this request.")
+	errAccessDenied = newError("AccessDenied", "The grants and policies of the credentials do not allow this request.")
 	errSlowDown     = newError("SlowDown", "The node is overloaded; reduce the request rate.")
 )
 
@@ -77,16 +77,19 @@ func classifyError(err error) *object.Error {
 }
 
 func (c *call) respondError(err error) {
-	if accessErr := c.confirmAccess(); accessErr != nil {
-		err = accessErr
-	}
+	err = c.confirmFailure(err)
 	classified := classifyError(err)
+	c.errorCode = classified.Code
 	status, isListed := statusByCode[classified.Code]
 	if !isListed {
 		status = http.StatusBadRequest
 	}
 	if status >= http.StatusInternalServerError && status != http.StatusNotImplemented {
 		c.logFailure(err)
+	}
+	if c.operation.isSTS {
+		c.respondSTSError(status, classified)
+		return
 	}
 	c.addMarkerHeaders(classified)
 	document := c.startDocument().open("Error")

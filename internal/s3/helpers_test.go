@@ -18,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
@@ -163,32 +162,19 @@ type testServer struct {
 	*Server
 	t       testing.TB
 	address string
-	// keys maps IDs to access keys.
-	keys sync.Map
+	*testAccess
+	policies *policyStore
 }
 
 var unrestrictedKey = &topology.AccessKey{Id: "unrestricted", Secret: "secret"}
 
-func (s *testServer) Resolve(id, _ string) (access.Principal, error) {
-	key, isFound := s.keys.Load(id)
-	if !isFound {
-		return access.Principal{}, access.ErrUnknownKey
-	}
-	return access.Principal{Key: key.(*topology.AccessKey), Time: time.Now()}, nil
-}
-
-func (s *testServer) Confirm(principal access.Principal) (revocationVersion uint64, err error) {
-	_, err = s.Resolve(principal.Key.Id, "")
-	return topology.InitialRevocationVersion, err
-}
-
 func startServer(t testing.TB, config Config, options ...func(*Server)) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	server := &testServer{t: t, address: listener.Addr().String()}
+	server := &testServer{t: t, address: listener.Addr().String(), testAccess: newTestAccess(), policies: &policyStore{}}
 	server.keys.Store(unrestrictedKey.Id, unrestrictedKey)
 	config.Clock = clock.System{}
-	config.Access = server
+	config.Access, config.Policies = server.testAccess, server.policies
 	server.Server = NewServer(config)
 	for _, applyOption := range options {
 		applyOption(server.Server)

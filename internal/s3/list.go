@@ -49,6 +49,7 @@ type listing struct {
 	bucket, prefix, delimiter string
 	pageSize                  int
 	isURLEncoded              bool
+	call                      *call
 }
 
 func (c *call) parseListing(pageSizeParameter string) (listing, error) {
@@ -59,7 +60,7 @@ func (c *call) parseListing(pageSizeParameter string) (listing, error) {
 	pageSize, err := c.parseCountParameter(pageSizeParameter, object.MaxPageSize)
 	return listing{
 		bucket: c.bucket, prefix: c.getParameter("prefix"), delimiter: c.getParameter("delimiter"),
-		pageSize: min(pageSize, object.MaxPageSize), isURLEncoded: encoding == "url",
+		pageSize: min(pageSize, object.MaxPageSize), isURLEncoded: encoding == "url", call: c,
 	}, err
 }
 
@@ -116,12 +117,12 @@ func (l *listing) appendCommonPrefixes(d document, prefixes []string) document {
 }
 
 // appendEntry appends the elements that every listing has of an object.
-func (l *listing) appendEntry(d document, entry *object.ListEntry) document {
+func (l *listing) appendEntry(d document, entry *object.ListEntry, versionID string) document {
 	d = l.appendEncoded(d.raw("<Key>"), entry.Key).raw("</Key>")
 	d = d.timestamp("LastModified", entry.ModificationTime).etag(entry.ETag)
 	d = strconv.AppendInt(d.raw("<Size>"), entry.Size, 10)
 	d = d.raw("</Size>" + storageClassElement)
-	if entry.Metadata != nil {
+	if entry.Metadata != nil && l.call.mayListMetadata(entry.Key, versionID) {
 		d = d.objectMetadata(entry.Metadata)
 	}
 	return d
@@ -130,7 +131,7 @@ func (l *listing) appendEntry(d document, entry *object.ListEntry) document {
 // appendPage appends each object, followed by the markup of end, and then the common prefixes.
 func (l *listing) appendPage(d document, page *object.ListOutput, end string) document {
 	for index := range page.Objects {
-		d = l.appendEntry(d.raw("<Contents>"), &page.Objects[index]).raw(end)
+		d = l.appendEntry(d.raw("<Contents>"), &page.Objects[index], "").raw(end)
 	}
 	return l.appendCommonPrefixes(d, page.CommonPrefixes)
 }

@@ -10,8 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/sigv4"
 )
 
-// metadataParameter is MinIO's extension that adds each object's headers and tags to a listing. The grant that a
-// listing needs also allows a HEAD of every key in it.
+// metadataParameter is MinIO's extension that adds each object's headers and tags to a listing.
 const metadataParameter = "metadata"
 
 func init() {

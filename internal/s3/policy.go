@@ -1,19 +1,86 @@
 package s3
 
-import "net/http"
+import (
+	"errors"
+	"net/http"
+	"slices"
 
-var errNoBucketPolicy = newAbsenceError("NoSuchBucketPolicy", "policy")
+	"github.com/tyto-store/tyto/internal/access"
+	"github.com/tyto-store/tyto/internal/object"
+)
 
 func init() {
 	registerFeature(feature{
-		operations: listProbeOperations(resourceBucket,
-			probe{name: "GetBucketPolicy", action: "s3:GetBucketPolicy", selector: "policy", absenceErr: errNoBucketPolicy},
-			probe{name: "GetBucketPolicyStatus", action: "s3:GetBucketPolicyStatus", selector: "policyStatus", absenceErr: errNoBucketPolicy},
-			probe{name: "GetPublicAccessBlock", action: "s3:GetBucketPublicAccessBlock", selector: "publicAccessBlock", absenceErr: newAbsenceError("NoSuchPublicAccessBlockConfiguration", "public access block")},
+		operations: append(listProbeOperations(resourceBucket,
+			probe{name: "GetPublicAccessBlock", action: "s3:GetBucketPublicAccessBlock", selector: "publicAccessBlock", absenceErr: newAbsenceError("NoSuchPublicAccessBlockConfiguration", "public access block")}),
+			&operation{name: "GetBucketPolicy", action: "s3:GetBucketPolicy", resource: resourceBucket, method: "GET", selector: "policy", handle: (*call).getBucketPolicy},
+			&operation{name: "PutBucketPolicy", action: "s3:PutBucketPolicy", resource: resourceBucket, method: "PUT", selector: "policy", handle: (*call).putBucketPolicy},
+			&operation{name: "DeleteBucketPolicy", action: "s3:DeleteBucketPolicy", resource: resourceBucket, method: "DELETE", selector: "policy", handle: (*call).deleteBucketPolicy},
+			&operation{name: "GetBucketPolicyStatus", action: "s3:GetBucketPolicyStatus", resource: resourceBucket, method: "GET", selector: "policyStatus", handle: (*call).getBucketPolicyStatus},
 		),
 		statusByCode: map[string]int{
 			"NoSuchBucketPolicy":                   http.StatusNotFound,
 			"NoSuchPublicAccessBlockConfiguration": http.StatusNotFound,
 		},
 	})
+}
+
+func (c *call) readBucketPolicy() ([]byte, error) {
+	stored, err := c.server.config.Policies.GetBucketPolicy(c.ctx, c.bucket)
+	switch {
+	case err != nil:
+		return nil, err
+	case !stored.HasBucket:
+		return nil, object.ErrNoSuchBucket
+	case len(stored.Text) == 0:
+		return nil, newAbsenceError("NoSuchBucketPolicy", "policy")
+	}
+	return stored.Text, nil
+}
+
+func (c *call) getBucketPolicy() error {
+	text, err := c.readBucketPolicy()
+	if err != nil {
+		return err
+	}
+	c.exchange.AddHeader("Content-Type", "application/json")
+	return c.respond(http.StatusOK, text)
+}
+
+// getBucketPolicyStatus reports no policy as public, because the principal * needs an access key too.
+func (c *call) getBucketPolicyStatus() error {
+	if _, err := c.readBucketPolicy(); err != nil {
+		return err
+	}
+	const root = "PolicyStatus"
+	return c.respondResult(root, c.startResult(root).boolean("IsPublic", false))
+}
+
+func (c *call) putBucketPolicy() error {
+	text, err := c.readDocument(maxSmallDocumentSize)
+	if err != nil {
+		return err
+	}
+	policy, err := access.ParseBucketPolicy(text, c.bucket)
+	if err != nil {
+		return newError("MalformedPolicy", "Refused: %v.", err)
+	}
+	// A misspelled ID, or the name of a key, would disable a Deny.
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(policy.ListKeyIDs()))) {
+		if _, err := c.server.config.Access.Resolve(id, ""); errors.Is(err, access.ErrUnknownKey) {
+			return newError("MalformedPolicy", "The principal %q is not the ID of an access key.", id)
+		} else if err != nil {
+			return translateAccessError(err)
+		}
+	}
+	return c.storeBucketPolicy(text)
+}
+
+func (c *call) deleteBucketPolicy() error { return c.storeBucketPolicy(nil) }
+
+func (c *call) storeBucketPolicy(text []byte) error {
+	if err := c.server.config.Policies.SetBucketPolicy(c.ctx, c.bucket, text); err != nil {
+		return err
+	}
+	return c.respond(http.StatusNoContent, nil)
 }

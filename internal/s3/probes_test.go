@@ -21,7 +21,6 @@ func TestProbesAnswerAsS3Does(t *testing.T) {
 		"200 ": "?abac ?accelerate ?acl ?logging ?notification ?ownershipControls ?requestPayment " +
 			"?analytics ?intelligent-tiering ?inventory ?metrics /key?acl /key?annotation /key?annotation&annotation-prefix=a&max-annotation-results=5",
 		"400 InvalidRequest":                                 "/key?legal-hold /key?retention&versionId=null",
-		"404 NoSuchBucketPolicy":                             "?policy ?policyStatus",
 		"404 NoSuchCORSConfiguration":                        "?cors",
 		"404 NoSuchConfiguration":                            "?analytics&id=a ?intelligent-tiering&id=a ?inventory&id=a ?metrics&id=a",
 		"404 NoSuchPublicAccessBlockConfiguration":           "?publicAccessBlock",

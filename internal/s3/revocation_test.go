@@ -8,12 +8,15 @@ import (
 
 	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 // lateRevocation resolves a key that the reply of a shard then shows as revoked.
 type lateRevocation struct{ Access }
 
-func (lateRevocation) Confirm(access.Principal) (uint64, error) { return 0, access.ErrUnknownKey }
+func (lateRevocation) Confirm(access.Principal) (*topology.AccessKey, uint64, error) {
+	return nil, 0, access.ErrUnknownKey
+}
 
 func TestNoResultReachesAKeyThatAShardShowsAsRevoked(t *testing.T) {
 	t.Parallel()

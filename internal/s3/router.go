@@ -41,6 +41,8 @@ type operation struct {
 	handle     func(*call) error
 	// isProbe is set if the response is constant; see probe.
 	isProbe bool
+	// isSTS is set for an operation of the Security Token Service, which has no route and no action.
+	isSTS bool
 	// index is the position in operations.
 	index int
 }

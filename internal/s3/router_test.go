@@ -20,7 +20,8 @@ func TestEveryOperationIsRouted(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	// TestProbesAnswerAsS3Does covers the probes.
 	for _, operation := range operations[1:] {
-		require.True(t, operation.isProbe || validRequests[operation.name].line != "", operation.name)
+		hasOwnTest := operation.isProbe || operation.isSTS || strings.Contains(operation.name, "BucketPolicy")
+		require.True(t, hasOwnTest || validRequests[operation.name].line != "", operation.name)
 	}
 	for name, request := range validRequests {
 		for index, isPresigned := range []bool{false, true} {
@@ -39,7 +40,7 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	for name, valid := range validRequests {
 		var requests []testRequest
-		for _, parameter := range []string{"acl", "policy", "retention", "legal-hold", "website", "encryption", "renameObject"} {
+		for _, parameter := range []string{"acl", "retention", "legal-hold", "website", "encryption", "renameObject"} {
 			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
 				continue // That request is a probe.
 			}

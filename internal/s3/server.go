@@ -24,11 +24,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/tyto-store/tyto/internal/audit"
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
+	"github.com/tyto-store/tyto/internal/webidentity"
 )
 
 // DefaultRegion is the region that clients assume when they are given none.
@@ -37,8 +39,12 @@ const DefaultRegion = "us-east-1"
 // Config configures a Server.
 type Config struct {
 	Objects object.Operations
-	// Access authenticates. A request uses Objects only after Access has resolved its key.
-	Access Access
+	// Access authenticates. A request uses Objects and Policies only after Access has resolved its key.
+	Access   Access
+	Policies object.BucketPolicies
+	// WebIdentityRoles and Audit may be nil.
+	WebIdentityRoles *webidentity.Roles
+	Audit            *audit.Log
 	// Region is the location of every bucket. Signatures for other regions are accepted too.
 	Region string
 	// Domains enables virtual-hosted addressing: the host BUCKET.DOMAIN names a bucket. See CheckDomain.
@@ -62,7 +68,8 @@ type Config struct {
 type Server struct {
 	config                        Config
 	http                          *httpserver.Server
-	verifier                      sigv4.Verifier
+	verifier                      *sigv4.Verifier
+	policies                      policyCache
 	readAdmission, writeAdmission *admissionController
 	payloadBytes                  limit
 	documentBytes                 limit
@@ -88,6 +95,7 @@ func NewServer(config Config) *Server {
 		config.Domains[index] = normalizeHost(domain)
 	}
 	s := &Server{config: config, metrics: newMetrics(config.Registerer), errorLogLimiter: rate.NewLimiter(5, 20)}
+	s.verifier, s.policies = sigv4.NewVerifier(), newPolicyCache()
 	s.copyContext, s.cancelCopies = context.WithCancel(context.Background())
 	s.readAdmission, s.writeAdmission = newAdmissionControllers(slotsPerThread * runtime.GOMAXPROCS(0))
 	s.applyMemoryLimit(config.Memory.GetBudget().Limit)

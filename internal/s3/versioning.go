@@ -70,6 +70,9 @@ func (c *call) putVersioning() error {
 
 // addVersionHeader adds nothing for an empty versionID, or after a long copy has sent its headers.
 func (c *call) addVersionHeader(name, versionID string) {
+	if name == versionIDHeader {
+		c.resultVersionID = versionID
+	}
 	if versionID != "" && !c.hasSentDeclaration {
 		c.exchange.AddHeader(name, versionID)
 	}
@@ -114,7 +117,7 @@ func (c *call) listObjectVersions() error {
 			element = "DeleteMarker"
 			result = l.appendKey(result.open(element), "Key", version.Key).timestamp("LastModified", version.ModificationTime)
 		} else {
-			result = l.appendEntry(result.open(element), &version.ListEntry)
+			result = l.appendEntry(result.open(element), &version.ListEntry, version.VersionID)
 		}
 		result = result.text("VersionId", version.VersionID).boolean("IsLatest", version.IsLatest).raw(ownerElement).close(element)
 	}

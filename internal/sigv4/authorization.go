@@ -47,6 +47,7 @@ type Authorization struct {
 	PayloadHash string
 	IsPresigned bool
 
+	service                  string
 	date, timestamp          string
 	signedHeaders, signature string
 	signedAt                 time.Time
@@ -67,7 +68,21 @@ func IsSignatureParameter(name string) bool {
 
 // Parse sets a from the Authorization header of request, or else from its query parameters.
 func (a *Authorization) Parse(request *Request) error {
-	*a = Authorization{}
+	*a = Authorization{service: serviceS3}
+	return a.parseRequest(request)
+}
+
+// ParseForSTS is Parse for the Security Token Service, whose signature always covers the hex SHA-256 of the body.
+func (a *Authorization) ParseForSTS(request *Request, payloadHash string) error {
+	*a = Authorization{service: serviceSTS}
+	err := a.parseRequest(request)
+	if a.PayloadHash = payloadHash; errors.Is(err, ErrMissingPayloadHash) {
+		return nil
+	}
+	return err
+}
+
+func (a *Authorization) parseRequest(request *Request) error {
 	header, hasHeader := FindField(request.Headers, "authorization")
 	queryAlgorithm, isPresigned := FindField(request.Query, algorithmParameter)
 	switch {
@@ -168,11 +183,11 @@ func (a *Authorization) parseCredential(credential string) error {
 	if a.signature == "" || !isSortedAndDistinct(a.signedHeaders) {
 		return fmt.Errorf("expected a Signature, and SignedHeaders with 1 to %d distinct names in order", maxSignedHeaders)
 	}
-	rest, hasSuffix := strings.CutSuffix(credential, scopeSuffix)
+	rest, hasSuffix := strings.CutSuffix(credential, "/"+a.service+"/"+scopeTerminator)
 	a.AccessKey, rest, _ = strings.Cut(rest, "/")
 	var hasRegion bool
 	if a.date, a.Region, hasRegion = strings.Cut(rest, "/"); !hasSuffix || !hasRegion || len(a.Region) > maxRegionLength {
-		return errors.New("expected the credential ACCESS_KEY/YYYYMMDD/REGION" + scopeSuffix)
+		return errors.New("expected the credential ACCESS_KEY/" + formatScope("YYYYMMDD", "REGION", a.service))
 	}
 	if a.date != a.timestamp[:dateLength] {
 		return fmt.Errorf("the credential's date %q is not the date of the request time %s", a.date, a.timestamp)

@@ -8,12 +8,16 @@ import (
 	"sync"
 )
 
-const scopeSuffix = "/s3/aws4_request"
+const (
+	serviceS3       = "s3"
+	serviceSTS      = "sts"
+	scopeTerminator = "aws4_request"
+)
 
 // signature is in lower-case hex.
 type signature [2 * sha256.Size]byte
 
-// signingKey is the key that one secret yields for one day and region. It is safe for concurrent use.
+// signingKey is the key that one secret yields for one day, region and service. It is safe for concurrent use.
 type signingKey struct {
 	scope      string
 	workspaces sync.Pool
@@ -25,16 +29,18 @@ type workspace struct {
 	buffer []byte
 }
 
-func formatScope(date, region string) string { return date + "/" + region + scopeSuffix }
+func formatScope(date, region, service string) string {
+	return date + "/" + region + "/" + service + "/" + scopeTerminator
+}
 
-func deriveSigningKey(secret, date, region string) *signingKey {
+func deriveSigningKey(secret, date, region, service string) *signingKey {
 	material := []byte("AWS4" + secret)
-	for _, element := range []string{date, region, "s3", "aws4_request"} {
+	for _, element := range []string{date, region, service, scopeTerminator} {
 		mac := hmac.New(sha256.New, material)
 		mac.Write([]byte(element))
 		material = mac.Sum(nil)
 	}
-	key := &signingKey{scope: formatScope(date, region)}
+	key := &signingKey{scope: formatScope(date, region, service)}
 	key.workspaces.New = func() any { return &workspace{mac: hmac.New(sha256.New, material)} }
 	return key
 }

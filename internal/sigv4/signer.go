@@ -9,14 +9,19 @@ import (
 
 // Signer signs requests with one access key. It is safe for concurrent use.
 type Signer struct {
-	accessKey, secret, region string
+	accessKey, secret, region, service string
 
 	key atomic.Pointer[signingKey]
 }
 
 // NewSigner returns a signer for the S3 service in region.
 func NewSigner(accessKey, secret, region string) *Signer {
-	return &Signer{accessKey: accessKey, secret: secret, region: region}
+	return &Signer{accessKey: accessKey, secret: secret, region: region, service: serviceS3}
+}
+
+// NewSTSSigner returns a signer for the Security Token Service in region.
+func NewSTSSigner(accessKey, secret, region string) *Signer {
+	return &Signer{accessKey: accessKey, secret: secret, region: region, service: serviceSTS}
 }
 
 // AppendAuthorization appends the value of the Authorization header. It signs all of request.Headers,
@@ -62,7 +67,7 @@ func (s *Signer) getKey(timestamp string) *signingKey {
 	date := timestamp[:min(dateLength, len(timestamp))]
 	key := s.key.Load()
 	if key == nil || !strings.HasPrefix(key.scope, date) {
-		key = deriveSigningKey(s.secret, date, s.region)
+		key = deriveSigningKey(s.secret, date, s.region, s.service)
 		s.key.Store(key)
 	}
 	return key

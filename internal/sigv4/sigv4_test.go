@@ -47,7 +47,7 @@ func verifyRequest(request *Request, secret string, now time.Time) (*Authorizati
 	if err := authorization.Parse(request); err != nil {
 		return nil, err
 	}
-	return &authorization, new(Verifier).Verify(request, &authorization, secret, now)
+	return &authorization, NewVerifier().Verify(request, &authorization, secret, now)
 }
 
 func drawRequest(t *rapid.T) *http.Request {
@@ -162,7 +162,7 @@ func TestAlteredRequestsAreRefused(t *testing.T) {
 
 func TestCachedKeyDoesNotOutliveItsSecret(t *testing.T) {
 	request := createSignedRequest(t, EmptyPayloadHash)
-	var verifier Verifier
+	verifier := NewVerifier()
 	var authorization Authorization
 	require.NoError(t, authorization.Parse(request))
 	require.NoError(t, verifier.Verify(request, &authorization, testSecret, testTime))
@@ -252,7 +252,7 @@ func FuzzVerify(f *testing.F) {
 
 func BenchmarkVerify(b *testing.B) {
 	request := createSignedRequest(b, EmptyPayloadHash)
-	var verifier Verifier
+	verifier := NewVerifier()
 	var authorization Authorization
 	b.ReportAllocs()
 	for b.Loop() {

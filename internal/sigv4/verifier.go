@@ -1,22 +1,27 @@
 package sigv4
 
 import (
-	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
+
+	"github.com/maypok86/otter/v2"
 )
 
-// maxCachedKeys bounds the cache of signing keys, which is emptied when it is full.
-const maxCachedKeys = 4096
+// maxCachedKeys holds a signing key for every access key of a cluster, and for as many sessions.
+const maxCachedKeys = 20000
 
-type keyScope struct{ secret, date, region string }
+type keyScope struct{ secret, date, region, service string }
 
-// Verifier checks signatures, for any region. The zero value is ready for concurrent use.
+// Verifier checks signatures, for any region. It is safe for concurrent use.
 type Verifier struct {
-	// keys is replaced, never modified. Only a valid signature adds to it.
-	keys atomic.Pointer[map[keyScope]*signingKey]
+	// keys gets an entry only from a valid signature.
+	keys *otter.Cache[keyScope, *signingKey]
+}
+
+// NewVerifier returns a Verifier that owns no goroutine.
+func NewVerifier() *Verifier {
+	return &Verifier{otter.Must(&otter.Options[keyScope, *signingKey]{MaximumSize: maxCachedKeys, Executor: func(task func()) { task() }})}
 }
 
 // Verify returns nil if authorization, parsed from request, was made with secret and is valid at now.
@@ -27,24 +32,16 @@ func (v *Verifier) Verify(request *Request, authorization *Authorization, secret
 	if err := authorization.checkSignedHeaders(request.Headers); err != nil {
 		return err
 	}
-	var cached map[keyScope]*signingKey
-	if pointer := v.keys.Load(); pointer != nil {
-		cached = *pointer
-	}
-	scope := keyScope{secret, authorization.date, authorization.Region}
-	key, isCached := cached[scope]
+	scope := keyScope{secret, authorization.date, authorization.Region, authorization.service}
+	key, isCached := v.keys.GetIfPresent(scope)
 	if !isCached {
-		key = deriveSigningKey(secret, scope.date, scope.region)
+		key = deriveSigningKey(secret, scope.date, scope.region, scope.service)
 	}
 	if !authorization.matches(request, key) && !authorization.matchesWithoutTabs(request, key) {
 		return ErrSignatureMismatch
 	}
 	if !isCached {
-		updated := map[keyScope]*signingKey{{secret, strings.Clone(scope.date), strings.Clone(scope.region)}: key}
-		if len(cached) < maxCachedKeys {
-			maps.Copy(updated, cached)
-		}
-		v.keys.Store(&updated)
+		v.keys.Set(keyScope{secret, strings.Clone(scope.date), strings.Clone(scope.region), scope.service}, key)
 	}
 	authorization.key = key
 	return nil

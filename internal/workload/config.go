@@ -43,6 +43,10 @@ const (
 type Config struct {
 	Endpoints                    []string
 	AccessKey, SecretKey, Region string
+	// SessionToken is set if the key is temporary.
+	SessionToken string
+	// Sessions, unless 0, is the number of temporary credentials that the connections share instead of the key.
+	Sessions uint
 	// UnmeasuredEndpoints are those of Endpoints whose requests are sent and checked, but left out of the steps' reports.
 	UnmeasuredEndpoints []string
 	// Bucket is created if it is absent. The default is a new bucket.

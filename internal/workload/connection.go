@@ -57,8 +57,8 @@ type request struct {
 // times the CPU per request, and would limit the measurement before the server does.
 type connection struct {
 	endpoint *endpoint
-	signer   *sigv4.Signer
-	timeout  time.Duration
+	credentials
+	timeout time.Duration
 	// ordinal counts the connections to the same endpoint.
 	ordinal    int
 	bufferSize int
@@ -125,9 +125,13 @@ func (c *connection) startRequest(r *request) {
 		{Name: "host", Value: c.endpoint.host},
 		{Name: "x-amz-content-sha256", Value: r.payloadHash},
 		{Name: "x-amz-date", Value: c.timestamp},
+		{Name: sessionTokenHeader, Value: c.token},
 	}
 	headers, optional := c.signed.Headers[:0], r.headers
 	for _, header := range required {
+		if header.Name == sessionTokenHeader && c.token == "" {
+			break
+		}
 		for len(optional) > 0 && optional[0].Name < header.Name {
 			headers, optional = append(headers, optional[0]), optional[1:]
 		}

@@ -122,7 +122,10 @@ func NewRunner(ctx context.Context, config Config) (*Runner, error) {
 
 func (r *Runner) createWorkers() error {
 	config := &r.config
-	signer := sigv4.NewSigner(config.AccessKey, config.SecretKey, config.Region)
+	identities, err := r.createCredentials()
+	if err != nil {
+		return err
+	}
 	// One read takes a typical response whole, and 50,000 connections to a 4 KiB object stay small.
 	bufferSize := int(min(r.data.sizes(0.99), 256*kibibyte)) + 2*kibibyte
 	if r.mix.list > 0 {
@@ -133,8 +136,8 @@ func (r *Runner) createWorkers() error {
 		workers := make([]*worker, count)
 		for index := range workers {
 			workers[index] = &worker{run: r, index: workerCount, connection: connection{
-				endpoint: r.endpoints[(config.ClientIndex*connectionCount+workerCount)%len(r.endpoints)],
-				signer:   signer, timeout: config.Timeout, ordinal: workerCount / len(r.endpoints), bufferSize: bufferSize,
+				endpoint:    r.endpoints[(config.ClientIndex*connectionCount+workerCount)%len(r.endpoints)],
+				credentials: identities[workerCount%len(identities)], timeout: config.Timeout, ordinal: workerCount / len(r.endpoints), bufferSize: bufferSize,
 			}}
 			workerCount++
 		}

@@ -25,5 +25,5 @@ A change makes `Bucket.generation` odd, closes every shard for it, and stores th
 **Cost.** The bucket's requests wait during a change: two commits in the root shard, and two reads and one commit in each shard. Gateways then miss their cached records of that bucket once.
 A change needs every shard of the bucket. None of this was timed.
 
-**Not covered.** A read under a key lease asks no shard, so it can use an old configuration. A streamed body is written before its commit, so encryption must
+**Not covered.** Reads of existing objects did not compare the generation at first; see [access-policies.md](access-policies.md). A streamed body is written before its commit, so encryption must
 compare the configurations in `commitInBucket` and write the bytes again.

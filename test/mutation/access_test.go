@@ -14,3 +14,15 @@ func TestAccessRules(t *testing.T) {
 		{failpoint: "expire-keys-by-local-clock", directory: "internal/node", run: "TestNodeWhoseClockIsBehindRefusesExpiredCredentials"},
 	})
 }
+
+func TestPolicyRules(t *testing.T) {
+	checkMutants(t, []mutant{
+		{failpoint: "ignore-session-policy", directory: "internal/access", run: "TestGrantsBucketPolicyAndSessionPoliciesCombine"},
+		{failpoint: "keep-earlier-policy", directory: "internal/node", run: "TestPolicyChangeHoldsOnEveryNode/quorum"},
+		{failpoint: "refuse-under-cached-policy", directory: "internal/node", run: "TestPolicyChangeHoldsOnEveryNode/quorum"},
+		{failpoint: "look-up-under-earlier-policy", directory: "internal/node", run: "TestPolicyChangeHoldsOnEveryNode/quorum"},
+		{failpoint: "key-lease-outlasts-policy", directory: "internal/node", run: "TestPolicyChangeHoldsOnEveryNode/lease"},
+		{failpoint: "close-bucket-under-earlier-policy", directory: "internal/node", run: "TestChangedPermissionsEndAWriteThatWasAllowedAtItsStart"},
+		{failpoint: "keep-earlier-grants", directory: "internal/node", run: "TestChangedPermissionsEndAWriteThatWasAllowedAtItsStart"},
+	})
+}

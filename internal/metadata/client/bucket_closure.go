@@ -32,6 +32,9 @@ type bucketClosure struct {
 
 // startClosure gives bucket, whose row has version, an odd generation. If it has one, it joins the closure in progress.
 func (c *Client) startClosure(ctx context.Context, bucket *metadata.Bucket, version uint64) (closure *bucketClosure, err error) {
+	if err := authorizeClosure(ctx, bucket); err != nil {
+		return nil, err
+	}
 	if !isBeingClosed(bucket) {
 		if version, err = c.advanceGeneration(ctx, bucket, version); err != nil {
 			return nil, err

@@ -7,9 +7,6 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// FindCachedBucket returns nil unless the bucket is cached. The result may be outdated, as in ResolveBucket.
-func (c *Client) FindCachedBucket(name string) *metadata.Bucket { return c.buckets.find(name) }
-
 // RunInCurrentBucket runs operation with the bucket as the root shard has it, and again with a newer one
 // while operation returns ErrBucketClosed.
 func (c *Client) RunInCurrentBucket(ctx context.Context, name string, operation func(*metadata.Bucket) error) error {

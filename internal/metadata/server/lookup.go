@@ -12,6 +12,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -219,8 +220,13 @@ func (l *lookup) read(view journal.ReadView) error {
 	var buffer [256]byte
 	key := buffer[:0]
 	for index, item := range l.request.Items {
+		// The gateway has authorized the read under the policy of this generation (I13).
+		if !failpoint.IsEnabled("look-up-under-earlier-policy") && !l.shard.IsBucketOpen(item.BucketId, item.BucketGeneration) {
+			l.results[index].Status, l.results[index].Record = metadata.Status_STATUS_BUCKET_CLOSED, nil
+			l.validations[index].IsLeaseRequested = false
+			continue
+		}
 		// A current stamp also shows that the key is in the range, because a split ends all stamps.
-		// And a bucket that has an object exists, so its ID is the current one (I13).
 		if l.validations[index].IsCurrent {
 			continue
 		}

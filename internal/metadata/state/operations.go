@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -43,7 +44,7 @@ type readEffect uint8
 const (
 	affectsNoKey readEffect = iota + 1
 	affectsOwnKey
-	// affectsAllKeys delays follower reads, but revokes no key lease.
+	// affectsAllKeys delays follower reads and ends every key lease, whose hits would miss the new floor or configuration.
 	affectsAllKeys
 )
 
@@ -175,6 +176,8 @@ func InspectBatch(encoded []byte) (summary BatchSummary, err error) {
 		}
 		if hash, mayChangeObject := operation.hashChangedObject(command); mayChangeObject {
 			summary.KeyHashes = append(summary.KeyHashes, hash)
+		} else if operation.effect == affectsAllKeys && !failpoint.IsEnabled("key-lease-outlasts-policy") {
+			summary.KeyHashes = append(summary.KeyHashes, coherence.AllKeys)
 		}
 		summary.MinProtocolVersion = max(summary.MinProtocolVersion, operation.minProtocolVersion, command.ProtocolVersion)
 		if len(command.Conditions.GetRequestId()) > 0 {

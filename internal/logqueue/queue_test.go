@@ -1,4 +1,4 @@
-package cli
+package logqueue
 
 import (
 	"fmt"
@@ -9,22 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestLogQueueKeepsTheOldestLinesWhileItsOutputIsBlocked(t *testing.T) {
+func TestQueueKeepsTheOldestLinesWhileItsOutputIsBlocked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const lineBytes, excessCount = 1024, 10
 		reader, writer := io.Pipe()
-		queue := &logQueue{output: writer}
+		queue := &Queue{Output: writer}
 		var expected []byte
 		// The first line leaves the queue, and blocks in the output.
-		for index := range 1 + maxQueuedLogBytes/lineBytes + excessCount {
+		for index := range 1 + maxQueuedBytes/lineBytes + excessCount {
 			fmt.Fprintf(queue, "%*d\n", lineBytes-1, index)
 			expected = fmt.Appendf(expected, "%*d\n", lineBytes-1, index)
 			synctest.Wait()
 		}
-		queue.flush()
-		require.EqualValues(t, excessCount, queue.droppedLines.Load())
+		queue.Flush()
+		require.EqualValues(t, excessCount, queue.GetDroppedCount())
 		go func() {
-			queue.flush()
+			queue.Flush()
 			writer.Close()
 		}()
 		actual, err := io.ReadAll(reader)

@@ -1,0 +1,131 @@
+// Package audit writes one JSON line for each request that an operator may have to account for.
+package audit
+
+import (
+	"io"
+	"net/netip"
+	"strconv"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tyto-store/tyto/internal/logqueue"
+)
+
+const (
+	// batchDelay is also the age of the lines that a crash loses.
+	batchDelay = 200 * time.Millisecond
+	// maxValueSize exceeds a bucket and a key. It bounds the line of a request that is refused for its size.
+	maxValueSize = 1100
+)
+
+// Event is one line. Its empty fields are omitted.
+type Event struct {
+	Time      time.Time
+	RequestID []byte
+	Address   netip.Addr
+	// KeyID is the authenticated access key, or the parent of the session. ClaimedKeyID is one that was not accepted.
+	KeyID, ClaimedKeyID             string
+	SessionID, SessionName, Subject string
+	// User is that of the admin API.
+	User                   string
+	Operation              string
+	Bucket, Key, VersionID string
+	// Source is that of a copy, as it was sent.
+	Source string
+	// IssuedID is the access key or the session that the request has created.
+	IssuedID  string
+	Status    int
+	ErrorCode string
+	// IsLowPriority keeps a flood of reads or refusals from displacing the record of a change.
+	IsLowPriority bool
+}
+
+// Log never blocks, and is safe for concurrent use. A nil Log records nothing.
+type Log struct {
+	queue         logqueue.Queue
+	includesReads bool
+	buffers       sync.Pool
+}
+
+// NewLog returns a log that writes batches of lines to output.
+func NewLog(output io.Writer, includesReads bool) *Log {
+	return &Log{
+		queue: logqueue.Queue{Output: output, Delay: batchDelay}, includesReads: includesReads,
+		buffers: sync.Pool{New: func() any { return new([]byte) }},
+	}
+}
+
+// IncludesReads reports whether reads that were not refused belong in the log.
+func (l *Log) IncludesReads() bool { return l != nil && l.includesReads }
+
+// GetDroppedCount returns the number of lines that were lost to a slow or failing output.
+func (l *Log) GetDroppedCount() uint64 {
+	if l == nil {
+		return 0
+	}
+	return l.queue.GetDroppedCount()
+}
+
+// Flush waits briefly for the queued lines to be written.
+func (l *Log) Flush() {
+	if l != nil {
+		l.queue.Flush()
+	}
+}
+
+// Record queues a line, and does not retain event.
+func (l *Log) Record(event *Event) {
+	if l == nil {
+		return
+	}
+	buffer := l.buffers.Get().(*[]byte)
+	defer l.buffers.Put(buffer)
+	line := event.appendMembers((*buffer)[:0])
+	// Every later line has the total, so the log shows where it has gaps.
+	if droppedCount := l.GetDroppedCount(); droppedCount > 0 {
+		line = strconv.AppendUint(append(line, `,"dropped_lines":`...), droppedCount, 10)
+	}
+	if *buffer = append(line, "}\n"...); event.IsLowPriority {
+		l.queue.WriteLowPriority(*buffer)
+	} else {
+		_, _ = l.queue.Write(*buffer) // It never fails.
+	}
+}
+
+func (e *Event) appendMembers(line []byte) []byte {
+	line = append(e.Time.UTC().AppendFormat(append(line, `{"time":"`...), time.RFC3339Nano), '"')
+	if len(e.RequestID) > 0 {
+		line = append(append(append(line, `,"request_id":"`...), e.RequestID...), '"')
+	}
+	if e.Address.IsValid() {
+		line = append(e.Address.WithZone("").AppendTo(append(line, `,"address":"`...)), '"')
+	}
+	for _, member := range [...]struct{ name, value string }{
+		{"key_id", e.KeyID}, {"claimed_key_id", e.ClaimedKeyID}, {"session_id", e.SessionID}, {"session_name", e.SessionName},
+		{"subject", e.Subject}, {"user", e.User}, {"operation", e.Operation}, {"bucket", e.Bucket}, {"key", e.Key},
+		{"version_id", e.VersionID}, {"source", e.Source}, {"issued_id", e.IssuedID}, {"error", e.ErrorCode},
+	} {
+		if member.value != "" {
+			line = appendString(append(append(append(line, `,"`...), member.name...), `":`...), member.value)
+		}
+	}
+	return strconv.AppendInt(append(line, `,"status":`...), int64(e.Status), 10)
+}
+
+// appendString is json.Marshal without its allocations.
+func appendString(line []byte, value string) []byte {
+	const digits = "0123456789abcdef"
+	line = append(line, '"')
+	for _, character := range value[:min(len(value), maxValueSize)] {
+		switch {
+		case character == '"' || character == '\\':
+			line = append(line, '\\', byte(character))
+		case character < ' ':
+			line = append(line, '\\', 'u', '0', '0', digits[character>>4], digits[character&15])
+		default:
+			line = utf8.AppendRune(line, character)
+		}
+	}
+	return append(line, '"')
+}

@@ -1,0 +1,108 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(batch []byte) (int, error) { return f(batch) }
+
+func TestNoValueCanForgeALine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		log, key := NewLog(&output, false), "a\"}\n{\"key\":\"\\é\x00"
+		log.Record(&Event{Time: time.Unix(1, 5e6), Address: netip.IPv6Loopback(), Key: key + "\xff", Source: strings.Repeat("s", 9999), Status: 200})
+		log.Flush()
+		var actual map[string]any
+		require.NoError(t, json.Unmarshal(output.Bytes(), &actual))
+		require.Equal(t, map[string]any{
+			"time": "1970-01-01T00:00:01.005Z", "address": "::1", "key": key + "\uFFFD", "source": strings.Repeat("s", maxValueSize), "status": 200.0,
+		}, actual)
+		require.Equal(t, 1, bytes.Count(output.Bytes(), []byte("\n")))
+	})
+}
+
+func TestBlockedOutputDropsRefusalsBeforeChangesAndCountsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		unblocked := make(chan struct{})
+		log := NewLog(writerFunc(func(batch []byte) (int, error) {
+			<-unblocked
+			return output.Write(batch)
+		}), false)
+		const refusalCount = 5000
+		for range refusalCount {
+			log.Record(&Event{Key: strings.Repeat("k", 1000), IsLowPriority: true})
+		}
+		log.Record(&Event{Key: strings.Repeat("k", 1000), Operation: "DeleteObject"})
+		close(unblocked)
+		log.Flush()
+
+		lines := strings.Split(strings.TrimSpace(output.String()), "\n")
+		var last struct {
+			Operation    string
+			DroppedCount uint64 `json:"dropped_lines"`
+		}
+		require.NoError(t, json.Unmarshal([]byte(lines[len(lines)-1]), &last))
+		require.Equal(t, "DeleteObject", last.Operation)
+		require.Positive(t, last.DroppedCount)
+		require.EqualValues(t, refusalCount+1-len(lines), last.DroppedCount)
+		require.Equal(t, last.DroppedCount, log.GetDroppedCount())
+	})
+}
+
+func TestLinesAreBatchedAndAFailedWriteDamagesOnlyItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var writes []string
+		log := NewLog(writerFunc(func(batch []byte) (int, error) {
+			if len(writes) == 0 {
+				writes = append(writes, string(batch[:len(batch)/2]))
+				return len(batch) / 2, io.ErrShortWrite
+			}
+			writes = append(writes, string(batch))
+			return len(batch), nil
+		}), false)
+		for range 2 {
+			for range 3 {
+				log.Record(&Event{})
+			}
+			time.Sleep(batchDelay)
+			synctest.Wait()
+		}
+		require.Len(t, writes, 3, "two batches and a newline")
+		var isValid []bool
+		for line := range strings.Lines(strings.Join(writes, "")) {
+			isValid = append(isValid, json.Valid([]byte(line)))
+		}
+		require.Equal(t, []bool{true, false, true, true, true}, isValid)
+		require.EqualValues(t, 2, log.GetDroppedCount())
+	})
+}
+
+func TestRenamingTheFileRotatesTheLog(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "audit.jsonl")
+	file, err := OpenFile(path)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("first"))
+	require.NoError(t, errors.Join(err, os.Rename(path, path+".1")))
+	_, err = file.Write([]byte("second"))
+	require.NoError(t, errors.Join(err, file.file.Close()))
+	for path, expected := range map[string]string{path + ".1": "first", path: "second"} {
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, string(actual))
+	}
+}

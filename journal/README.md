@@ -7,6 +7,7 @@ Each entry records what was known when it was written: the problem, the options 
 ## Decisions
 
 - [Abandoned writes: probe the connection instead of judging its age](decisions/abandoned-writes.md)
+- [Policies are checked against cached state, and confirmed by the shards' replies](decisions/access-policies.md)
 - [Batching and syncing small appends](decisions/append-batching.md)
 - [Sending a written byte to each other zone once](decisions/append-relay.md)
 - [Several appends in flight on one extent](decisions/append-window.md) **(not in the product)**

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,9 @@ const (
 	lowSpaceShare       = 0.2
 	lowSpaceEncodeAfter = 5 * time.Minute
 
+	// maxEncodedEstimates is the number of encoded extents that a pass estimates on average, which takes a minute.
+	maxEncodedEstimates = 60 * maxEstimatesPerSecond
+
 	maxQueuedColdExtents  = 16 << 10
 	maxRequestedEncodings = 6
 	maxRunningEncodings   = 2
@@ -51,6 +55,8 @@ type coldExtents struct {
 	isQueued sync.Map
 	// small belongs to the pass. It has the extents that wait to be merged.
 	small []candidate
+	// turns belongs to it too.
+	turns estimateTurns
 }
 
 // coldLimits are the latest values of Row.ClosedTime for an extent to be encoded, and to be merged with however few others.
@@ -63,6 +69,7 @@ type coldLimits struct {
 // beginColdPass decides whether this pass encodes. A merge would lower the redundancy if no encoding could follow it.
 func (s *Service) beginColdPass(isUnchecked bool) {
 	snapshot, age := s.config.View.Snapshot(), s.config.EncodeAfter
+	s.cold.turns.beginPass()
 	s.cold.slotCount.Store(int64(extent.CountFragmentSlots(snapshot)))
 	if s.cold.small = nil; age == 0 || isUnchecked || !s.encoder.HasPlacement() {
 		s.cold.limits.Store(nil)
@@ -90,6 +97,36 @@ func (s *Service) isCold(row *extent.Row) bool {
 	limits, snapshot := s.cold.limits.Load(), s.config.View.Snapshot()
 	return limits != nil && encoder.IsEncodable(snapshot, row) &&
 		(row.IsMerged || row.ClosedTime <= limits.coldTime && extent.ID(row.Id).Epoch()+limits.epochCount <= snapshot.Epoch)
+}
+
+// estimateTurns divides the encoded extents among consecutive passes. A pass that estimated all of a leader's 500,000
+// would take three hours, in which recent extents would be neither compacted nor encoded.
+type estimateTurns struct {
+	passCount, turnCount uint64
+	// extentCount counts the calls of isDue in this pass.
+	extentCount uint64
+}
+
+func (t *estimateTurns) beginPass() {
+	// A power of two seldom changes, so that no extent keeps missing its turn.
+	t.passCount, t.turnCount, t.extentCount = t.passCount+1, 1<<bits.Len64(t.extentCount/maxEncodedEstimates), 0
+}
+
+func (t *estimateTurns) isDue(id uint64) bool {
+	t.extentCount++
+	// The count of a new leader's previous pass is too low, so a pass also gives up estimates as its own count rises.
+	return (id+t.passCount)%max(t.turnCount, 1<<bits.Len64(t.extentCount/(2*maxEncodedEstimates))) == 0
+}
+
+// postponesEstimate reports whether row is encoded, is not known to qualify for compaction, and has its turn in another pass.
+// The row keeps its entry in the garbage table.
+func (s *Service) postponesEstimate(row *extent.Row) bool {
+	if !row.IsEncoded() || s.cold.turns.isDue(row.Id) || s.lacksIntactReplica(row) || s.blocksDecommission(row) {
+		return false
+	}
+	id, previous := extent.ID(row.Id), garbageEntry{}
+	s.garbage.updateEntry(id, func(entry *garbageEntry) { previous = *entry })
+	return s.garbage.recordEstimate(id, previous.estimate) < minDeadShareWhenCold && !previous.hasLostMove
 }
 
 func (s *Service) getExtentThreshold(row *extent.Row) float64 {

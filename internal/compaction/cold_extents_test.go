@@ -72,6 +72,30 @@ func TestColdExtentsAreMergedEncodedAndCompacted(t *testing.T) {
 	})
 }
 
+func TestPassesTakeTurnsToEstimateManyEncodedExtents(t *testing.T) {
+	const extentCount, expectedPassCount = 10 * maxEncodedEstimates, 16
+	var turns estimateTurns
+	isEstimated := make(map[uint64]bool)
+	for pass := range 1 + expectedPassCount {
+		turns.beginPass()
+		estimateCount := 0
+		for id := range uint64(extentCount) {
+			if turns.isDue(id) {
+				estimateCount++
+				isEstimated[id] = isEstimated[id] || pass > 0
+			}
+		}
+		if pass == 0 {
+			require.Less(t, estimateCount, extentCount/2)
+		} else {
+			require.LessOrEqual(t, estimateCount, maxEncodedEstimates, "pass %d", pass)
+		}
+	}
+	for id := range uint64(extentCount) {
+		require.True(t, isEstimated[id], "extent %d", id)
+	}
+}
+
 func TestNothingIsEncodedOrMergedWithoutEncodeAfter(t *testing.T) {
 	t.Parallel()
 	runInCluster(t, func(t *testing.T, f *fixture) {

@@ -88,6 +88,9 @@ func (s *Service) examineExtent(shard topology.ShardID, row *extent.Row) (*candi
 	if s.mayGrow(row) {
 		return s.examineGrowableExtent(shard, row), nil
 	}
+	if s.postponesEstimate(row) {
+		return nil, nil
+	}
 	if err := s.estimateLimiter.Wait(s.ctx); err != nil {
 		return nil, err
 	}

@@ -8,8 +8,12 @@ import (
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// minAvailableShare is the free part of a disk below which its files are not retained, so that retention refuses no write.
-const minAvailableShare = 0.05
+const (
+	// minAvailableShare is the free part of a disk below which its files are not retained, so that retention refuses no write.
+	minAvailableShare = 0.05
+	// maxExtraEpochs ends a retention that only a stopped clock prolongs. It exceeds the epochs that a forced recovery skips.
+	maxExtraEpochs = 144
+)
 
 // RetentionPolicy keeps the former files of cold data after the new ones have become durable. Disk snapshots that are
 // at most Window apart then contain all the former files or all the new ones (I19). The zero value retains nothing.
@@ -37,7 +41,7 @@ func (r *Row) IsRetained(snapshot *topology.Snapshot, now time.Time) bool {
 		return false
 	}
 	awaitsEpoch := snapshot.Epoch < retention.EndEpoch && !failpoint.IsEnabled("end-retention-by-clock")
-	if !awaitsEpoch && (now.Unix() < retention.StartTime || now.Unix() > retention.EndTime) {
+	if !awaitsEpoch && (now.Unix() < retention.StartTime || now.Unix() > retention.EndTime || snapshot.Epoch > retention.EndEpoch+maxExtraEpochs) {
 		return false
 	}
 	disks := r.Disks

@@ -27,6 +27,7 @@ func TestI19RetentionEndsAfterBothTheEpochsAndTheTime(t *testing.T) {
 	}{
 		"the clock is ahead":              {3, time.Hour, 50, true},
 		"the epochs were skipped":         {64, 24 * time.Minute, 50, true},
+		"the clock has stopped":           {200, 0, 50, false},
 		"both have passed":                {4, 26 * time.Minute, 50, false},
 		"the encoder's clock was ahead":   {4, -time.Hour, 50, false},
 		"a replica's disk is nearly full": {0, 0, 4, false},

@@ -91,7 +91,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 // tune shrinks sizes and intervals, so that a short run reaches the work that takes hours in production.
 func (s settings) tune(componentConfig any) {
 	if s.Encodes {
-		tuneEncoding(componentConfig)
+		s.tuneEncoding(componentConfig)
 	}
 	switch config := componentConfig.(type) {
 	case *journal.Config:

@@ -23,12 +23,16 @@ const (
 	encodingSeedPeriod = 7
 	// immediateEncodeAfter makes every closed extent due, whatever the wall clocks say.
 	immediateEncodeAfter = -100_000 * time.Hour
+	snapshotWindow       = 3 * time.Second
 )
 
-func tuneEncoding(componentConfig any) {
+func (s settings) tuneEncoding(componentConfig any) {
 	switch config := componentConfig.(type) {
 	case *compaction.Config:
 		config.EncodeAfter, config.MinEncodedLength = immediateEncodeAfter, 32<<10
+		if s.EpochInterval <= snapshotWindow {
+			config.Retention.Window = snapshotWindow
+		}
 		// Each attempt waits after one of its steps, so that the faults of the schedule strike there.
 		config.AfterEncodingStep = func(step encoder.Step, encoding *extent.Encoding) {
 			if uint64(step) == encoding.Set.Attempt%uint64(encoder.StepSwitched+1) {
@@ -49,9 +53,10 @@ func (s *simulation) waitUntilEncoded() {
 	s.waitUntil("every closed extent is encoded", healthTimeout, func() error {
 		gateway := s.listGateways()[0]
 		status, err := gateway.getStatus(s.t.Context())
-		if err != nil || status.Healthy && status.Redundancy.EncodedBytes > 0 && status.Redundancy.EncodingBacklogBytes == 0 {
+		if err != nil {
 			return err
 		}
+		isEncoded := status.Healthy && status.Redundancy.EncodedBytes > 0 && status.Redundancy.EncodingBacklogBytes == 0
 		failure := fmt.Errorf("problems: %q, %+v, deletion hold: %+v", status.Problems, status.Redundancy, status.DeletionHold)
 		inspector, err := gateway.getInspector()
 		if err == nil {
@@ -60,9 +65,13 @@ func (s *simulation) waitUntilEncoded() {
 			err = inspector.Metadata.ScanExtents(ctx, nil, func(row *extent.Row) error {
 				if row.Length > 0 && len(row.Disks) > 0 {
 					failure = fmt.Errorf("%w\n%v", failure, row)
+					isEncoded = isEncoded && (row.Retention == nil || len(row.UnexaminedDisks) > 0) // The backlog omits retained replicas.
 				}
 				return nil
 			})
+		}
+		if isEncoded {
+			return err
 		}
 		return errors.Join(failure, err)
 	})

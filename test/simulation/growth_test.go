@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/admin"
@@ -24,19 +25,19 @@ func (s *simulation) checkGrowth() {
 	for _, installed := range added.disks {
 		installed.SetDelay(100 * time.Millisecond) // It makes a move last longer than a poll.
 	}
-	checkMoved := func() error {
-		if !slices.ContainsFunc(added.listReplicaFiles(), func(name string) bool { return slices.Contains(oldReplicas, name) }) {
+	checkMoved := func(ignoredSuffix string) error {
+		if !slices.ContainsFunc(added.listReplicaFiles(), func(name string) bool { return slices.Contains(oldReplicas, strings.TrimSuffix(name, ignoredSuffix)) }) {
 			return errors.New("the new machine has no replica of an old extent")
 		}
 		return nil
 	}
-	s.waitUntil("a replica starts to move", healthTimeout, checkMoved)
+	s.waitUntil("a replica starts to move", healthTimeout, func() error { return checkMoved(".partial") })
 	victims := pick(s.random, []*machine{added}, s.cluster.findLeaders(), s.cluster.listZone(added.zone))
 	s.cluster.logger.Warn("FAULT power loss", "victims", getNames(victims))
 	s.cutPower(victims)()
 	s.readEverything()
 	s.waitForStatus("the disks are level", func(status *admin.Status) bool {
-		return status.Healthy && status.Redundancy.RebalancePendingBytes == 0 && checkMoved() == nil
+		return status.Healthy && status.Redundancy.RebalancePendingBytes == 0 && checkMoved("") == nil
 	})
 }
 

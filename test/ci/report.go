@@ -12,6 +12,8 @@ import (
 
 const (
 	slowestCount = 20
+	// repeatedOutputBytes of each failed job stand in the summary, because a CI service may keep only the end of a run's output.
+	repeatedOutputBytes = 3000
 	// minPrintedTime keeps the short jobs that pass out of the progress lines.
 	minPrintedTime = 30 * time.Second
 )
@@ -90,6 +92,10 @@ func (r *report) printSummary() bool {
 	var cpuTime time.Duration
 	for _, finished := range r.results {
 		cpuTime += finished.cpuTime
+		if finished.err != nil {
+			output := finished.failureOutput
+			fmt.Fprintf(r.output, "\nEnd of the output of %s:\n%s\n", finished.job.name, output[max(0, len(output)-repeatedOutputBytes):])
+		}
 	}
 	fmt.Fprintf(r.output, "\n%d jobs took %.0f s and %.0f s of CPU time.\n", len(r.results), time.Since(r.startTime).Seconds(), cpuTime.Seconds())
 	counts := map[status]int{}

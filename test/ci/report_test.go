@@ -22,7 +22,7 @@ func TestSummaryCountsSplitTestsOnceAndEveryFailedJob(t *testing.T) {
 	r.addResult(&result{job: split, err: errors.New("exit status 1"), tests: []testResult{{name: "TestA", status: statusFailed}}})
 	r.addResult(&result{job: &job{name: "lint"}, err: errors.New("exit status 2"), failureOutput: "unused variable"})
 	require.False(t, r.printSummary())
-	require.Contains(t, output.String(), "unused variable")
+	require.Contains(t, output.String(), "End of the output of lint:\nunused variable\n")
 	require.Contains(t, output.String(), "FAILED: lint (exit status 2)\n")
 	require.True(t, strings.HasSuffix(output.String(), "FAILED: race a TestA\n1 passed, 2 failed, 1 skipped\n"), output.String())
 }

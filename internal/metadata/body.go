@@ -16,7 +16,7 @@ const (
 	MaxForwardedBodySize = extent.BlockSize
 	// BodyAppendTimeout is the time from the arrival of a body after which a leader no longer proposes its record.
 	// It bounds the time by which forwarding separates the gateway's check of its client's connection from the proposal.
-	BodyAppendTimeout = 100 * time.Millisecond
+	BodyAppendTimeout = 250 * time.Millisecond
 )
 
 // BodyCommitMethod is CommitMethod for a record whose bytes are not stored yet.

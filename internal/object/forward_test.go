@@ -105,10 +105,22 @@ func TestGatewayWithMostOfTheWritesStoresItsBodies(t *testing.T) {
 	})
 }
 
+func TestGatewaysWithSlowWritesStoreTheirBodies(t *testing.T) {
+	runWithForwarding(t, func(f *forwardingFixture) {
+		for _, slowed := range f.gateways {
+			f.cluster.Network.SetConditions(f.leader.Name, slowed.host.Name, rpc.Conditions{Delay: 200 * time.Millisecond})
+		}
+		f.putFromAllGateways("first", 100)
+		earlierFrames := f.getLeaderCounter("written_frames")
+		f.putFromAllGateways("second", 20)
+		require.Equal(f, earlierFrames, f.getLeaderCounter("written_frames"))
+	})
+}
+
 func TestI2ForwardedWriteWhoseResponseIsLateIsAppliedOnce(t *testing.T) {
 	runWithForwarding(t, func(f *forwardingFixture) {
 		earlierFrames := f.getLeaderCounter("written_frames")
-		f.cluster.Network.SetConditions(f.leader.Name, f.gateways[0].host.Name, rpc.Conditions{Delay: 3 * metadata.BodyAppendTimeout})
+		f.cluster.Network.SetConditions(f.leader.Name, f.gateways[0].host.Name, rpc.Conditions{Delay: 2 * metadata.BodyAppendTimeout})
 		require.NoError(f, f.createKey(background, "once"))
 		require.Equal(f, earlierFrames+1, f.getLeaderCounter("written_frames"))
 		f.requireBytes(GetInput{Key: "once"}, generateBytes(500))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/writer"
@@ -107,8 +108,11 @@ func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadat
 		written = stored
 		return stored.Segments, nil
 	}
-	if mayForward && target.uploadID == nil && s.metadata.ShouldForwardBody(bucket, target.key, len(data)) {
-		return s.commit(ctx, bucket, part, target, &metadataclient.Body{Owner: owner, Data: data, Store: store})
+	if mayForward && target.uploadID == nil {
+		defer s.metadata.FinishSmallWrite(time.Now())
+		if s.metadata.ShouldForwardBody(bucket, target.key, len(data)) {
+			return s.commit(ctx, bucket, part, target, &metadataclient.Body{Owner: owner, Data: data, Store: store})
+		}
 	}
 	if part.Segments, err = store(ctx); err != nil {
 		return WriteOutput{}, err

@@ -24,6 +24,6 @@ The gateway sends the body **inside its commit call**. The leader appends it wit
 |---|---|---|
 | Who owns the command? | The gateway's session and sequence number. After any doubt the gateway stores the body itself and repeats the command, so at most one location is applied | If the leader ran the whole PUT as a gateway, its crash would leave an outcome that nobody can resolve, and so a 503 |
 | When? | Each commit response carries the leader's write rate, or 0. A gateway forwards while that is twice its own | A refusal after the transfer wastes the body. The rate counts both kinds of commit, so it needs no hysteresis |
-| A silent leader | The gateway starts its own append after 200 ms | After the election, that append's wait for a paused zone would add to the 0.7 s |
-| A stalled disk | The leader gives up 100 ms after the arrival | The gateway has [checked its client's connection](abandoned-writes.md) before it sent the body, so a longer wait would commit abandoned writes |
+| A silent leader | The gateway starts its own append after 300 ms | After the election, that append's wait for a paused zone would add to the 0.7 s |
+| A stalled disk | The leader gives up 250 ms after the arrival | The gateway has [checked its client's connection](abandoned-writes.md) before it sent the body, so a longer wait would commit abandoned writes |
 | The extent's lifetime | The leader holds it open until the proposal ends | The prototype committed from the gateway, which needed a lease on the extent and two more messages |

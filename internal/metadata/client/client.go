@@ -62,8 +62,9 @@ type Client struct {
 	prefetchedEntries *semaphore.Weighted
 	// sessionFloor is the highest floor that any shard has reported.
 	sessionFloor atomic.Uint64
-	// smallWriteRate counts the calls of ShouldForwardBody.
-	smallWriteRate flow.RateMeter
+	// smallWriteRate and smallWriteLatency describe the writes of ShouldForwardBody.
+	smallWriteRate    flow.RateMeter
+	smallWriteLatency flow.MovingMean
 }
 
 // New returns a client that routes by the shard directory of config.View.

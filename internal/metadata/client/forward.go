@@ -18,7 +18,10 @@ const (
 	minRateRatio = 2
 	// forwardTimeout is when the gateway stores a forwarded body itself. That append then overlaps the election that
 	// replaces a silent leader.
-	forwardTimeout = 2 * metadata.BodyAppendTimeout
+	forwardTimeout = metadata.BodyAppendTimeout + 50*time.Millisecond
+	// A gateway forwards nothing while its small writes take longer than maxMeanWriteLatency. In an overload most
+	// bodies would time out and be written twice.
+	maxMeanWriteLatency = forwardTimeout / 2
 )
 
 // Body is the bytes of an object's only part, which are not stored yet. The first attempt of the commit may send them
@@ -35,11 +38,16 @@ type Body struct {
 // ShouldForwardBody counts a small write of the gateway, and reports whether the leader of key would batch it better.
 func (c *Client) ShouldForwardBody(bucket *metadata.Bucket, key string, size int) bool {
 	ownRate := c.smallWriteRate.AddEvents(1, time.Now())
-	if size > metadata.MaxForwardedBodySize || !c.view.Snapshot().Supports(topology.FeatureForwardedBodies) {
+	if size > metadata.MaxForwardedBodySize || c.smallWriteLatency.Get() > maxMeanWriteLatency || !c.view.Snapshot().Supports(topology.FeatureForwardedBodies) {
 		return false
 	}
 	leader := c.router.Find(keys.EncodeObject(bucket.Id, key))
 	return !leader.IsForwarded() && float64(getRouteState(leader.Route).leaderWriteRate.Load()) >= minRateRatio*ownRate
+}
+
+// FinishSmallWrite follows the commit of each write that ShouldForwardBody has counted at startedAt.
+func (c *Client) FinishSmallWrite(startedAt time.Time) {
+	c.smallWriteLatency.AddSample(min(time.Since(startedAt), 2*forwardTimeout), 16)
 }
 
 // resolveBody forwards body with the only command of w, unless an earlier write has. If that gives no final status, it

@@ -25,10 +25,12 @@ const (
 	minInvitedRate, maxInvitedRate = 100, 2000
 	// It also stops above maxInvitedByteRate bytes a second, each of which it sends four times.
 	maxInvitedByteRate = 24 << 20
-	// appendFailurePause is the time without invitations after an append has failed or was late.
-	appendFailurePause = time.Second
 	maxPendingBodies   = 1024
 )
+
+// pauseBackoff is the time without invitations after an append has failed or was late. It grows while that recurs
+// within its maximum after the previous pause.
+var pauseBackoff = flow.Backoff{Min: time.Second, Max: 8 * time.Second}
 
 // bodyAppender stores the bodies that gateways forward, and proposes their records.
 type bodyAppender struct {
@@ -38,6 +40,8 @@ type bodyAppender struct {
 	writeRate, byteRate flow.RateMeter
 	// pausedUntil may be nil.
 	pausedUntil atomic.Pointer[time.Time]
+	// lastPause belongs to run.
+	lastPause time.Duration
 
 	// mutex guards isClosed and the sends to pending, which is in the order of arrival.
 	mutex    sync.Mutex
@@ -186,10 +190,23 @@ func (a *bodyAppender) waitForAppend(body *pendingBody) bool {
 	}
 	var err error
 	if body.written, err = body.write.Wait(ctx); err != nil {
-		a.pausedUntil.Store(new(time.Now().Add(appendFailurePause)))
+		a.pauseInvitations()
 		a.refuseBody(body)
 	}
 	return err == nil
+}
+
+func (a *bodyAppender) pauseInvitations() {
+	now := time.Now()
+	switch pausedUntil := a.pausedUntil.Load(); {
+	case pausedUntil == nil || now.Sub(*pausedUntil) > pauseBackoff.Max:
+		a.lastPause = pauseBackoff.Min
+	case now.Before(*pausedUntil):
+		return
+	default:
+		a.lastPause = pauseBackoff.GetNextDelay(a.lastPause)
+	}
+	a.pausedUntil.Store(new(now.Add(a.lastPause)))
 }
 
 func (a *bodyAppender) proposeBodies(bodies []*pendingBody) {

@@ -115,7 +115,7 @@ linters:
             - github.com/tyto-store/tyto/internal/topology
         services:
           list-mode: lax
-          files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "**/internal/usage/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/ascii
@@ -133,6 +133,7 @@ linters:
             - github.com/tyto-store/tyto/internal/metadata/client
             - github.com/tyto-store/tyto/internal/metadata/keys
             - github.com/tyto-store/tyto/internal/metadata/routing
+            - github.com/tyto-store/tyto/internal/metadata/writelog
             - github.com/tyto-store/tyto/internal/lifecycle
             - github.com/tyto-store/tyto/internal/repair/
             - github.com/tyto-store/tyto/internal/access

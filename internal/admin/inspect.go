@@ -18,6 +18,7 @@ import (
 	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/usage"
 )
 
 const (
@@ -73,11 +74,12 @@ type InspectedReplica struct {
 	Checksums string `json:"checksums"`
 }
 
-// Inspector reads every replica of an object.
+// Inspector reads every replica of an object, and the usage and quotas of buckets.
 type Inspector struct {
 	View     *topology.View
 	Metadata *metadataclient.Client
 	Extents  *extent.Client
+	Usage    *usage.Service
 }
 
 type ownedSegment struct {

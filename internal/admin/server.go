@@ -53,12 +53,14 @@ func NewHandler(config Config) http.Handler {
 	console.HandleFunc("/", refuseConsoleUser)
 	for _, routes := range []*http.ServeMux{private, console} {
 		routes.Handle("GET /v1/status", handleJSON(s.getStatus))
+		routes.Handle("GET /v1/buckets", handleJSON(s.listBuckets))
 		routes.Handle("GET /v1/traffic", handleJSON(s.getTraffic))
 		routes.HandleFunc("GET /{$}", serveConsole)
 		routes.HandleFunc("GET /{file}", serveConsole)
 	}
 	private.Handle(checkedPathPrefix+"/v1/", http.StripPrefix(checkedPathPrefix, private))
 	private.HandleFunc("GET "+clusterPath, func(http.ResponseWriter, *http.Request) {}) // requireCluster decides the response.
+	private.Handle("PUT /v1/buckets/{name}/quota", handleJSON(s.setQuota))
 	private.Handle("GET /v1/object", handleJSON(s.inspectObject))
 	private.Handle("POST /v1/decommission/{name}", handleJSON(s.decommissionNode))
 	private.Handle("DELETE /v1/decommission/{name}", handleJSON(s.cancelDecommission))

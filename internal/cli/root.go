@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newBenchCommand(),
+		newBucketCommand(),
 		newConsoleCommand(),
 		newDecommissionCommand(),
 		newDevCommand(),

@@ -37,6 +37,7 @@ type database struct {
 	userCount atomic.Int64
 	drained   chan struct{}
 	compactor tombstoneCompactor
+	pinned    pinnedStates
 }
 
 func openDatabase(config *Config, onFailure func(error)) (*database, error) {
@@ -122,7 +123,10 @@ func findFileBoundary(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 	return pebble.SpanPolicy{}, nil, nil
 }
 
-func (d *database) close() error { return errors.Join(d.Close(), d.options.Lock.Close()) }
+func (d *database) close() error {
+	d.pinned.closeAll()
+	return errors.Join(d.Close(), d.options.Lock.Close())
+}
 
 // classifyError adds ErrCorrupt to an error that damaged or missing files caused.
 func classifyError(err error) error {

@@ -26,13 +26,13 @@ func (c *testCluster) getAdminStatus(route, user, password, clusterID string) in
 func TestConsolePasswordOnlyReadsTheConsole(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		password := admin.DeriveConsolePassword("token")
-		for _, route := range []string{"GET /", "GET /console.js", "GET /v1/status", "GET /v1/traffic"} {
+		for _, route := range []string{"GET /", "GET /console.js", "GET /v1/status", "GET /v1/buckets", "GET /v1/traffic"} {
 			require.Equal(t, http.StatusOK, cluster.getAdminStatus(route, admin.ConsoleUserName, password, ""), route)
 			require.Equal(t, http.StatusOK, cluster.getAdminStatus(route, admin.UserName, admin.DerivePassword("token"), ""), route)
 		}
 		for _, route := range []string{
 			"GET /v1/object?bucket=b&key=k", "GET /v1/keys", "POST /v1/keys", "DELETE /v1/keys/id", "POST /v1/decommission/a1",
-			"DELETE /v1/decommission/a1", "POST /v1/scrub", "POST /v1/recover", "POST /v1/fault", "GET /debug/pprof/heap",
+			"DELETE /v1/decommission/a1", "POST /v1/scrub", "PUT /v1/buckets/b/quota", "POST /v1/recover", "POST /v1/fault", "GET /debug/pprof/heap",
 		} {
 			require.Equal(t, http.StatusForbidden, cluster.getAdminStatus(route, admin.ConsoleUserName, password, ""), route)
 			require.Equal(t, http.StatusUnauthorized, cluster.getAdminStatus(route, admin.UserName, password, ""), route)

@@ -270,3 +270,74 @@ func TestExpiryResumesAfterASplitAndAFailover(t *testing.T) {
 		})
 	})
 }
+
+// putVersions returns the IDs of new versions of key, from the oldest to the newest.
+func (c *expiryCluster) putVersions(key string, count int) (ids []string) {
+	for range count {
+		output, err := c.getObjects("a1").PutObject(c.t.Context(), object.PutInput{Bucket: "bucket", Key: key, Payload: object.Payload{Data: []byte("content")}})
+		require.NoError(c.t, err)
+		ids = append(ids, output.VersionID)
+	}
+	return ids
+}
+
+// describeVersions returns a letter for each version of the keys with prefix: C if it is current, v if not, and M or m for a marker.
+func (c *expiryCluster) describeVersions(prefix string) (letters string) {
+	input := object.ListVersionsInput{ListInput: object.ListInput{Bucket: "bucket", Prefix: prefix, MaxKeys: object.MaxPageSize}}
+	page, err := c.getObjects("b2").ListVersions(c.t.Context(), input)
+	require.NoError(c.t, err)
+	for _, version := range page.Versions {
+		letters += map[[2]bool]string{{true, false}: "C", {false, false}: "v", {true, true}: "M", {false, true}: "m"}[[2]bool{version.IsLatest, version.IsDeleteMarker}]
+	}
+	return letters
+}
+
+func newNoncurrentRule(prefix string, days, retainedCount int32) *lifecycle.Rule {
+	return &lifecycle.Rule{Prefix: &prefix, NoncurrentExpiration: &lifecycle.NoncurrentExpiration{Days: days, RetainedCount: &retainedCount}}
+}
+
+func TestRulesExpireVersionsAndLoneMarkers(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		ctx, objects := t.Context(), cluster.getObjects("c1")
+		cluster.putKeys("logs/null")
+		require.NoError(t, objects.SetVersioning(ctx, "bucket", object.VersioningEnabled))
+		// The versions of "kept/a" fill a page, up to the marker of "kept/b".
+		cluster.putVersions("kept/a", 1000)
+		cluster.putVersions("kept/b", 1)
+		cluster.putVersions("kept/c", 1)
+		require.NoError(t, objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "kept/b"}).Err)
+		cluster.skipDays(20)
+		cluster.putVersions("kept/c", 3)
+		cluster.setRules(
+			newExpirationRule(10, &lifecycle.Filter{Prefix: new("logs/")}), newNoncurrentRule("logs/", 5, 0), newNoncurrentRule("kept/", 10, 2),
+			&lifecycle.Rule{Prefix: new("kept/"), Expiration: &lifecycle.Expiration{RemovesLoneMarkers: new(true)}},
+		)
+		cluster.runFor(5 * time.Second)
+		require.Equal(t, "Cvv"+"Mv"+"Cvvv"+"Mv", cluster.describeVersions(""), "a version ages from its replacement")
+		cluster.skipDays(7)
+		require.Equal(t, "M", cluster.describeVersions("logs/"))
+		cluster.skipDays(7)
+		require.Equal(t, "Cvv"+"Mv"+"Cvv", cluster.describeVersions(""))
+	})
+}
+
+func TestExpiryRechecksTheOtherVersionsOfAKey(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		ctx, objects := t.Context(), cluster.getObjects("c1")
+		require.NoError(t, objects.SetVersioning(ctx, "bucket", object.VersioningEnabled))
+		promoted, replaced, retained := cluster.putVersions("all/promoted", 2), cluster.putVersions("all/replaced", 2), cluster.putVersions("kept/a", 3)
+		cluster.putVersions("all/unchanged", 2)
+		cluster.skipDays(20)
+		cluster.runBeforeCommit(func() { cluster.setRules(newNoncurrentRule("all/", 10, 0)) }, func() error {
+			err := errors.Join(
+				objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "all/promoted", VersionID: promoted[1]}).Err,
+				objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "all/replaced", VersionID: replaced[1]}).Err)
+			return errors.Join(err, cluster.putObject("c1", "bucket", "all/replaced", "content"))
+		})
+		require.Equal(t, "C"+"Cv"+"C", cluster.describeVersions("all/"))
+		cluster.runBeforeCommit(func() { cluster.setRules(newNoncurrentRule("kept/", 10, 1)) }, func() error {
+			return objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "kept/a", VersionID: retained[1]}).Err
+		})
+		require.Equal(t, "Cv", cluster.describeVersions("kept/"))
+	})
+}

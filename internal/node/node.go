@@ -324,7 +324,7 @@ func (n *Node) GetInspector() (admin.Inspector, error) {
 	if err != nil {
 		return admin.Inspector{}, err
 	}
-	return admin.Inspector{View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view)}, nil
+	return admin.Inspector{View: started.view, Metadata: started.metadataClient, Extents: extent.NewClient(n.transport, started.view), Usage: started.usage}, nil
 }
 
 // GetRecoverer implements admin.Backend.

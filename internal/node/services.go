@@ -25,6 +25,7 @@ import (
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/repair"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/usage"
 )
 
 // services are the parts of a node that need a cluster map.
@@ -38,6 +39,7 @@ type services struct {
 	extentWriter   *writer.Writer
 	extentReader   *reader.Reader
 	repair         *repair.Service
+	usage          *usage.Service
 	objects        *object.Service
 	keyLease       *control.KeyLease
 	resolver       *access.Resolver
@@ -124,7 +126,13 @@ func (s *services) startStorage() {
 }
 
 func (s *services) startGateway() {
+	s.usage = usage.NewService(usage.Config{
+		Transport: s.node.transport, View: s.view, CallLeader: s.metadataClient.CallLeader, Shards: s.metadataServer,
+		GetStore: s.node.GetStore, Registerer: s.node.config.Registerer,
+	})
+	s.node.startLoop(s.usage.Run)
 	s.objects = object.NewService(object.Config{
+		Quotas:   s.usage,
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.cappedClock, Stopped: s.node.ctx.Done(),
 	})
 	s.node.s3Objects.Operations, s.node.s3Objects.BucketPolicies = s.objects, s.objects

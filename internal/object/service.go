@@ -25,6 +25,8 @@ type Config struct {
 	Writer   *writer.Writer
 	Reader   *reader.Reader
 	Clock    clock.Clock
+	// Quotas may be nil.
+	Quotas Quotas
 	// Stopped is closed when the node stops, which ends the retries of downloads. It may be nil.
 	Stopped <-chan struct{}
 }
@@ -36,6 +38,7 @@ type Service struct {
 	reader    *reader.Reader
 	clock     clock.Clock
 	stopped   <-chan struct{}
+	quotas    Quotas
 	deadlines deadlines
 	layouts   *otter.Cache[layoutKey, cachedLayout]
 	policies  *otter.Cache[policyKey, cachedPolicy]
@@ -53,6 +56,7 @@ func NewService(config Config) *Service {
 		reader:   config.Reader,
 		clock:    config.Clock,
 		stopped:  config.Stopped,
+		quotas:   config.Quotas,
 		layouts:  newLayoutCache(),
 		policies: newPolicyCache(),
 	}

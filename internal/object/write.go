@@ -33,6 +33,8 @@ type destination struct {
 	openContext context.Context
 	// readsStoredTime is set for CopyObject, the only write whose response has the object's time.
 	readsStoredTime bool
+	// quotaErr, if not nil, is the outcome unless an earlier attempt of the request has succeeded.
+	quotaErr error
 }
 
 // PutObject stores a new version of a key.
@@ -53,6 +55,12 @@ func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, e
 }
 
 func (s *Service) writePayload(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
+	if err := s.checkQuota(cmp.Or(target.openContext, ctx), target.bucket); err != nil {
+		if !errors.Is(err, ErrQuotaExceeded) || !target.mayRepeatConditionalWrite() {
+			return WriteOutput{}, err
+		}
+		target.quotaErr = err
+	}
 	switch {
 	case payload.Reader == nil:
 		return s.writeBuffered(cmp.Or(target.openContext, ctx), payload, target)
@@ -222,6 +230,9 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 	if part.Size > 0 {
 		part.Md5, part.Checksum = nil, nil
 		record.Parts = []*metadata.Part{part}
+	}
+	if target.quotaErr != nil {
+		return s.resolveOverQuota(ctx, target, record, conditions)
 	}
 	receipt, err := s.metadata.PutVersion(ctx, bucket, target.key, record, conditions, body)
 	if target.acceptsIdenticalVersion && errors.Is(err, metadata.ErrPreconditionFailed) {

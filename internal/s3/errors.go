@@ -19,6 +19,7 @@ var (
 var statusByCode = map[string]int{
 	"AccessDenied":               http.StatusForbidden,
 	"InvalidAccessKeyId":         http.StatusForbidden,
+	"QuotaExceeded":              http.StatusForbidden,
 	"RequestTimeTooSkewed":       http.StatusForbidden,
 	"SignatureDoesNotMatch":      http.StatusForbidden,
 	"NoSuchBucket":               http.StatusNotFound,

@@ -57,6 +57,7 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	waitForText(t, browser, "#byteHitRate", `^[\d.]+%$`)
 	waitForText(t, browser, "#shards", "9 of 9")
 	waitForText(t, browser, "#redundancy", "5 copies")
+	waitForText(t, browser, "#buckets", `\t[1-9][\d,]*\t[\d.]+ [KMG]iB\t`)
 
 	cluster.Apply(cluster.Kill, "c2")
 	waitForText(t, browser, "#health", "^Degraded$")

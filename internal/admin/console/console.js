@@ -4,6 +4,8 @@ import { computeRates } from "./rates.js";
 const POLL_INTERVAL_MS = 1000;
 const HISTORY_LENGTH = 60;
 const MAX_PROBLEMS = 12;
+const BUCKET_POLL_INTERVAL_MS = 3000;
+const MAX_BUCKETS = 50;
 const FULL_COPY_COUNT = 5;
 
 const formatCount = (value) => Math.round(value).toLocaleString("en-US");
@@ -111,6 +113,25 @@ function renderShards(status) {
   )));
 }
 
+function createQuotaSummary({ quota_bytes: bytes, quota_objects: objects, is_quota_reached: isReached }) {
+  const limits = [...(bytes ? [formatBytes(bytes)] : []), ...(objects ? [`${formatCount(objects)} objects`] : [])].join(", ");
+  return isReached ? createText("bad", `${limits}, reached`) : createText("muted", limits || "none");
+}
+
+/** Shows the largest buckets. */
+function renderBuckets(buckets) {
+  const rows = buckets.toSorted((left, right) => right.bytes - left.bytes).slice(0, MAX_BUCKETS).map((bucket) => createRow(
+    bucket.name,
+    formatCount(bucket.objects),
+    formatBytes(bucket.bytes),
+    formatBytes(bucket.noncurrent_bytes),
+    formatBytes(bucket.upload_bytes),
+    createQuotaSummary(bucket),
+    createText("muted", bucket.is_partial ? "still counting" : `counted ${formatCount(bucket.age_seconds)} s ago`),
+  ));
+  fillElement("buckets", buckets.length > MAX_BUCKETS ? [...rows, createRow(createText("muted", `${buckets.length - MAX_BUCKETS} more`))] : rows);
+}
+
 function describeRepair({ repair_pending_bytes: pending, repair_bytes_per_second: rate, repair_remaining_seconds: remaining }) {
   if (pending === 0) return "No repair is running.";
   const estimate = remaining > 0 ? ` at ${formatByteRate(rate)}, about ${formatCount(Math.ceil(remaining))} s left` : "";
@@ -190,5 +211,11 @@ async function pollTraffic(previous, history) {
   setTimeout(pollTraffic, POLL_INTERVAL_MS, current, history);
 }
 
+async function pollBuckets() {
+  renderBuckets(await fetchJSON("v1/buckets").catch(() => []));
+  setTimeout(pollBuckets, BUCKET_POLL_INTERVAL_MS);
+}
+
 pollStatus();
+pollBuckets();
 pollTraffic(null, []);

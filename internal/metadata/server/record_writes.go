@@ -54,7 +54,7 @@ func (b *recordingBatch) noteWrite(table journal.Table, key, record []byte, isFo
 
 // Apply implements journal.StateMachine.
 func (s *localShard) Apply(batch journal.Batch, command []byte) (any, error) {
-	s.batch.Batch = batch
+	s.batch.Batch = s.writeLog.Wrap(batch)
 	return s.Machine.Apply(&s.batch, command)
 }
 
@@ -76,6 +76,7 @@ func (s *localShard) Flush(batch journal.Batch) error {
 // Committed implements journal.StateMachine.
 func (s *localShard) Committed() {
 	s.endWrites(true)
+	s.writeLog.Committed()
 	s.Machine.Committed()
 }
 

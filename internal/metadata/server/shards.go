@@ -10,6 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/metadata/state"
+	"github.com/tyto-store/tyto/internal/metadata/writelog"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -21,6 +22,7 @@ type localShard struct {
 	// cacheOwner is the rowID.owner of its rows.
 	cacheOwner uint64
 	batch      recordingBatch
+	writeLog   writelog.Log
 }
 
 // OpenShard implements journal.Application.

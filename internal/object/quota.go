@@ -1,0 +1,58 @@
+package object
+
+import (
+	"context"
+	"errors"
+
+	"github.com/tyto-store/tyto/internal/metadata"
+)
+
+// ErrQuotaExceeded is a definite outcome.
+var ErrQuotaExceeded = &Error{Code: "QuotaExceeded", Message: "The bucket has reached its quota."}
+
+// Quotas is implemented by usage.Service. Its methods make no call.
+type Quotas interface {
+	// HasQuotas is false if CheckQuota succeeds for every bucket.
+	HasQuotas() bool
+	// CheckQuota returns a description for the client if bucket has reached a quota.
+	CheckQuota(bucket *metadata.Bucket) error
+}
+
+// checkQuota precedes a write that adds bytes or a version. Before a refusal it reads the current quota, which may have been raised.
+func (s *Service) checkQuota(ctx context.Context, bucketName string) error {
+	if s.quotas == nil || !s.quotas.HasQuotas() {
+		return nil
+	}
+	ctx, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	bucket, err := s.metadata.ResolveBucket(ctx, bucketName)
+	if err == nil && s.quotas.CheckQuota(bucket) == nil {
+		return nil
+	}
+	if err == nil {
+		bucket, err = s.metadata.GetBucket(ctx, bucketName)
+	}
+	if err != nil {
+		return translateError(err)
+	}
+	if err := s.quotas.CheckQuota(bucket); err != nil {
+		return ErrQuotaExceeded.withMessage("The bucket accepts no further uploads: %v. Delete objects, or ask an operator to raise the quota.", err)
+	}
+	return nil
+}
+
+// mayRepeatConditionalWrite reports whether an earlier attempt may have succeeded, which only the payload can tell.
+// A client that took a refusal for the outcome of such a commit could delete the files that it references.
+func (d *destination) mayRepeatConditionalWrite() bool {
+	return d.conditions != nil && (d.attempt.IsRetry || d.acceptsIdenticalVersion)
+}
+
+// resolveOverQuota returns the result of an earlier attempt to store record, or else target.quotaErr.
+func (s *Service) resolveOverQuota(ctx context.Context, target *destination, record *metadata.Object, conditions *metadata.Conditions) (WriteOutput, error) {
+	if target.acceptsIdenticalVersion {
+		if output, err := s.checkIdenticalVersion(ctx, target, record); !errors.Is(err, metadata.ErrPreconditionFailed) {
+			return output, err
+		}
+	}
+	return s.resolveRetry(ctx, target.bucket, target.key, conditions, WriteOutput{}, target.quotaErr)
+}

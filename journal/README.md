@@ -15,6 +15,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Binding votes and acknowledgments to boots](decisions/boot-ids.md)
 - [A bucket's configuration changes only while the bucket is closed](decisions/bucket-configuration.md)
 - [Deleting a bucket: closed markers instead of open markers](decisions/bucket-deletion.md)
+- [Only a shard's leader counts its usage, from two pinned states](decisions/bucket-usage.md)
 - [Downloads on saturated disks, and clients that stall](decisions/busy-disks.md)
 - [The cost of a large byte](decisions/bytes-per-byte.md)
 - [Checking every answer at full speed](decisions/checking-answers.md)
@@ -48,6 +49,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Replicas that return after a seal](decisions/late-replicas.md)
 - [A row selects its layout](decisions/layout-interface.md)
 - [Leaving a silent leader](decisions/leader-discovery.md)
+- [Expiry is a stateless sweep of conditional deletes](decisions/lifecycle-expiry.md)
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
 - [Levelling the leaders by load](decisions/load-levelling.md)
 - [Why a lookup waits longer than a call](decisions/lookup-waits.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -89,7 +90,9 @@ func (c *call) authorize() (err error) {
 	request := access.Request{Action: c.operation.action.SelectForVersion(versionID), Bucket: c.bucket, Key: c.key, VersionID: versionID}
 	switch c.operation.scope {
 	case scopeTarget:
-		err = c.requirePermission(request)
+		if err = c.requirePermission(request); errors.Is(err, errAccessDenied) && request.Action == access.GetObject {
+			err = c.refuseRead()
+		}
 	case scopePrefix:
 		request.IsListing, request.Prefix = true, c.getParameter("prefix")
 		err = c.requirePermission(request)
@@ -209,10 +212,27 @@ func (c *call) confirmPermissions() (revocationVersion uint64, err error) {
 	return c.confirmKey()
 }
 
-// mayRevealAbsence follows S3, which reports a missing key only to a caller that may list it.
+// getKeyListing returns the permission with which S3 reports a missing key, whether or not the caller may read it.
+func (c *call) getKeyListing() access.Request {
+	return access.Request{Action: access.ListBucket, Bucket: c.bucket, IsListing: true, Prefix: c.key}
+}
+
 func (c *call) mayRevealAbsence() bool {
-	return c.operation.action != access.GetObject ||
-		c.isAllowed(access.Request{Action: access.ListBucket, Bucket: c.bucket, IsListing: true, Prefix: c.key})
+	return c.operation.action != access.GetObject || c.isAllowed(c.getKeyListing())
+}
+
+// refuseRead returns the error for a denied read. Clients probe the key of a directory before they list it, and fail on a 403.
+func (c *call) refuseRead() error {
+	if err := c.requirePermission(c.getKeyListing()); err != nil {
+		return err
+	}
+	switch err := c.checkTargetExists(); {
+	case errors.Is(err, object.ErrNoSuchKey):
+		return object.ErrNoSuchKey // Without the delete marker.
+	case err != nil:
+		return err
+	}
+	return errAccessDenied
 }
 
 // mayListMetadata reports whether a listing may show the headers and tags of an object.

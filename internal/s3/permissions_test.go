@@ -23,7 +23,8 @@ func (s *testServer) listAllowedOperations(store *recordingStore, prepare func(t
 	for name, request := range validRequests {
 		actual := s.send(prepare(request))
 		if calls := store.takeCalls(); actual.status == http.StatusForbidden || strings.Contains(actual.body, "AccessDenied") {
-			require.Empty(s.t, calls, name)
+			// A denied read may test whether the key exists.
+			require.True(s.t, len(calls) == 0 || name == "GetObject" || name == "GetObjectAttributes", name)
 		} else {
 			names = append(names, name)
 		}
@@ -144,11 +145,14 @@ func TestListingAndAbsenceRevealNoMoreThanThePolicyAllows(t *testing.T) {
 	require.Contains(t, actual.body, "<Key>secret/b")
 	require.NotContains(t, actual.body, "of=secret/b")
 
+	require.Equal(t, "AccessDenied", server.send(testRequest{line: "GET /lake/secret/b"}.withSession(session)).code)
+
 	server = startServer(t, Config{Objects: &recordingStore{err: object.ErrNoSuchKey}})
-	session = server.createSession(time.Hour, formatStatement("Allow", "GetObject", "lake/*", ""),
-		formatStatement("Allow", "ListBucket", "lake", `"StringLike": {"s3:prefix": "data/*"}`))
-	require.Equal(t, "NoSuchKey", server.send(testRequest{line: "GET /lake/data/a"}.withSession(session)).code)
-	require.Equal(t, "AccessDenied", server.send(testRequest{line: "GET /lake/other"}.withSession(session)).code)
+	session = server.createSession(time.Hour, formatStatement("Allow", "GetObject", "lake/*/*", ""),
+		formatStatement("Allow", "ListBucket", "lake", `"StringLike": {"s3:prefix": ["data", "data/*"]}`))
+	for key, expected := range map[string]string{"data": "NoSuchKey", "data/a": "NoSuchKey", "other": "AccessDenied", "other/a": "AccessDenied"} {
+		require.Equal(t, expected, server.send(testRequest{line: "GET /lake/" + key}.withSession(session)).code, key)
+	}
 }
 
 func TestBucketPolicyIsStoredVerbatimUnlessItIsInvalid(t *testing.T) {

@@ -150,11 +150,10 @@ func parseVersionIDMarker(text string) (id []byte, sequence *uint64, err error) 
 	return id, sequence, nil
 }
 
-// formatVersionIDMarker adds the sequence number, because the client may delete version before it continues. A listing that
-// does not find a bare ID continues with the key's newest version, which repeats nothing if version was the newest.
+// formatVersionIDMarker adds the sequence number, because the client may delete version before it continues.
 func formatVersionIDMarker(version *metadata.Object) string {
-	if version.IsLatest() {
-		return formatVersionID(version.GetVersionID())
+	if version.IsLatest() && version.VersionSequence == 0 {
+		return NullVersionID
 	}
 	return formatVersionID(version.GetVersionID()) + "." + strconv.FormatUint(version.VersionSequence, 10)
 }

@@ -168,8 +168,10 @@ linters:
             - github.com/tyto-store/tyto/internal/webidentity
         clients:
           list-mode: lax
-          files: ["**/internal/workload/**", "**/internal/history/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/workload/**", "**/internal/history/**", "**/internal/restore/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/clock
+            - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/history
             - github.com/tyto-store/tyto/internal/sigv4

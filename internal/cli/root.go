@@ -58,6 +58,7 @@ func newRootCommand() *cobra.Command {
 		newKeyCommand(),
 		newRecoverCommand(),
 		newReleaseHoldCommand(),
+		newRestoreCommand(),
 		newScrubCommand(),
 		newServerCommand(),
 		newStatusCommand(),

@@ -45,6 +45,8 @@ func TestProtocol(t *testing.T) {
 		"pagination lists each live key once":       checkPagination,
 		"keys are decoded once":                     checkKeyEncoding,
 		"presigned URLs work":                       checkPresignedURLs,
+		"responses name their versions":             checkVersionHeaders,
+		"a restore returns a prefix to a time":      checkRestore,
 		"errors have the fields of S3":              checkErrorFields,
 		"signature errors have the fields of S3":    checkSignatureErrorFields,
 	} {

@@ -1,0 +1,197 @@
+// Package restore returns the keys of a prefix to the versions that they had at an earlier time. It is only an S3 client.
+// It adds versions and delete markers and removes none, so a restore can itself be undone.
+package restore
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tyto-store/tyto/internal/sigv4"
+)
+
+// Config selects the keys and the time.
+type Config struct {
+	// Endpoints are URLs, which the requests use in turn.
+	Endpoints                                  []string
+	AccessKey, SecretKey, SessionToken, Region string
+	Bucket, Prefix                             string
+	// Time includes the versions of its whole second, which is all that S3 shows of their times.
+	Time time.Time
+	// Concurrency is the number of writes in flight.
+	Concurrency int
+}
+
+// Change is the write that restores one key.
+type Change struct {
+	Key string
+	// VersionID and Size are those of the version that becomes current. An empty VersionID means that the key gets a delete marker.
+	VersionID string
+	Size      int64
+	// currentETag is empty if the key is deleted now.
+	currentETag string
+}
+
+// ErrKeyChanged means that another client has written the key, or removed the version, since it was listed.
+var ErrKeyChanged = errors.New("another client has changed the key")
+
+// Restorer restores one prefix.
+type Restorer struct{ client *client }
+
+// New refuses a bucket whose versioning is not enabled, because a restore would overwrite its null versions. The caller must close the result.
+func New(ctx context.Context, config Config) (*Restorer, error) {
+	if config.Concurrency < 1 || len(config.Endpoints) == 0 {
+		return nil, fmt.Errorf("the concurrency is %d and there are %d endpoints; expected at least 1 of each", config.Concurrency, len(config.Endpoints))
+	}
+	for _, endpoint := range config.Endpoints {
+		if parsed, err := url.Parse(endpoint); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" {
+			return nil, fmt.Errorf("endpoint %q: expected http://HOST:PORT or https://HOST:PORT", endpoint)
+		}
+	}
+	restorer := &Restorer{newClient(&config)}
+	var versioning struct{ Status string }
+	err := restorer.client.readDocument(ctx, []sigv4.Field{{Name: "versioning"}}, &versioning)
+	if err == nil && versioning.Status != "Enabled" {
+		err = fmt.Errorf("the versioning status is %q; expected Enabled", versioning.Status)
+	}
+	if err != nil {
+		restorer.Close()
+		return nil, fmt.Errorf("bucket %s: %w", config.Bucket, err)
+	}
+	return restorer, nil
+}
+
+// Close ends the idle connections.
+func (r *Restorer) Close() { r.client.transport.CloseIdleConnections() }
+
+// listedVersion is a Version or a DeleteMarker. Other elements of a listing leave it without a key.
+type listedVersion struct {
+	XMLName      xml.Name
+	Key, ETag    string
+	VersionID    string `xml:"VersionId"`
+	LastModified time.Time
+	Size         int64
+	UserTags     string
+	UserMetadata struct {
+		Content string `xml:",innerxml"`
+	}
+}
+
+type versionPage struct {
+	IsTruncated         bool
+	NextKeyMarker       string
+	NextVersionIDMarker string          `xml:"NextVersionIdMarker"`
+	Entries             []listedVersion `xml:",any"`
+}
+
+// getState returns what a reader sees of v, which is nothing if v is a delete marker or the zero value.
+func (v *listedVersion) getState() [3]string {
+	return [...]string{v.ETag, v.UserTags, v.UserMetadata.Content}
+}
+
+// VisitChanges lists the prefix, and calls visit for each key whose bytes, headers or tags differ from those at the time.
+// It returns the number of keys that it has examined.
+func (r *Restorer) VisitChanges(ctx context.Context, visit func(Change) error) (keyCount int, err error) {
+	var newest listedVersion
+	isDecided := true
+	// decide takes the version of newest.Key at the time.
+	decide := func(target *listedVersion) error {
+		wasDecided := isDecided
+		if isDecided = true; wasDecided || target.getState() == newest.getState() {
+			return nil
+		}
+		key, err := url.PathUnescape(newest.Key)
+		change := Change{Key: key, currentETag: newest.ETag}
+		if target.ETag != "" {
+			change.VersionID, change.Size = target.VersionID, target.Size
+		}
+		if err != nil {
+			return err
+		}
+		return visit(change)
+	}
+	for page := (versionPage{IsTruncated: true}); page.IsTruncated; {
+		if isDecided {
+			page.NextVersionIDMarker = "" // The older versions of the last key do not matter.
+		}
+		if page, err = r.listNextPage(ctx, &page); err != nil {
+			return keyCount, fmt.Errorf("list the versions: %w", err)
+		}
+		for _, entry := range page.Entries {
+			if entry.Key != newest.Key {
+				err = decide(&listedVersion{})
+				newest, isDecided, keyCount = entry, false, keyCount+1
+			}
+			if err == nil && entry.LastModified.Unix() <= r.client.config.Time.Unix() {
+				err = decide(&entry)
+			}
+			if err != nil {
+				return keyCount, err
+			}
+		}
+	}
+	return keyCount, decide(&listedVersion{})
+}
+
+func (r *Restorer) listNextPage(ctx context.Context, previous *versionPage) (page versionPage, err error) {
+	keyMarker, err := url.PathUnescape(previous.NextKeyMarker)
+	if err != nil {
+		return page, err
+	}
+	err = r.client.readDocument(ctx, []sigv4.Field{
+		{Name: "encoding-type", Value: "url"}, {Name: "key-marker", Value: keyMarker}, {Name: "metadata", Value: "true"},
+		{Name: "prefix", Value: r.client.config.Prefix}, {Name: "version-id-marker", Value: previous.NextVersionIDMarker}, {Name: "versions"},
+	}, &page)
+	page.Entries = slices.DeleteFunc(page.Entries, func(entry listedVersion) bool { return entry.Key == "" })
+	return page, err
+}
+
+// ApplyChanges lists the prefix again, and makes each change. It reports each outcome to one call of report at a time, and
+// ends at the first error other than ErrKeyChanged.
+func (r *Restorer) ApplyChanges(ctx context.Context, report func(Change, error)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(r.client.config.Concurrency)
+	var mutex sync.Mutex
+	_, listErr := r.VisitChanges(ctx, func(change Change) error {
+		group.Go(func() error {
+			err := r.applyChange(ctx, change)
+			if err != nil && !errors.Is(err, ErrKeyChanged) {
+				return fmt.Errorf("restore key %q: %w", change.Key, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			report(change, err)
+			return nil
+		})
+		return ctx.Err()
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return listErr
+}
+
+func (r *Restorer) applyChange(ctx context.Context, change Change) error {
+	method, headers := http.MethodDelete, []sigv4.Field{{Name: "if-match", Value: change.currentETag}}
+	if change.currentETag == "" {
+		headers[0] = sigv4.Field{Name: "if-none-match", Value: "*"}
+	}
+	if change.VersionID != "" {
+		source := escapePath(r.client.config.Bucket+"/"+change.Key) + "?versionId=" + change.VersionID
+		method, headers = http.MethodPut, append(headers, sigv4.Field{Name: "x-amz-copy-source", Value: source})
+	}
+	_, err := r.client.send(ctx, method, change.Key, nil, headers...)
+	if failure, isResponse := errors.AsType[*responseError](err); isResponse &&
+		slices.Contains([]string{"PreconditionFailed", "NoSuchKey", "NoSuchVersion", "ConditionalRequestConflict"}, failure.Code) {
+		return ErrKeyChanged
+	}
+	return err
+}

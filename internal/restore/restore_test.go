@@ -1,0 +1,60 @@
+package restore
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// test/s3api checks a restore on a cluster. This server has the failures.
+func TestRestoreRetriesSkipsChangedKeysAndStopsAtARefusal(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	var writes []string
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch attempt := request.Header.Get("amz-sdk-request"); {
+		case request.URL.Query().Has("versioning"):
+			fmt.Fprint(response, "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		case request.Method == http.MethodGet:
+			fmt.Fprint(response, "<ListVersionsResult><Name>lake</Name>")
+			for _, key := range []string{"busy", "changed", "denied", "later"} {
+				fmt.Fprintf(response, "<Version><Key>%s</Key><ETag>tag</ETag><LastModified>2027-01-10T08:00:01.000Z</LastModified></Version>", key)
+			}
+			fmt.Fprint(response, "</ListVersionsResult>")
+		default:
+			write := fmt.Sprint(request.Method, " ", request.URL.Path, " ", request.Header.Get("if-match"), " ", attempt)
+			writes = append(writes, write)
+			if failure, found := map[string]responseError{
+				"DELETE /lake/busy tag attempt=1":    {status: http.StatusServiceUnavailable, Code: "SlowDown"},
+				"DELETE /lake/changed tag attempt=1": {status: http.StatusPreconditionFailed, Code: "PreconditionFailed"},
+				"DELETE /lake/denied tag attempt=1":  {status: http.StatusForbidden, Code: "AccessDenied"},
+			}[write]; found {
+				response.WriteHeader(failure.status)
+				fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", failure.Code)
+			}
+		}
+	}))
+	defer server.Close()
+	config := Config{Endpoints: []string{server.URL}, Bucket: "lake", Time: time.Date(2027, 1, 10, 8, 0, 0, 0, time.UTC), Concurrency: 1}
+	restorer, err := New(t.Context(), config)
+	require.NoError(t, err)
+	defer restorer.Close()
+
+	actual := make(map[string]error)
+	err = restorer.ApplyChanges(t.Context(), func(change Change, err error) { actual[change.Key] = err })
+	require.ErrorContains(t, err, `restore key "denied": 403 AccessDenied`)
+	require.Equal(t, map[string]error{"busy": nil, "changed": ErrKeyChanged}, actual)
+	server.Close()
+	require.Len(t, writes, 4)
+
+	config.Endpoints = []string{"host:9000"}
+	_, err = New(t.Context(), config)
+	require.ErrorContains(t, err, "expected http://HOST:PORT")
+}

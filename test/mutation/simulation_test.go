@@ -22,6 +22,7 @@ func TestSimulationChecks(t *testing.T) {
 		newMutant("abandon-needed-store", "fill journal disks", lostShard),
 		newMutant("rebuild-without-fence", "rebuild", lostWrite+"|"+lostShard),
 		newMutant("scrub-deletes-without-proof", "lost extent rows", "every key is readable"),
+		newMutant("liveness-skips-versions", "versioning", "every version is readable|every key is readable"),
 		newMutant("trust-local-clock", "", "not linearizable"),
 		newMutant("delete-standby-after-timeout", "stop clocks", "which has no row"),
 	})

@@ -22,6 +22,7 @@ import (
 	"github.com/tyto-store/tyto/internal/devcluster"
 	"github.com/tyto-store/tyto/internal/workload"
 	"github.com/tyto-store/tyto/test/clustertest"
+	"github.com/tyto-store/tyto/test/versiontest"
 )
 
 var (
@@ -48,6 +49,7 @@ const (
 	promiseRecovery     = "PROMISE unattended recovery"
 	promiseRepair       = "PROMISE damage is repaired"
 	promiseBuckets      = "PROMISE no answer from a deleted bucket"
+	promiseVersions     = "PROMISE every version is kept"
 )
 
 const voterCount = 9
@@ -77,6 +79,8 @@ type scenario struct {
 	states  map[string]*nodeState
 	// bucketContent is the current object of the bucket that is deleted and created again.
 	bucketContent string
+	// versions has every request to the bucket with versioning.
+	versions *versiontest.Checker
 	// auditedBodies are those that auditCopies has written in this round.
 	auditedBodies [][]byte
 	// mayLackVoters is set from `tyto recover`, which shrinks shards, until all have nine voters again.
@@ -145,6 +149,7 @@ func newScenario(t *testing.T, seed uint64) *scenario {
 	}
 	s.createAuditBucket()
 	s.recreateBucket(s.nodes[0])
+	s.createVersionedBucket()
 	return s
 }
 
@@ -154,6 +159,7 @@ func (s *scenario) runRound() {
 	s.lossDisk = s.drawDisk(slices.DeleteFunc(slices.Clone(zones), func(zone string) bool { return zone == s.lossZone })...)
 	s.t.Logf("new round: zone %s and %v may lose data", s.lossZone, s.lossDisk)
 	s.startLoads()
+	stopVersionClients := s.startVersionClients()
 	s.takeBackups()
 	for _, episode := range s.drawEpisodes() {
 		s.t.Logf("%s episode: %s", time.Now().Format("15:04:05.000"), episode.name)
@@ -167,11 +173,13 @@ func (s *scenario) runRound() {
 	for _, load := range s.loads {
 		load.Stop()
 	}
+	stopVersionClients()
 	s.waitForEncodedBytes()
 	s.checkRepairWithoutRestart()
 	// The restart empties the caches.
 	s.waitForVoters()
 	s.restartAll()
+	s.readEveryVersion()
 	for _, load := range s.loads {
 		s.checkSurvival(load)
 		require.NoError(s.t, load.CheckHistory(), promiseOrder)

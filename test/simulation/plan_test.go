@@ -23,6 +23,8 @@ type plan struct {
 	clockZone string
 	// encodes makes every closed extent due for erasure coding.
 	encodes bool
+	// keepsVersions enables the versioning of one bucket.
+	keepsVersions bool
 }
 
 func drawPlan(seed uint64) plan {
@@ -42,6 +44,7 @@ func drawPlan(seed uint64) plan {
 	if isLarge {
 		drawn.minNodesPerZone = largeZoneNodeCount + pick(random, 0, 0, 0, 1)
 	}
+	drawn.keepsVersions = random.IntN(2) == 0
 	return drawn
 }
 
@@ -64,6 +67,9 @@ func (p plan) describePlan() string {
 	}
 	if p.encodes {
 		description += ", erasure coding"
+	}
+	if p.keepsVersions {
+		description += ", versioning"
 	}
 	return description
 }

@@ -107,7 +107,7 @@ func (w *workload) put(ctx context.Context, gateway *machine, random *rand.Rand,
 	request.Kind, request.Value = history.Put, etag
 	_, err := w.send(ctx, gateway, request, func(ctx context.Context, objects *object.Service, bucket, key string) (_ history.Response, err error) {
 		if isMultipart {
-			err = uploadOnePart(ctx, objects, bucket, key, payload, getConditions(request))
+			_, err = uploadOnePart(ctx, objects, bucket, key, payload, getConditions(request))
 		} else {
 			_, err = objects.PutObject(ctx, object.PutInput{Bucket: bucket, Key: key, Conditions: getConditions(request), Payload: payload})
 		}
@@ -116,20 +116,19 @@ func (w *workload) put(ctx context.Context, gateway *machine, random *rand.Rand,
 	return err
 }
 
-func uploadOnePart(ctx context.Context, objects *object.Service, bucket, key string, payload object.Payload, conditions object.Conditions) error {
+func uploadOnePart(ctx context.Context, objects *object.Service, bucket, key string, payload object.Payload, conditions object.Conditions) (object.WriteOutput, error) {
 	upload, err := objects.CreateUpload(ctx, object.CreateUploadInput{Bucket: bucket, Key: key})
 	if err != nil {
-		return err
+		return object.WriteOutput{}, err
 	}
 	name := object.UploadName{Bucket: bucket, Key: key, UploadID: upload.UploadID}
 	part, err := objects.UploadPart(ctx, object.UploadPartInput{UploadName: name, PartNumber: 1, Payload: payload})
 	if err != nil {
-		return err
+		return object.WriteOutput{}, err
 	}
-	_, err = objects.CompleteUpload(ctx, object.CompleteUploadInput{
+	return objects.CompleteUpload(ctx, object.CompleteUploadInput{
 		UploadName: name, Parts: []object.CompletedPart{{PartNumber: 1, ETag: part.ETag.String()}}, Conditions: conditions,
 	})
-	return err
 }
 
 func (w *workload) delete(ctx context.Context, gateway *machine, historyKey, ifMatch string) error {
@@ -188,7 +187,9 @@ func (w *workload) list(ctx context.Context, gateway *machine, prefix, startAfte
 		})
 		response := history.Response{Truncated: output.IsTruncated}
 		for _, entry := range output.Objects {
-			response.Entries = append(response.Entries, history.Entry{Key: fmt.Sprint(bucket, "/", entry.Key), Value: entry.ETag.String()})
+			if !strings.HasPrefix(entry.Key, undoPrefix) {
+				response.Entries = append(response.Entries, history.Entry{Key: fmt.Sprint(bucket, "/", entry.Key), Value: entry.ETag.String()})
+			}
 		}
 		return response, err
 	})

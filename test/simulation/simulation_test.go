@@ -50,12 +50,13 @@ type simulation struct {
 func newSimulation(t *testing.T, seed uint64) *simulation {
 	s := &simulation{t: t, seed: seed, plan: drawPlan(seed), random: rand.New(rand.NewPCG(seed, 0))}
 	s.cluster = newCluster(t, drawSettings(s.random, seed, s.plan), seed)
-	s.workload = &workload{cluster: s.cluster, recorder: history.NewRecorder()}
+	s.workload = &workload{cluster: s.cluster, seed: seed, recorder: history.NewRecorder()}
 	return s
 }
 
 func (s *simulation) execute() {
 	s.formCluster()
+	s.enableVersioning()
 	s.checkFailover()
 	s.runFaultPhase()
 
@@ -210,6 +211,7 @@ func (s *simulation) readEverything() {
 		}
 		return group.Wait()
 	})
+	s.readEveryVersion()
 }
 
 // summarize shows what the run has exercised.

@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/history"
 	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/test/versiontest"
 )
 
 var buckets = []string{"lake-0", "lake-1", "lake-2"}
@@ -25,7 +26,10 @@ const (
 // workload is the clients of a simulation and what they have seen.
 type workload struct {
 	cluster  *cluster
+	seed     uint64
 	recorder *history.Recorder
+	// versions is nil until a bucket has versioning.
+	versions *versiontest.Checker
 	// bodies maps the ETag of every PUT that was sent to its bytes.
 	bodies  sync.Map
 	clients sync.WaitGroup
@@ -63,6 +67,7 @@ func (w *workload) pickGateway(random *rand.Rand) *machine {
 
 // startClients runs every kind of client until ctx ends.
 func (w *workload) startClients(ctx context.Context, random *rand.Rand) {
+	w.startVersionClients(ctx)
 	for range mixedClientCount {
 		w.startClient(ctx, random, 300*time.Millisecond, func(random *rand.Rand) { w.sendMixedRequest(ctx, random) })
 	}

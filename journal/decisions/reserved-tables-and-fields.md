@@ -36,7 +36,7 @@ The `.proto` files have no `reserved` statements for them: by convention those m
 - A table whose rows can hold segments is one row of `referenceTables` (`state/reference_tables.go`). A test finds such row types by reflection, fills every field that can hold a segment,
   and requires liveness, the reference scan and a move to see each.
 
-Versioning breaks three assumptions that the registry does not hide:
+Versioning broke three assumptions that the registry does not hide; [versioning.md](versioning.md) has the result:
 
 1. Readers open the tables in the order in which segments pass between them. Deleting the newest version passes them back from table 5 to table 0, so a reader then needs one snapshot of both.
 2. `readLayout` assumes that a version never returns.

@@ -230,3 +230,31 @@ func TestPolicyThatCannotBeEvaluatedAsWrittenIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, expected, text)
 	}
 }
+
+// BenchmarkAuthorization measures what a GET spends on its token and on a catalog's policy, without the signature.
+func BenchmarkAuthorization(b *testing.B) {
+	tokens, key := NewTokens(nil), &topology.AccessKey{Id: "KEY", Secret: GenerateSecret(), Grants: []*topology.Grant{{Bucket: "lake"}}}
+	session, err := tokens.Issue(Principal{Key: key}, SessionRequest{PolicyTexts: []string{wrapStatements(
+		`"Effect": "Allow", "Action": ["s3:PutObject", "s3:DeleteObject"], "Resource": "arn:aws:s3:::lake/db/events/*"`,
+		`"Effect": "Allow", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::lake", "Condition": {"StringLike": {"s3:prefix": "db/events/*"}}`,
+		`"Effect": "Allow", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::lake/db/events/*"`,
+	)}})
+	require.NoError(b, err)
+	request := &Request{Action: GetObject, Bucket: "lake", Key: "db/events/data/00000-0-0123456789abcdef.parquet"}
+	for _, variant := range []string{"key", "cached session", "new session"} {
+		b.Run(variant, func(b *testing.B) {
+			principal := &Principal{Key: key}
+			for b.Loop() {
+				if variant == "new session" {
+					tokens.sessions.Invalidate(session.ID)
+				}
+				if variant != "key" {
+					principal.Session, err = tokens.open(session.ID, session.Token)
+				}
+				if err != nil || variant != "key" && !principal.Session.hasParent(key) || !principal.Allows(request, nil, nil) {
+					b.Fatal("the request was refused", err)
+				}
+			}
+		})
+	}
+}

@@ -37,6 +37,8 @@ type Resolver struct {
 	Tokens *Tokens
 	// GetTime returns Principal.Time.
 	GetTime func() time.Time
+	// GetMaxIssueTime bounds the start of a session, because GetTime follows a local clock that is far ahead.
+	GetMaxIssueTime func() time.Time
 }
 
 // Resolve returns the Principal of an access key ID and a session token, which is empty unless the ID is a session's.
@@ -61,6 +63,9 @@ func (r *Resolver) Resolve(id, token string) (Principal, error) {
 func (r *Resolver) IssueSession(parent Principal, request SessionRequest) (*Session, error) {
 	if !r.View.Snapshot().Supports(topology.FeatureAccessPolicies) {
 		return nil, ErrUpgradePending
+	}
+	if maxTime := r.GetMaxIssueTime(); parent.Time.After(maxTime) {
+		parent.Time = maxTime
 	}
 	return r.Tokens.Issue(parent, request)
 }

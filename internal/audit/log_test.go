@@ -106,3 +106,15 @@ func TestRenamingTheFileRotatesTheLog(t *testing.T) {
 		require.Equal(t, expected, string(actual))
 	}
 }
+
+func BenchmarkRecord(b *testing.B) {
+	log := NewLog(io.Discard, false)
+	defer log.Flush()
+	event := &Event{
+		Time: time.Now(), RequestID: []byte("0123456789abcdef"), Address: netip.IPv6Loopback(), KeyID: "TYEXAMPLEACCESSKEYID",
+		Operation: "PutObject", Bucket: "lake", Key: "db/events/data/00000-0-0123456789abcdef.parquet", Status: 200,
+	}
+	for b.Loop() {
+		log.Record(event)
+	}
+}

@@ -1,13 +1,20 @@
 package node
 
 import (
+	"time"
+
 	"github.com/tyto-store/tyto/internal/access"
+	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
-// newTokens includes the cluster's ID, because clusters can share a join token and an imported key.
-func (s *services) newTokens() *access.Tokens {
-	return access.NewTokens([]byte(s.view.Snapshot().ClusterId + " " + s.node.config.Token))
+func (s *services) newResolver() *access.Resolver {
+	return &access.Resolver{
+		View: s.view, Lease: s.keyLease.Lease, GetTime: s.cappedClock.GetExpiryTime,
+		GetMaxIssueTime: func() time.Time { return s.cappedClock.Wall().Add(control.MaxWallClockSkew) },
+		// Clusters can share a join token and an imported key.
+		Tokens: access.NewTokens([]byte(s.view.Snapshot().ClusterId + " " + s.node.config.Token)),
+	}
 }
 
 // s3Access implements s3.Access for a node whose S3 server starts before it has joined.

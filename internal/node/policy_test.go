@@ -136,11 +136,15 @@ func TestChangedGrantsHoldOnANodeWithoutTheController(t *testing.T) {
 func TestSessionWorksOnEveryNodeUntilItsParentIsRevoked(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 		cluster.createKey("parent")
-		issuer := s3Access{cluster.nodes["a1"]}
+		cluster.addGateway("g1")
+		cluster.getClock("g1").StepWall(1000 * time.Hour)
+		issuer := s3Access{cluster.nodes["g1"]}
 		parent, err := issuer.Resolve("parent", "")
 		require.NoError(t, err)
 		session, err := issuer.IssueSession(parent, access.SessionRequest{Duration: time.Hour})
 		require.NoError(t, err)
+		maxExpiry := cluster.getClock("a1").Wall().Add(time.Hour + control.MaxWallClockSkew + time.Second)
+		require.LessOrEqual(t, session.ExpiresUnixSeconds, maxExpiry.Unix(), "the issuer's clock is ahead")
 		principals := map[string]access.Principal{}
 		for name, running := range cluster.nodes {
 			principals[name], err = s3Access{running}.Resolve(session.ID, session.Token)

@@ -136,7 +136,7 @@ func (s *services) startGateway() {
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.cappedClock, Stopped: s.node.ctx.Done(),
 	})
 	s.node.s3Objects.Operations, s.node.s3Objects.BucketPolicies = s.objects, s.objects
-	s.resolver = &access.Resolver{View: s.view, Lease: s.keyLease.Lease, GetTime: s.cappedClock.GetExpiryTime, Tokens: s.newTokens()}
+	s.resolver = s.newResolver()
 }
 
 func (s *services) startControl(joiner *control.Joiner) {

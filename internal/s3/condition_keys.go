@@ -46,7 +46,14 @@ func (c *call) FindConditionValue(key string) (string, access.Presence) {
 		encoded, _, _ := strings.Cut(value, "?versionId=")
 		path, _ := url.QueryUnescape(encoded) // The operation refuses a source that cannot be decoded.
 		return strings.TrimPrefix(path, "/"), presence
-	case "s3:if-match", "s3:if-none-match":
+	case "s3:if-none-match":
+		// Policies require the header to forbid overwrites, since S3 accepts only * in a write. An ETag would allow one here.
+		value, presence := c.findHeaderValue("if-none-match")
+		if c.operation.isWrite() && presence == access.Present && value != "*" && value != `"*"` {
+			return "", access.Absent
+		}
+		return value, presence
+	case "s3:if-match":
 	default:
 		if isInUpload {
 			return "", access.CheckedEarlier

@@ -107,7 +107,7 @@ func TestConditionsSeeWhatTheOperationUses(t *testing.T) {
 		},
 		{
 			"PutObject", `"Null": {"s3:if-none-match": "true"}, "Bool": {"s3:ObjectCreationOperation": "true"}`,
-			[]testRequest{put, validRequests["CopyObject"], validRequests["CompleteMultipartUpload"]},
+			[]testRequest{put, put.withHeaders(`if-none-match: "0"`), validRequests["CopyObject"], validRequests["CompleteMultipartUpload"]},
 			[]testRequest{put.withHeaders("if-none-match: *"), validRequests["CreateMultipartUpload"], validRequests["UploadPart"]},
 		},
 		{

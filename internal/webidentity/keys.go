@@ -27,6 +27,8 @@ const (
 	minFetchInterval = 5 * time.Second
 	fetchTimeout     = 4 * time.Second
 	maxDocumentSize  = 1 << 20
+	// maxWaiters bounds the unauthenticated requests that a slow issuer holds.
+	maxWaiters = 256
 )
 
 // keyCache holds the signing keys of one issuer.
@@ -35,8 +37,9 @@ type keyCache struct {
 	client  *http.Client
 	getTime func() time.Time
 	// fetchMutex serializes the replacements of state.
-	fetchMutex sync.Mutex
-	state      atomic.Pointer[keyState]
+	fetchMutex  sync.Mutex
+	waiterCount atomic.Int32
+	state       atomic.Pointer[keyState]
 }
 
 type keyState struct {
@@ -103,6 +106,12 @@ func (c *keyCache) findKeys(ctx context.Context, id string) ([]jose.JSONWebKey, 
 }
 
 func (c *keyCache) refreshKeys(ctx context.Context) *keyState {
+	defer c.waiterCount.Add(-1)
+	if c.waiterCount.Add(1) > maxWaiters {
+		refused := *c.state.Load()
+		refused.err = fmt.Errorf("%d requests wait for the issuer", maxWaiters)
+		return &refused
+	}
 	c.fetchMutex.Lock()
 	defer c.fetchMutex.Unlock()
 	next := *c.state.Load()

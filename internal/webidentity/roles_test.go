@@ -72,7 +72,10 @@ func TestKeysFollowRotationsAndOutlastAShortOutage(t *testing.T) {
 	second := issuer.Sign(issuer.GetClaims())
 	require.ErrorIs(t, verifyAfter(0, second), ErrInvalidToken)
 	require.EqualValues(t, 1, issuer.FetchCount.Load())
-	require.NoError(t, verifyAfter(minFetchInterval, second))
+	roles.byName["engine"].keys.waiterCount.Store(maxWaiters)
+	require.ErrorIs(t, verifyAfter(minFetchInterval, second), ErrIssuerUnavailable)
+	roles.byName["engine"].keys.waiterCount.Store(0)
+	require.NoError(t, verifyAfter(0, second))
 	require.ErrorIs(t, verifyAfter(0, first), ErrInvalidToken)
 
 	issuer.IsDown.Store(true)

@@ -157,9 +157,7 @@ func TestRulesExpireOnlyWhatTheySelect(t *testing.T) {
 		cluster.skipDays(5)
 		require.Len(t, cluster.listKeys(), 7)
 		output, _ := cluster.readObject("c1", "bucket", "logs/b")
-		deadline, found := cluster.getObjects("c1").FindExpiration("bucket", "logs/b", output.Size, output.Tags, output.ModificationTime)
-		require.True(t, found)
-		require.Equal(t, output.ModificationTime.Truncate(lifecycle.Day).AddDate(0, 0, 11).UnixMilli(), deadline.Time)
+		require.Equal(t, output.ModificationTime.Truncate(lifecycle.Day).AddDate(0, 0, 11).UnixMilli(), output.Expiration.Time)
 
 		cluster.stepClocks(nineNodes, 10*expiryDay)
 		for len(cluster.listKeys()) > 4 {

@@ -116,7 +116,8 @@ func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, condi
 		if update.Revision++; receipt.VersionID != nil {
 			update.WriteId, update.Revision = receipt.VersionID, 0
 		}
-		output = toWriteOutput(record)
+		output, update.Size = toWriteOutput(record), record.Size
+		output.Expiration = s.findExpiration(input.Bucket, input.Key, update)
 		output.VersionID, output.SourceVersionID = formatVersionID(receipt.VersionID), cmp.Or(input.Source.VersionID, source.VersionID)
 		output.ModificationTime = s.resolveStoredTime(ctx, input.Bucket, input.Key, update, receipt.StoredTime)
 		return nil

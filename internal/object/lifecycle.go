@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"time"
 
 	"github.com/maypok86/otter/v2"
 
@@ -64,17 +63,18 @@ func (s *Service) SetLifecycle(ctx context.Context, bucketName string, configura
 	}))
 }
 
-// FindExpiration returns when a current version expires under the rules that the gateway has cached. It makes no call.
-func (s *Service) FindExpiration(bucketName, key string, size int64, tags Pairs, modificationTime time.Time) (_ lifecycle.Deadline, found bool) {
+// findExpiration returns when version expires as the current one, under the rules that the gateway has cached. A shard
+// has just accepted their generation.
+func (s *Service) findExpiration(bucketName, key string, version *metadata.Object) (deadline lifecycle.Deadline) {
 	bucket := s.metadata.FindCachedBucket(bucketName)
-	if len(bucket.GetConfiguration()) == 0 {
-		return lifecycle.Deadline{}, false
+	if len(bucket.GetConfiguration()) == 0 || !version.IsLatest() {
+		return deadline
 	}
-	policy := s.findPolicy(bucket)
-	if policy == nil {
-		return lifecycle.Deadline{}, false
+	if policy := s.findPolicy(bucket); policy != nil {
+		candidate := lifecycle.Candidate{Key: key, Size: int64(version.Size), Tags: Pairs(version.Tags), StartTime: version.ModifiedTime}
+		deadline, _ = policy.FindDeadline(lifecycle.CurrentVersion, &candidate)
 	}
-	return policy.FindDeadline(lifecycle.CurrentVersion, &lifecycle.Candidate{Key: key, Size: size, Tags: tags, StartTime: modificationTime.UnixMilli()})
+	return deadline
 }
 
 // findPolicy returns nil unless bucket has valid rules.

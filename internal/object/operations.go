@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"time"
 
 	"github.com/tyto-store/tyto/internal/lifecycle"
 )
@@ -41,5 +40,4 @@ type Operations interface {
 
 	GetLifecycle(ctx context.Context, bucket string) (*lifecycle.Configuration, error)
 	SetLifecycle(ctx context.Context, bucket string, configuration *lifecycle.Configuration) error
-	FindExpiration(bucket, key string, size int64, tags Pairs, modificationTime time.Time) (_ lifecycle.Deadline, found bool)
 }

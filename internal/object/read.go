@@ -131,7 +131,7 @@ func (s *Service) readVersion(ctx context.Context, bucket, key, versionText stri
 
 // selectBytes applies the conditions, and then the range or the part number, to record.
 func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *metadata.Object, output *GetOutput) error {
-	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record}
+	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record, Expiration: s.findExpiration(input.Bucket, input.Key, record)}
 	output.VersionID = cmp.Or(input.VersionID, output.VersionID)
 	if failpoint.IsEnabled("omit-last-byte") {
 		output.Length = max(0, output.Length-1)

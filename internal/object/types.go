@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
@@ -93,6 +94,8 @@ type GetOutput struct {
 	Info
 	// ChecksumType is that of the whole object, also when a part is selected.
 	ChecksumType ChecksumType
+	// Expiration is zero unless a rule selects the version, and that is the current one.
+	Expiration lifecycle.Deadline
 	// Offset and Length delimit the selected bytes.
 	Offset, Length int64
 	// IsPartial calls for status 206 and a Content-Range header.
@@ -150,6 +153,8 @@ type WriteOutput struct {
 	ETag             ETag
 	ModificationTime time.Time
 	Checksum         Checksum
+	// Expiration is zero if no rule selects the object, and after the retry of a copy or a completion that had succeeded.
+	Expiration lifecycle.Deadline
 	// VersionID is empty without versioning. SourceVersionID is the Info.VersionID of the source of a copy.
 	VersionID, SourceVersionID string
 }

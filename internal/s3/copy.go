@@ -52,6 +52,7 @@ func (c *call) copyObject() (err error) {
 	}
 	c.addWrittenVersionHeader(&output)
 	c.addVersionHeader(sourceVersionIDHeader, output.SourceVersionID)
+	c.addExpirationHeader(output.Expiration)
 	const root = "CopyObjectResult"
 	result := c.startResult(root)
 	if !output.ModificationTime.IsZero() {

@@ -93,7 +93,7 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	c.addVersionHeader(versionIDHeader, output.VersionID)
 	c.addStoredHeaders(output.Headers)
 	if !output.IsNoncurrent {
-		c.addExpirationHeader(output.Size, output.Tags, output.ModificationTime)
+		c.addExpirationHeader(output.Expiration)
 	}
 	if len(output.Tags) > 0 {
 		c.addCountHeader("x-amz-tagging-count", output.Tags.Len())

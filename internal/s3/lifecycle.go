@@ -8,7 +8,6 @@ import (
 
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/lifecycle"
-	"github.com/tyto-store/tyto/internal/object"
 )
 
 const (
@@ -76,10 +75,9 @@ func (c *call) deleteLifecycle() error {
 	return c.respond(http.StatusNoContent, nil)
 }
 
-// addExpirationHeader describes the current version of the request's key. It uses c.scratch.
-func (c *call) addExpirationHeader(size int64, tags object.Pairs, modificationTime time.Time) {
-	deadline, found := c.objects.FindExpiration(c.bucket, c.key, size, tags, modificationTime)
-	if !found || deadline.Time > maxHTTPDate || c.getParameter("versionId") != "" {
+// addExpirationHeader uses c.scratch.
+func (c *call) addExpirationHeader(deadline lifecycle.Deadline) {
+	if deadline.RuleID == "" || deadline.Time > maxHTTPDate || c.hasSentDeclaration {
 		return
 	}
 	c.scratch = httpserver.AppendDate(append(c.scratch[:0], `expiry-date="`...), time.UnixMilli(deadline.Time))

@@ -29,15 +29,10 @@ func (s *recordingStore) SetLifecycle(_ context.Context, bucket string, configur
 	return s.record(bucket, configuration)
 }
 
-func (*recordingStore) FindExpiration(string, string, int64, object.Pairs, time.Time) (lifecycle.Deadline, bool) {
-	return lifecycle.Deadline{}, false
-}
-
 // lifecycleStore keeps one configuration in its stored encoding.
 type lifecycleStore struct {
 	recordingStore
-	encoded  atomic.Pointer[[]byte]
-	deadline lifecycle.Deadline
+	encoded atomic.Pointer[[]byte]
 }
 
 func (s *lifecycleStore) GetLifecycle(context.Context, string) (*lifecycle.Configuration, error) {
@@ -56,10 +51,6 @@ func (s *lifecycleStore) SetLifecycle(_ context.Context, _ string, configuration
 	}
 	s.encoded.Store(new(metadata.EncodeMessage(configuration)))
 	return configuration.Validate()
-}
-
-func (s *lifecycleStore) FindExpiration(string, string, int64, object.Pairs, time.Time) (lifecycle.Deadline, bool) {
-	return s.deadline, true
 }
 
 func TestLifecycleRulesReturnAsTheyWereStored(t *testing.T) {
@@ -122,12 +113,10 @@ func TestLifecycleParserSkipsNoElement(t *testing.T) {
 	}
 }
 
-func TestExpirationHeaderDescribesTheCurrentVersion(t *testing.T) {
+func TestExpirationHeaderEscapesTheRuleID(t *testing.T) {
 	deadline := lifecycle.Deadline{Time: time.Date(2030, 1, 2, 0, 0, 0, 0, time.UTC).UnixMilli(), RuleID: "old \"logs\"\r\n"}
-	server := startServer(t, Config{Objects: &lifecycleStore{deadline: deadline}})
-	for _, line := range []string{"PUT /lake/key", "GET /lake/key", "HEAD /lake/key"} {
-		actual := server.send(testRequest{line: line}).header.Get("x-amz-expiration")
-		require.Equal(t, `expiry-date="Wed, 02 Jan 2030 00:00:00 GMT", rule-id="old%20%22logs%22%0D%0A"`, actual, line)
-	}
-	require.Empty(t, server.send(testRequest{line: "GET /lake/key?versionId=null"}).header.Get("x-amz-expiration"))
+	server := startServer(t, Config{Objects: &recordingStore{get: object.GetOutput{Expiration: deadline}}})
+	actual := server.send(testRequest{line: "HEAD /lake/key"}).header.Get("x-amz-expiration")
+	require.Equal(t, `expiry-date="Wed, 02 Jan 2030 00:00:00 GMT", rule-id="old%20%22logs%22%0D%0A"`, actual)
+	require.NotContains(t, server.send(testRequest{line: "PUT /lake/key"}).header, "X-Amz-Expiration")
 }

@@ -170,6 +170,7 @@ func (c *call) completeUpload() (err error) {
 		return err
 	}
 	c.addWrittenVersionHeader(&output)
+	c.addExpirationHeader(output.Expiration)
 	const root = "CompleteMultipartUploadResult"
 	result := c.startResult(root).raw("<Location>http")
 	if c.server.config.TLS != nil {

@@ -40,7 +40,7 @@ func (c *call) putObject() (err error) {
 	if err != nil {
 		return err
 	}
-	c.addExpirationHeader(output.Size, input.Tags, output.ModificationTime)
+	c.addExpirationHeader(output.Expiration)
 	return c.respondStored(&output, object.ChecksumTypeFullObject)
 }
 

@@ -42,7 +42,8 @@ def pytest_configure(config: pytest.Config) -> None:
 @pytest.fixture(scope="session")
 def cluster(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     directory = tmp_path_factory.mktemp("cluster")
-    with run_cluster(directory, request.config.stash[SERVER_ARGUMENTS]) as started:
+    server_arguments = ["--lifecycle-day", "20s", *request.config.stash[SERVER_ARGUMENTS]]
+    with run_cluster(directory, server_arguments) as started:
         endpoint = started.get_endpoints("a")[0]
         assert endpoint.scheme == request.config.getoption("scheme")
         os.environ.update(

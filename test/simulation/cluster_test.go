@@ -27,6 +27,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent/store"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
 	metadataserver "github.com/tyto-store/tyto/internal/metadata/server"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
@@ -55,7 +56,7 @@ type settings struct {
 	RosterReadRate float64
 	// MaxActiveReplicas is sometimes negative, so that every unused shard is quiescent.
 	MaxActiveReplicas int
-	Encodes           bool
+	Encodes, Expires  bool
 	// ForwardsBodies makes gateways send their small bodies to the leaders at any rate.
 	ForwardsBodies bool
 }
@@ -82,6 +83,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 		RetainedLogBytes:   pick[int64](random, 256<<10, 64<<20),
 		EpochInterval:      plan.epochInterval,
 		Encodes:            plan.encodes,
+		Expires:            plan.expires,
 		RosterReadRate:     []float64{1, 1, 30}[seed%3],
 		MaxActiveReplicas:  -int(seed % 2),
 		ForwardsBodies:     seed/2%2 == 1,
@@ -107,6 +109,10 @@ func (s settings) tune(componentConfig any) {
 	case *repair.Config:
 		config.GracePeriod, config.ScrubPeriod = 4*time.Second, 10*time.Second
 		config.RebalanceMinAge = -100_000 * time.Hour // Every closed extent may move, whatever the wall clocks say.
+	case *expiry.Config:
+		if s.Expires {
+			config.Day = lifecycleDay
+		}
 	case *store.Config:
 		config.RecentBytes = 256 << 10
 	}

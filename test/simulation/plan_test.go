@@ -19,6 +19,8 @@ type plan struct {
 	longFault       longFault
 	minNodesPerZone int
 	epochInterval   time.Duration
+	// expires adds a bucket with lifecycle rules.
+	expires bool
 	// clockZone is the only zone in which clocks stop (I14).
 	clockZone string
 	// encodes makes every closed extent due for erasure coding.
@@ -45,6 +47,7 @@ func drawPlan(seed uint64) plan {
 		drawn.minNodesPerZone = largeZoneNodeCount + pick(random, 0, 0, 0, 1)
 	}
 	drawn.keepsVersions = random.IntN(2) == 0
+	drawn.expires = random.IntN(3) == 0 && drawn.longFault.inject == nil
 	return drawn
 }
 
@@ -61,6 +64,9 @@ func (p plan) describePlan() string {
 	description := "damage: " + p.damage.name
 	if p.longFault.inject != nil {
 		description += ", long fault: " + p.longFault.name
+	}
+	if p.expires {
+		description += ", lifecycle"
 	}
 	if p.minNodesPerZone > 0 {
 		description += fmt.Sprintf(", large cluster: %d nodes", len(zones)*p.minNodesPerZone)

@@ -58,7 +58,10 @@ func (s *simulation) execute() {
 	s.formCluster()
 	s.enableVersioning()
 	s.checkFailover()
+	stopExpiryClient, checkExpiry := s.startExpiry()
+	defer stopExpiryClient()
 	s.runFaultPhase()
+	stopExpiryClient()
 
 	s.cluster.logger.Warn("PHASE the faults have stopped")
 	if s.finishDamage != nil {
@@ -79,6 +82,8 @@ func (s *simulation) execute() {
 		time.Sleep(scrubDuration)
 		s.waitUntilHealthy()
 	}
+	checkExpiry()
+	s.checkUsage()
 	if s.seed%2 == 0 {
 		s.checkGrowth()
 		s.checkDecommission()

@@ -69,7 +69,7 @@ type Config struct {
 	Coherence  coherence.Mode
 	// PrefersLocalBlocks is lookup.Config.PrefersLocalBlocks.
 	PrefersLocalBlocks bool
-	// RosterReadRate is journal.Config.RosterReadRate.
+	// RosterReadRate is journal.Config.RosterReadRate and lookup.Config.RelayReadRate.
 	RosterReadRate   float64
 	TrustsClocks     bool
 	JournalTiming    journal.Timing

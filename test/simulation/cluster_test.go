@@ -52,7 +52,7 @@ type settings struct {
 	// RetainedLogBytes is sometimes so small that every lagging replica needs a snapshot.
 	RetainedLogBytes int64
 	EpochInterval    time.Duration
-	// RosterReadRate is mostly so low that every shard with a reader has a roster.
+	// RosterReadRate is mostly so low that every shard with a reader has a roster, and overlapping reads use relays.
 	RosterReadRate float64
 	// MaxActiveReplicas is sometimes negative, so that every unused shard is quiescent.
 	MaxActiveReplicas int
@@ -98,7 +98,7 @@ func (s settings) tune(componentConfig any) {
 	switch config := componentConfig.(type) {
 	case *journal.Config:
 		config.MemtableBytes, config.SegmentBytes, config.RetainedLogBytes = 256<<10, 128<<10, s.RetainedLogBytes
-		config.Timing.ScrubInterval, config.RosterReadRate = 10*time.Second, s.RosterReadRate
+		config.Timing.ScrubInterval = 10 * time.Second
 		config.MaxActiveReplicas = s.MaxActiveReplicas
 	case *writer.Config:
 		config.MaxExtentSize, config.MaxExtentAge = s.ExtentBytes, 5*time.Second
@@ -219,7 +219,7 @@ func (c *cluster) start(target *machine) {
 		Name: target.name, Zone: target.zone, Disks: slices.Clone(target.disks), MarkerDisk: target.markerDisk,
 		Network: started.host, ListenAddress: target.name, Join: c.seeds, Token: joinToken,
 		CacheBytes: 2 << 20, Coherence: c.settings.Coherence, VoterGracePeriod: 4 * time.Second, EpochInterval: c.settings.EpochInterval,
-		Tune: c.settings.tune, Clock: target.clock, Logger: c.logger.With("machine", target.name), Registerer: started.registry,
+		RosterReadRate: c.settings.RosterReadRate, Tune: c.settings.tune, Clock: target.clock, Logger: c.logger.With("machine", target.name), Registerer: started.registry,
 	}
 	if c.settings.HasJournalDisk && len(target.disks) > 0 {
 		config.JournalDisk, config.Disks = config.Disks[0], config.Disks[1:]

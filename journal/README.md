@@ -53,6 +53,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Expiry is a stateless sweep of conditional deletes](decisions/lifecycle-expiry.md)
 - [Four admitted limits that stay](decisions/limits-that-stay.md)
 - [Levelling the leaders by load](decisions/load-levelling.md)
+- [Relays for a popular key](decisions/lookup-relays.md)
 - [Why a lookup waits longer than a call](decisions/lookup-waits.md)
 - [Spreading a new bucket](decisions/new-bucket.md)
 - [Running beside one release, and opening the disks of all](decisions/old-releases.md)

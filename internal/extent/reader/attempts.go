@@ -44,13 +44,18 @@ type readAttempts struct {
 	startedAt    time.Time
 	// sentAt is the start of the latest attempt.
 	sentAt time.Time
+	// isBackingOff is set when a disk was busy while another attempt runs.
+	isBackingOff bool
 }
 
 func (a *readAttempts) isExhausted() bool { return len(a.candidates) == 0 && a.runningCount == 0 }
 
-// startNext returns disk 0 if no candidate is left. A queueTimeout of 0 means none.
+// startNext returns disk 0 if nothing is to be sent now. Its next call is due at a response, or after hedgeDelay. Durations of 0 mean none.
 func (a *readAttempts) startNext(now time.Time) (disk topology.DiskID, queueTimeout, hedgeDelay time.Duration) {
-	if len(a.candidates) == 0 {
+	if a.isBackingOff {
+		a.isBackingOff = false
+		return 0, 0, max(a.hedgeDelay, now.Sub(a.startedAt)/2)
+	} else if len(a.candidates) == 0 {
 		return 0, 0, 0
 	}
 	disk, a.candidates, a.sentAt = a.candidates[0], a.candidates[1:], now
@@ -61,7 +66,7 @@ func (a *readAttempts) startNext(now time.Time) (disk topology.DiskID, queueTime
 		queueTimeout = max(age/soleQueueDivisor, a.hedgeDelay/2)
 	}
 	a.runningCount++
-	hedgeDelay = a.hedgeDelay << (a.runningCount - 1)
+	hedgeDelay = max(a.hedgeDelay<<(a.runningCount-1), now.Sub(a.startedAt)/2)
 	if a.isLarge {
 		hedgeDelay += queueTimeout
 	}
@@ -72,4 +77,5 @@ func (a *readAttempts) finishAttempt(disk topology.DiskID, isBusy bool) {
 	if a.runningCount--; isBusy && a.sentAt.Sub(a.startedAt) < maxBusyTime {
 		a.candidates = append(slices.Clip(a.candidates), disk)
 	}
+	a.isBackingOff = isBusy && a.runningCount > 0
 }

@@ -28,7 +28,7 @@ func limitDiskRates(cluster *extenttest.Cluster, object *extenttest.Object, byte
 func TestOverloadedDisksServeEachReadAboutOnce(t *testing.T) {
 	for name, load := range map[string]struct{ size, bytesPerSecond, clientCount int }{
 		"large": {size: 1 << 20, bytesPerSecond: 2e6, clientCount: 27},
-		"small": {size: 32 << 10, bytesPerSecond: 400e3, clientCount: 216},
+		"small": {size: 16 << 10, bytesPerSecond: 200e3, clientCount: 216},
 	} {
 		t.Run(name, func(t *testing.T) {
 			extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {

@@ -283,18 +283,21 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 	}
 	attempts := readAttempts{candidates: disks, isLarge: !isSmall, hedgeDelay: getHedgeDelay(meanLatency.Get(), !isSmall), startedAt: startedAt}
 	results := make(chan readResult, len(disks))
-	timer := time.NewTimer(attempts.hedgeDelay)
-	defer timer.Stop()
+	var timer *time.Timer
 
 	failure, hasFirstAnswered := extent.ErrCorrupt, false
 	var missing []topology.DiskID
 	for sentAt := startedAt; !attempts.isExhausted() && len(missing) < maxMissingCount; sentAt = time.Now() {
-		if disk, queueTimeout, hedgeDelay := attempts.startNext(sentAt); disk != 0 {
+		disk, queueTimeout, hedgeDelay := attempts.startNext(sentAt)
+		if disk != 0 {
 			request.Disk, request.QueueTimeoutMs = disk, uint32(queueTimeout.Milliseconds())
 			r.sendRead(method, request, sentAt, results)
-			if hedgeDelay != attempts.hedgeDelay || sentAt != startedAt {
-				timer.Reset(hedgeDelay)
-			}
+		}
+		if timer == nil {
+			timer = time.NewTimer(hedgeDelay)
+			defer timer.Stop()
+		} else if hedgeDelay > 0 {
+			timer.Reset(hedgeDelay)
 		}
 		var result readResult
 		select {

@@ -66,6 +66,7 @@ linters:
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/flow
+            - github.com/tyto-store/tyto/internal/md5lanes
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology

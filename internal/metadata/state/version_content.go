@@ -1,8 +1,8 @@
 package state
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -104,15 +104,15 @@ func releaseContent(batch journal.Batch, objectKey []byte, version *metadata.Obj
 	return errors.Join(deleteLayoutSegmentRows(batch, objectKey, layout), deleteRows(batch, layout.table, layout.getSpan(0)))
 }
 
-// loadContent replaces the parts of a noncurrent version, which have only their write IDs, with the stored ones.
+// loadContent replaces the parts of a noncurrent version, which have only their write IDs, with the stored ones. An absent row
+// makes only that version unreadable, whereas an error would fail every replica's store at each replay.
 func loadContent(reader journal.Reader, objectKey []byte, version *metadata.Object) error {
 	for index := 0; index < len(version.Parts) && !version.IsLatest(); index++ {
-		writeID := version.Parts[index].WriteId
-		part, err := getRecord[metadata.Part](reader, metadata.ContentTable, keys.EncodeContentPart(objectKey, writeID))
-		if err != nil || part == nil {
-			return errors.Join(fmt.Errorf("cannot read part %x of version %x of key %q", writeID, version.WriteId, objectKey), err)
+		part, err := getRecord[metadata.Part](reader, metadata.ContentTable, keys.EncodeContentPart(objectKey, version.Parts[index].WriteId))
+		if err != nil {
+			return err
 		}
-		version.Parts[index] = part
+		version.Parts[index] = cmp.Or(part, version.Parts[index])
 	}
 	return nil
 }

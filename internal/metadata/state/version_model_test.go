@@ -390,3 +390,14 @@ func TestVersionFieldsNeedTheirProtocolVersion(t *testing.T) {
 		require.EqualValues(t, 4, summary.MinProtocolVersion)
 	}
 }
+
+func TestAbsentContentRowDoesNotFailTheStore(t *testing.T) {
+	t.Parallel()
+	m := newVersionModel(t, 1)
+	m.versioning = enabled
+	m.put("a", 1, false)
+	m.delete("a")
+	require.NoError(t, m.Delete(metadata.ContentTable, keys.EncodeContentPart(encodeTestKey("a"), m.frames[0].writeID)))
+	m.remove("a", m.versions["a"][0].id)
+	require.Empty(t, m.getObject("a").Parts[0].Segments)
+}

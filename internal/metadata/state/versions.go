@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -65,11 +64,7 @@ func findNoncurrentVersion(reader journal.Reader, objectKey, versionID []byte) (
 	if err != nil {
 		return nil, err
 	}
-	version, err := getRecord[metadata.Object](reader, metadata.VersionTable, keys.EncodeVersion(objectKey, sequence))
-	if err == nil && version == nil {
-		err = fmt.Errorf("version %x of key %q has no row with its sequence number %d", versionID, objectKey, sequence)
-	}
-	return version, err
+	return getRecord[metadata.Object](reader, metadata.VersionTable, keys.EncodeVersion(objectKey, sequence))
 }
 
 // findSelectedObject returns the version with command.VersionId or else the current one, and nil for a delete marker.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -249,7 +250,7 @@ func (a *Agent) executeResize(ctx context.Context, replica *journal.Replica, dec
 	var err error
 	if decision.isSplitBySize {
 		var median []byte
-		if median, err = replica.FindMedianKey(ctx); median != nil {
+		if median, err = replica.FindMedianKey(ctx, metadata.VersionOwners); median != nil {
 			decision.splitKeys = [][]byte{median}
 		}
 	}

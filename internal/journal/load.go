@@ -65,31 +65,63 @@ func (r *Replica) TakeLoad() Load {
 	return load
 }
 
-// FindMedianKey scans table 0 and returns a key with about half of the keys below it, or nil if the
+// DependentTable is a table whose rows belong to keys that table 0 may lack.
+type DependentTable struct {
+	Table Table
+	// GetOwner returns the key that a row belongs to, and the first key after all rows of that one.
+	GetOwner func(rowKey []byte) (key, end []byte)
+}
+
+// keySample holds every stride-th key, and is thinned whenever it is full.
+type keySample struct {
+	keys          [][]byte
+	count, stride int
+}
+
+func (s *keySample) add(key []byte) {
+	if s.count++; (s.count-1)%s.stride != 0 {
+		return
+	}
+	if s.keys = append(s.keys, bytes.Clone(key)); len(s.keys) == 2*sampleSize {
+		for index := range sampleSize {
+			s.keys[index] = s.keys[2*index]
+		}
+		s.keys, s.stride = s.keys[:sampleSize], 2*s.stride
+	}
+}
+
+// FindMedianKey scans table 0 and the owners in others. It returns a key with about half of the keys below it, or nil if the
 // shard has fewer than two.
-func (r *Replica) FindMedianKey(ctx context.Context) ([]byte, error) {
+func (r *Replica) FindMedianKey(ctx context.Context, others ...DependentTable) ([]byte, error) {
 	store := r.group.store
 	if !store.db.acquire() {
 		return nil, store.Err()
 	}
 	defer store.db.release()
-	// keys holds every stride-th key, and is thinned whenever it is full.
-	var keys [][]byte
-	count, stride := 0, 1
-	err := scanSpan(store.db, makeTableSpan(r.Shard(), 0, nil, nil), func(key, _ []byte) error {
-		if count++; (count-1)%stride != 0 {
-			return nil
+	reader, sample := &stateReader{source: store.db.DB, shard: r.Shard()}, keySample{stride: 1}
+	for _, table := range append([]DependentTable{{}}, others...) {
+		iterator, err := reader.NewIterator(table.Table, nil, nil)
+		if err != nil {
+			return nil, err
 		}
-		if keys = append(keys, bytes.Clone(key[1:])); len(keys) == 2*sampleSize {
-			for index := range sampleSize {
-				keys[index] = keys[2*index]
+		for isValid := iterator.First(); isValid && err == nil; err = errors.Join(ctx.Err(), store.Err()) {
+			if table.GetOwner == nil {
+				sample.add(iterator.Key())
+				isValid = iterator.Next()
+				continue
 			}
-			keys, stride = keys[:sampleSize], 2*stride
+			key, end := table.GetOwner(iterator.Key())
+			sample.add(key)
+			isValid = iterator.SeekGE(end)
 		}
-		return errors.Join(ctx.Err(), store.Err())
-	})
-	if err != nil || len(keys) < 2 {
-		return nil, err
+		if err = errors.Join(err, iterator.Close()); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(sample.keys, bytes.Compare)
+	keys := slices.CompactFunc(sample.keys, bytes.Equal)
+	if len(keys) < 2 {
+		return nil, nil
 	}
 	return keys[len(keys)/2], nil
 }

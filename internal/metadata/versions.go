@@ -1,5 +1,10 @@
 package metadata
 
+import (
+	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata/keys"
+)
+
 // The ID of a version is its write ID, whose length shows whether it is a delete marker.
 const (
 	ObjectIDSize = 16
@@ -8,6 +13,12 @@ const (
 
 // NullVersionID selects the version that was written while the bucket's versioning was not enabled. It must not be modified.
 var NullVersionID = []byte{0}
+
+// VersionOwners lets a shard split by size although most of its keys are deleted, and so are absent from the main table.
+var VersionOwners = journal.DependentTable{Table: VersionTable, GetOwner: func(rowKey []byte) (key, end []byte) {
+	objectKey := keys.TrimSuffix(rowKey)
+	return objectKey, keys.GetRowSpan(objectKey).End
+}}
 
 // GetVersionID returns the ID that selects o among the versions of its key.
 func (o *Object) GetVersionID() []byte {

@@ -10,7 +10,7 @@ func TestVersioningRules(t *testing.T) {
 		{failpoint: "overwrite-version", directory: state, run: model},
 		{failpoint: "liveness-skips-versions", directory: state, run: model},
 		{failpoint: "reference-scan-skips-versions", directory: state, run: model},
-		{failpoint: "move-misses-replaced-version", directory: state, run: model},
+		{failpoint: "move-misses-replaced-version", directory: "internal/metadata/client", run: "TestI12MoveFollowsAFrameIntoANoncurrent"},
 		{failpoint: "move-skips-promoted-version", directory: state, run: model},
 		{failpoint: "share-without-count", directory: state, run: model},
 		{failpoint: "forget-versioned-bucket", directory: state, run: model},

@@ -51,7 +51,19 @@ Three runs encoded 320, 208 and 736 MB in about 20 s. The least disturbed one cl
 Under noisy latencies the throttle falls to 2 MiB/s, and an encoding is as slow as the slowest of its 21 disks. Encoding a byte charges the throttles 5.5 bytes, and a merge about three more.
 So every node that takes part now keeps a floor of 2.5 times the client bytes that it stores, as compaction keeps 1.5.
 
-KEEPUP
+Three clusters of 12 nodes (4+5) then ran side by side, each on 8 quiet cores, at 3,000 requests/s for six steps of 7 s, with the same shortened intervals and no retention (`9e42555`). Each began with a backlog of 128 MB,
+which is half a minute of its writes. Cells are the three runs; the host disturbed the third. No answer was wrong and no request failed.
+
+| | Worst GET p99 while the backlog is cleared | GET p99 in the last step | PUT p99 there | CPU per request there, µs | Final backlog, MB |
+|---|---|---|---|---|---|
+| No encoding | 5.4, 5.7, 7.4 | 5.2, 5.4, 5.2 | 8.6, 8.8, 8.9 | 1,063, 1,135, 1,180 | |
+| Without the floor | 11.4, 9.0, 12.4 | 5.4, 5.3, 6.8 | 8.9, 9.1, 10.9 | 1,168, 1,119, 1,274 | 13, 28, 33 |
+| With the floor | 9.3, 8.4, 14.4 | 5.2, 5.3, 5.9 | 8.9, 8.9, 9.9 | 1,149, 1,065, 1,232 | 33, 20, 13 |
+
+Encoding keeps up within the limits at this load. Clearing a backlog, as after an upgrade, takes the GET p99 to the limit of 10 ms or beyond it, because the throttle watches means.
+**The floor gained nothing here**, where the throttle never fell that low. It stays for the disturbed case above, which was not measured again. The customer's 67 MB/s for each node have not been run.
+
+On 24 processes, 20,000 small objects that release 0.3 had written took 1,223 MB. Within a minute of the new build's start they took 365 MB, for 208 MB with framing. The rebuild of a failed disk's 5.53 MB moved 5.52 MB across zones.
 
 Arithmetic found a second limit. The pass that finds due extents also estimated every encoded one, at 50 a second: three hours for a leader's 500,000, or up to 280 TB of backlog at 8 GB/s. Passes now take turns over those. Only the rule is tested at that size.
 

@@ -71,3 +71,25 @@ misses it.**
 |---|---|
 | Zone a is cut off, and two disks of zone b fail within 0.7 s (500 Mbit/s, 6,000 requests/s) | No error and no wrong answer; longest gap 0.92 s; 60,358 keys read back. Healthy 28 s after the zone returned. |
 | Power loss on all twelve, twice (5,100 requests/s, mostly writes) | No acknowledged write lost of 161,131 keys read back. Serving about 2.5 s after the processes started. |
+
+## What pacing alone can reach
+
+`RATE=500 STEP_SECONDS=7 scripts/bench-limits.sh TYTO repair` ran on eight quiet cores, with links of 200 Mbit/s, of which 24 MB/s are idle. The switches are in `c7fca6a` and `9e42555` of the branch `experiment/erasure`.
+Before the disks fail, the GET p99 is 4.2 to 5.8 ms, so the target is about 7.5 ms with 17 MB/s. Cells are three runs. The rate is what a node receives in the first 7 s, which includes 0.8 MB/s for clients.
+
+| Attempt | GET p99, ms | MB/s | What it showed |
+|---|---|---|---|
+| The present rule | 75, 67, 97 | 10.8, 8.4, 9.9 | The worst seconds come first: the limit starts above the link's rate, or overshoots it. |
+| 5. A limit that is unused for 10 s falls back to its initial value | 41, 124, 54 | 7.3, 11.9, 6.3 | No gain. Growing by a fifth every 250 ms overshoots before enough client requests have been timed. |
+| 6. That, with transfers of 12 KiB instead of 32 to 75 | 14, 40, 26 | 8.7, 9.0, 8.1 | A third of the latency at the same rate. |
+| 7. 12 KiB, and two transfers in flight for each receiver | 46, 36, 40 | 8.7, 9.5, 11.7 | The window did not stop the peaks of the first seconds. |
+| 8. 12 KiB, growing by 5% | 11, 5.0, 6.1 | 3.3, 2.5, 2.9 | Mostly within the latency target, at a tenth of the bandwidth. |
+| No controller: a fixed 19 MB/s and no pauses | 10, 18, 14 | 9.9, 6.5, 6.1 | Even the right rate misses, with the present transfers. |
+| The same with 12 KiB | 5.9, 5.5, 6.0 | 13.7, 2.7, 3.2 | **The limit reached:** in the first run, 15.3 to 15.9 MB/s from the third second on. That is 65%, at 1.3 times the GET p99 and 1.5 times the PUT p99. |
+
+Several runs with a fixed rate copied little, here and in an earlier series of this variant (12.1, 3.3 and 3.7 MB/s). I have not found out why. Local verification is charged to the same limit as the link, and is the first suspect.
+
+So the target is near what a FIFO link allows, given small transfers and a node that knows its link's rate. **W5 stays missed**, and none of these is the default:
+
+- A node times a few client requests in each interval, and learns of an overshoot a second late. The signal must come from the background transfers themselves, less the time that they wait at the source.
+- Transfers of 12 KiB need a read-ahead in bytes, not in windows. Five windows would cover 3 ms at 19 MB/s, which starves repair and encoding on slower disks and between distant zones. That case was not measured.

@@ -30,6 +30,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Keeping and reporting a diverged history](decisions/divergence.md)
 - [Refusing a downgrade](decisions/downgrade-refusal.md)
 - [Downloads that outlast their version](decisions/download-pins.md)
+- [Erasure coding by default](decisions/erasure-coding-by-default.md)
 - [Erasure coding of cold extents](decisions/erasure-coding.md)
 - [Exactly-once commits without a row per write](decisions/exactly-once-sessions.md)
 - [Which zones take the four synchronous copies](decisions/extent-placement.md)

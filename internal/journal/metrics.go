@@ -9,6 +9,7 @@ type metrics struct {
 	commands, entries, messages, envelopes prometheus.Counter
 	logBytes, elections, snapshots         prometheus.Counter
 	splits, merges, waitingReads           prometheus.Counter
+	earlyFlushes                           prometheus.Counter
 	lateCommits                            prometheus.Counter
 	readProbes                             prometheus.Counter
 	keepalives                             prometheus.Counter
@@ -37,6 +38,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	m.logBytes = newCounter("log_bytes", "Bytes written to the log, with padding.")
 	m.elections = newCounter("elections_won", "Terms in which a local replica became leader.")
 	m.snapshots = newCounter("installed_snapshots", "Snapshots installed.")
+	m.earlyFlushes = newCounter("early_flushes", "Flushes ahead of a split or an incoming snapshot, which would otherwise block writes for that long.")
 	m.splits = newCounter("applied_splits", "Splits applied by a local replica.")
 	m.merges = newCounter("applied_merges", "Merges applied by a local replica.")
 	m.waitingReads = newCounter("waiting_reads", "Reads on a follower that waited for an entry to be applied.")

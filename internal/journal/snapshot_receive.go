@@ -69,6 +69,9 @@ func (r *snapshotReceiver) handleRequest(ctx context.Context, _ rpc.Peer, reques
 		}
 		return response, err
 	}
+	if request.IsCommit {
+		r.flushBeforeIngestion(ctx)
+	}
 	if err := checkTombstone(store.db, request.State.Shard); err != nil || len(request.File) == 0 && !request.IsCommit {
 		return response, err
 	}
@@ -86,6 +89,19 @@ func (r *snapshotReceiver) handleRequest(ctx context.Context, _ rpc.Peer, reques
 		return response, err
 	case <-store.ctx.Done():
 		return nil, store.Err()
+	}
+}
+
+// flushBeforeIngestion empties the memtables while the store's shards still apply entries. An ingestion flushes them
+// too, but blocks every write meanwhile (journal/decisions/new-bucket.md).
+func (r *snapshotReceiver) flushBeforeIngestion(ctx context.Context) {
+	var flushed <-chan struct{}
+	if r.store.update(func() { flushed = r.store.startEarlyFlush() }); flushed != nil {
+		select {
+		case <-flushed:
+		case <-ctx.Done():
+		case <-r.store.ctx.Done():
+		}
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A store flushes ahead of a split if it has received minEarlyFlushBytes of entries since it last did.
+	// A store flushes ahead of a split or a snapshot if it has received minEarlyFlushBytes of entries since it last did.
 	minEarlyFlushBytes = 1 << 20
 	earlyFlushTimeout  = time.Second
 )
@@ -79,16 +79,25 @@ func (r *Replica) flushVoters(ctx context.Context) {
 	}
 }
 
-// startEarlyFlush returns a channel that is closed after the flush, or nil if it is not worthwhile.
+// startEarlyFlush returns a channel that is closed after the flush, or nil if it is not worthwhile and none is in progress.
 func (s *Store) startEarlyFlush() <-chan struct{} {
-	if s.isDiskStalled || s.unflushedBytes < minEarlyFlushBytes {
+	if s.isDiskStalled {
 		return nil
+	} else if s.unflushedBytes < minEarlyFlushBytes {
+		return s.earlyFlush
 	}
-	s.unflushedBytes = 0
 	flushed := make(chan struct{})
+	s.unflushedBytes, s.earlyFlush = 0, flushed
+	s.metrics.earlyFlushes.Inc()
 	s.startWorker(func() error {
 		defer close(flushed)
-		return s.db.Flush()
+		err := s.db.Flush()
+		s.update(func() {
+			if s.earlyFlush == flushed {
+				s.earlyFlush = nil
+			}
+		})
+		return err
 	})
 	return flushed
 }

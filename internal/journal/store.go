@@ -80,7 +80,9 @@ type Store struct {
 	keepalives map[topology.StoreID][]uint64
 	pacing     pacing
 	// unflushedBytes is the size of the entries since the last startEarlyFlush.
-	unflushedBytes     int
+	unflushedBytes int
+	// earlyFlush is the result of the last startEarlyFlush while that is in progress, and otherwise nil.
+	earlyFlush         chan struct{}
 	earlyPolls         earlyPolls
 	tickCount          int
 	lastTick           clock.Instant

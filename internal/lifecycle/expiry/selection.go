@@ -75,19 +75,18 @@ type versionCount struct {
 
 // selectVersions takes rows of the version table, which has each key's versions from the newest to the oldest.
 func (s *sweep) selectVersions(rows []*metadata.KeyValue) (expirations []expiration, _ error) {
-	s.pageEnd = s.pageStart
 	for index, row := range rows {
 		version, objectKey := &metadata.Object{}, keys.TrimSuffix(row.Key)
 		if err := decodeRow(row, version); err != nil {
 			return nil, err
 		}
-		if !bytes.Equal(objectKey, s.pageEnd.objectKey) {
-			s.pageEnd = versionCount{objectKey: objectKey}
+		if !bytes.Equal(objectKey, s.passedVersions.objectKey) {
+			s.passedVersions = versionCount{objectKey: objectKey}
 		}
 		target, kind, candidate := lifecycle.LoneMarker, "marker", describeVersion(version, version.ModifiedTime)
 		if !version.IsLatest() {
-			target, kind, candidate.StartTime, candidate.NewerCount = lifecycle.NoncurrentVersion, "version", version.NoncurrentTime, s.pageEnd.count
-			s.pageEnd.count++
+			target, kind, candidate.StartTime, candidate.NewerCount = lifecycle.NoncurrentVersion, "version", version.NoncurrentTime, s.passedVersions.count
+			s.passedVersions.count++
 		} else if index+1 < len(rows) && bytes.Equal(objectKey, keys.TrimSuffix(rows[index+1].Key)) {
 			continue // The shard decides for a marker that ends the page.
 		}

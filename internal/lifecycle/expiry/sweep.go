@@ -1,9 +1,14 @@
 package expiry
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
@@ -21,9 +26,11 @@ const (
 	// bytesPerCommand is what a command counts against the node's limit on background traffic: about its size times
 	// the eight followers.
 	bytesPerCommand = 512
-	// maxPageAttempts bounds the reads of a page whose records change before their commands, as by compaction.
-	// Those that remain wait for the next sweep.
-	maxPageAttempts = 3
+	// maxEntriesInFlight lets a shard apply one entry while it replicates the next.
+	maxEntriesInFlight = 2
+	// These bound the repetition of entries with changed records. The rows that remain wait for the next sweep.
+	maxAttempts        = 3
+	maxRepeatedEntries = 10_000
 )
 
 var errTimeUnconfirmed = errors.New("the clocks of two zones have not confirmed the time recently")
@@ -34,9 +41,8 @@ type sweep struct {
 	bucket *metadata.Bucket
 	policy *lifecycle.Policy
 	// now is the confirmed time for the current page, in Unix milliseconds.
-	now int64
-	// pageStart and pageEnd count the noncurrent versions before the current page, and up to its end.
-	pageStart, pageEnd versionCount
+	now            int64
+	passedVersions versionCount
 }
 
 // tableSweep describes how a sweep treats one table.
@@ -87,8 +93,40 @@ func (s *sweep) sweepTables(ctx context.Context, span keys.Span) error {
 	return nil
 }
 
+// sweepSpan reads the rows of an entry again if one of them has changed before its command, as by compaction.
 func (s *sweep) sweepSpan(ctx context.Context, swept *tableSweep, span keys.Span) error {
-	for attempt := 1; !span.IsEmpty(); attempt++ {
+	spans := []keys.Span{span}
+	for range maxAttempts {
+		var mutex sync.Mutex // Guards conflicts.
+		var conflicts []keys.Span
+		commits, commitContext := errgroup.WithContext(ctx)
+		commits.SetLimit(maxEntriesInFlight)
+		startCommit := func(entry []expiration) {
+			commits.Go(func() error {
+				hasConflict, err := s.commitEntry(commitContext, entry)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if hasConflict && len(conflicts) < maxRepeatedEntries {
+					conflicts = append(conflicts, keys.Span{Start: bytes.Clone(entry[0].command.Key), End: keys.GetRowSpan(entry[len(entry)-1].command.Key).End})
+				}
+				return err
+			})
+		}
+		var scanErr error
+		for index := 0; index < len(spans) && scanErr == nil; index++ {
+			scanErr = s.scanSpan(commitContext, swept, spans[index], startCommit)
+		}
+		if err := cmp.Or(commits.Wait(), scanErr); err != nil {
+			return err
+		}
+		spans = conflicts
+	}
+	return nil
+}
+
+// scanSpan passes the commands for span, which must start with the first row of a key, to startCommit.
+func (s *sweep) scanSpan(ctx context.Context, swept *tableSweep, span keys.Span, startCommit func([]expiration)) error {
+	for s.passedVersions = (versionCount{}); !span.IsEmpty(); {
 		page, err := s.readPage(ctx, swept.table, span)
 		if err != nil {
 			return err
@@ -100,18 +138,13 @@ func (s *sweep) sweepSpan(ctx context.Context, swept *tableSweep, span keys.Span
 		if err != nil {
 			return err
 		}
-		hasConflict := false
 		for entry := range slices.Chunk(expirations, swept.commandsPerEntry) {
-			conflictCount, err := s.commitEntry(ctx, entry)
-			if hasConflict = hasConflict || conflictCount > 0; err != nil {
+			if err := s.config.Throttle.Wait(ctx, flow.DirectionOut, len(entry)*bytesPerCommand); err != nil {
 				return err
 			}
+			startCommit(entry)
 		}
-		if hasConflict && attempt < maxPageAttempts {
-			continue
-		}
-		s.pageStart = s.pageEnd
-		if span.Start, attempt = page.ResumeKey, 0; len(span.Start) == 0 {
+		if span.Start = page.ResumeKey; len(span.Start) == 0 {
 			break
 		}
 	}
@@ -129,13 +162,10 @@ func (s *sweep) readPage(ctx context.Context, rowTable journal.Table, span keys.
 	return page, s.config.Throttle.Wait(ctx, flow.DirectionOut, page.SizeVT())
 }
 
-// commitEntry returns the number of commands whose record had changed.
-func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (conflictCount int, err error) {
-	if err := s.config.Throttle.Wait(ctx, flow.DirectionOut, len(entry)*bytesPerCommand); err != nil {
-		return 0, err
-	}
+// commitEntry reports whether the record of a command had changed.
+func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (hasConflict bool, err error) {
 	// It dates a delete marker, from which the expired version ages.
-	gatewayTime := max(s.now, s.config.Clock.Wall().UnixMilli())
+	gatewayTime := max(s.config.Clock.GetConfirmedTime(), s.config.Clock.Wall().UnixMilli())
 	commands := make([]*metadata.Command, len(entry))
 	for index, expired := range entry {
 		commands[index], expired.command.GatewayTime = expired.command, gatewayTime
@@ -147,10 +177,10 @@ func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (conflictCo
 		case result == nil:
 			s.expiredCounts.WithLabelValues(entry[index].kind).Inc()
 		case errors.Is(result, metadata.ErrObjectReplaced):
-			conflictCount++
+			hasConflict = true
 		case !errors.Is(result, metadata.ErrNoSuchUpload) && !errors.Is(result, metadata.ErrPreconditionFailed):
 			err = result
 		}
 	}
-	return conflictCount, err
+	return hasConflict, err
 }

@@ -11,14 +11,20 @@ import (
 
 // checkConditions reads the current object only if the command has a condition.
 func checkConditions(reader journal.Reader, command *metadata.Command) (metadata.Status, error) {
+	_, status, err := readAndCheckConditions(reader, command)
+	return status, err
+}
+
+// readAndCheckConditions is checkConditions that also returns the current object, or nil if it is absent or was not read.
+func readAndCheckConditions(reader journal.Reader, command *metadata.Command) (*metadata.Object, metadata.Status, error) {
 	if command.Conditions.IsEmpty() {
-		return metadata.Status_STATUS_OK, nil
+		return nil, metadata.Status_STATUS_OK, nil
 	}
 	current, err := getRecord[metadata.Object](reader, metadata.MainTable, command.Key)
 	if err != nil {
-		return 0, err
+		return nil, 0, err
 	}
-	return command.Conditions.Evaluate(current), nil
+	return current, command.Conditions.Evaluate(current), nil
 }
 
 // putObject and deleteObject do not look for the previous version's layout rows. Those stay until
@@ -45,7 +51,8 @@ func (s *Machine) deleteObject(batch journal.Batch, command *metadata.Command) (
 	if len(command.VersionId) > 0 {
 		return s.deleteSelectedVersion(batch, command)
 	}
-	if status, err := checkConditions(batch, command); err != nil || status != metadata.Status_STATUS_OK {
+	current, status, err := readAndCheckConditions(batch, command)
+	if err != nil || status != metadata.Status_STATUS_OK {
 		return status, err
 	}
 	if failpoint.IsEnabled("ignore-deletes") {
@@ -54,7 +61,7 @@ func (s *Machine) deleteObject(batch journal.Batch, command *metadata.Command) (
 	if s.keepsVersions(command) {
 		return s.addVersion(batch, command, &metadata.Object{IsDeleteMarker: true, WriteId: getNewWriteID(command)})
 	}
-	return metadata.Status_STATUS_OK, s.deleteVersion(batch, command)
+	return metadata.Status_STATUS_OK, s.deleteVersion(batch, command, current)
 }
 
 func (*Machine) setTags(batch journal.Batch, command *metadata.Command) (metadata.Status, error) {

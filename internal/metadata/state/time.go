@@ -69,12 +69,15 @@ func encodeWithSharedDate(value []byte, modifiedTime int64) []byte {
 	return append(encoded, value[len(summary):]...)
 }
 
-// deleteVersion deletes the current version of the command's key, and keeps its time for the next one.
-func (s *Machine) deleteVersion(batch journal.Batch, command *metadata.Command) error {
+// deleteVersion deletes the current version of the command's key, and keeps its time for the next one. current is
+// that version, or nil if the caller has not read one.
+func (s *Machine) deleteVersion(batch journal.Batch, command *metadata.Command, current *metadata.Object) (err error) {
 	if command.GatewayTime != 0 && !failpoint.IsEnabled("delete-without-tombstone") {
-		modifiedTime, err := readModifiedTime(batch, command.Key)
-		if err != nil {
-			return err
+		modifiedTime := current.GetModifiedTime()
+		if current == nil {
+			if modifiedTime, err = readModifiedTime(batch, command.Key); err != nil {
+				return err
+			}
 		}
 		if err := s.tombstones.add(batch, command, modifiedTime); err != nil {
 			return err

@@ -149,7 +149,7 @@ func (s *Machine) replaceNewestVersion(batch journal.Batch, command *metadata.Co
 	if added.IsDeleteMarker {
 		added.ModifiedTime = max(command.GatewayTime, previous.GetModifiedTime())
 		if previous != nil && !previous.IsDeleteMarker {
-			if err := s.deleteVersion(batch, command); err != nil {
+			if err := s.deleteVersion(batch, command, previous); err != nil {
 				return err
 			}
 		}
@@ -210,7 +210,7 @@ func (s *Machine) removeVersion(batch journal.Batch, command *metadata.Command, 
 	case version.IsDeleteMarker:
 		err = batch.Delete(metadata.VersionTable, keys.EncodeCurrentMarker(command.Key))
 	default:
-		err = s.deleteVersion(batch, command)
+		err = s.deleteVersion(batch, command, version)
 	}
 	if err != nil || version.VersionSequence == 0 {
 		return err

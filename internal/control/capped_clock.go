@@ -21,7 +21,7 @@ const (
 )
 
 // CappedClock dates objects. A key's time never decreases, so one write through a wall clock that is far ahead would
-// date all its later versions, and lifecycle rules would expire one through a clock that is far behind. Such clocks are
+// date all its later versions, and lifecycle rules would expire one through a clock that is behind. Such clocks are
 // replaced by the time of a majority of the storage nodes.
 type CappedClock struct {
 	clock.Clock
@@ -53,7 +53,7 @@ func (c *CappedClock) Wall() time.Time {
 	case !isKnown:
 	case local.Sub(majority) > MaxWallClockSkew:
 		return majority
-	case reading.confirmed-local.UnixMilli() > MaxWallClockSkew.Milliseconds() && !failpoint.IsEnabled("date-by-slow-clock"):
+	case local.UnixMilli() < reading.confirmed && reading.confirmed != 0 && !failpoint.IsEnabled("date-by-slow-clock"):
 		return time.UnixMilli(reading.confirmed).Add(now.Sub(reading.instant))
 	}
 	return local

@@ -205,13 +205,14 @@ func TestExpiryRechecksVersionTagsAndRule(t *testing.T) {
 func TestWrongClocksOfOneZoneExpireNothing(t *testing.T) {
 	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
 		const clockError = 1000 * time.Hour
-		cluster.setRules(newExpirationRule(100, nil))
-		cluster.stepClocks(zoneA, -clockError)
+		cluster.setRules(newExpirationRule(30, nil))
+		// This is within the skew that signatures allow.
+		cluster.stepClocks(zoneA, -14*time.Minute)
 		cluster.runFor(2 * time.Second)
 		cluster.putKeys("key")
 		cluster.skipDays(1)
 		require.Equal(t, []string{"key"}, cluster.listKeys(), "after a write through a clock that is behind")
-		cluster.stepClocks(zoneA, clockError)
+		cluster.stepClocks(zoneA, 14*time.Minute)
 
 		// In turn, the leader of the key's shard and the controller are in the zone that is ahead.
 		for _, zone := range [][]string{zoneA, zoneB, zoneC} {

@@ -30,7 +30,7 @@ Two clocks enter a deadline.
 1. **The sweeper's.** The time of the majority was not enough: when only two zones report, it is by design that of the zone that is ahead, so that credentials expire. The controller now also sends the latest time that
    clocks in two zones have reached. It is never extrapolated, so it is a strict lower bound.
 2. **The writer's.** A gateway that was 1,000 hours behind stamped that time on its objects, and the next sweep would have deleted them. Signatures do not prevent this when the client runs on the same machine.
-   `CappedClock` now also replaces a clock that is more than 15 minutes before the confirmed time. Delete markers used the raw clock, and they start the age of the version below them, so the metadata client got the same clock.
+   `CappedClock` now also replaces a clock that is before the confirmed time. The first version tolerated 15 minutes, like the cap on clocks that are ahead, but a lower bound needs no tolerance. Delete markers used the raw clock, and they start the age of the version below them, so the metadata client got the same clock.
 
 Dating by epochs, as for idle uploads, was rejected: it adds bytes to every record, old records have none, and each downtime would delay every deadline.
 

@@ -133,3 +133,24 @@ func TestQuotaRefusesUploadsUntilSpaceIsFreed(t *testing.T) {
 		require.NoError(t, cluster.putObject("gateway", "bucket", "third", ""))
 	})
 }
+
+// waitUntilUsageEqualsListings needs buckets without versioning, of at most one page each.
+func (c *testCluster) waitUntilUsageEqualsListings() {
+	c.waitUntil(func() error {
+		buckets, err := c.getInspector("c3").ListBuckets(c.t.Context())
+		require.NoError(c.t, err)
+		require.NotEmpty(c.t, buckets)
+		for _, bucket := range buckets {
+			page, err := c.getObjects("c3").ListObjects(c.t.Context(), object.ListInput{Bucket: bucket.Name, MaxKeys: object.MaxPageSize})
+			require.NoError(c.t, err)
+			expectedBytes := bucket.UploadBytes
+			for _, entry := range page.Objects {
+				expectedBytes += entry.Size
+			}
+			if bucket.Objects != int64(len(page.Objects)) || bucket.Bytes != expectedBytes {
+				return fmt.Errorf("the usage is %+v; expected %d objects and %d bytes", bucket, len(page.Objects), expectedBytes)
+			}
+		}
+		return nil
+	})
+}

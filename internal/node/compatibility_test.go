@@ -202,6 +202,7 @@ func TestReleasedDisksOpenWhole(t *testing.T) {
 		runWithNetwork(t, func(t *testing.T, cluster *testCluster) {
 			startFromArchive(t, cluster, archive)
 			cluster.waitUntilHealthy()
+			cluster.waitUntilUsageEqualsListings()
 			checkFixtureContents(t, cluster)
 		})
 	}

@@ -91,7 +91,6 @@ func (b *body) fetchChunk() error {
 		chunk, err := b.current.Next()
 		if err == nil {
 			b.chunk = chunk
-			b.layout.unpinExtentsBefore(b.position) // Suspend may return to any byte of chunk.
 			b.position += uint64(len(chunk))
 			b.prefetchNextPart()
 			continue
@@ -205,8 +204,14 @@ func (b *body) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	count := copy(buffer, b.chunk)
-	b.chunk = b.chunk[count:]
+	b.consumeBytes(count)
 	return count, nil
+}
+
+// consumeBytes keeps the pins of the rest of chunk, which Suspend may drop.
+func (b *body) consumeBytes(count int) {
+	b.chunk = b.chunk[count:]
+	b.layout.unpinExtentsBefore(b.position - uint64(len(b.chunk)))
 }
 
 func (b *body) WriteTo(writer io.Writer) (total int64, err error) {
@@ -217,7 +222,8 @@ func (b *body) WriteTo(writer io.Writer) (total int64, err error) {
 			return total, err
 		}
 		count, err := writer.Write(b.chunk)
-		total, b.chunk = total+int64(count), b.chunk[count:]
+		total += int64(count)
+		b.consumeBytes(count)
 		if err != nil {
 			return total, err
 		}

@@ -167,7 +167,13 @@ func TestRevocationReportsAShardWithoutALeaderAndReachesItLater(t *testing.T) {
 		// stopped are five voters of one shard, and at most four of the root shard.
 		var stopped []string
 		cluster.waitUntil(func() error {
+			// A move that is in progress could replace one of the five.
+			earlier := cluster.getView("a1").Snapshot()
+			time.Sleep(5 * time.Second)
 			snapshot := cluster.getView("a1").Snapshot()
+			if !slices.EqualFunc(earlier.Shards, snapshot.Shards, (*topology.Shard).EqualVT) {
+				return errors.New("voters are moving")
+			}
 			root := snapshot.Shards[0].Voters
 			for _, shard := range snapshot.Shards[1:] {
 				if index := slices.IndexFunc(shard.Voters, func(voter uint64) bool { return !slices.Contains(root, voter) }); index >= 0 && len(shard.Voters) == 9 {

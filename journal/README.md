@@ -100,6 +100,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Deciding a version's time in journal order](decisions/version-times.md)
 - [Versions: the newest stays where it was, and older ones share rows that never move](decisions/versioning.md)
 - [Leases that end by a change of view](decisions/views.md) **(not in the product)**
+- [Wake-ups, and the cost of a request below saturation](decisions/wake-ups.md)
 - [Widening the random fault checks](decisions/wider-fault-checks.md)
 - [Recovery after a whole zone is rolled back](decisions/zone-rollback.md)
 

@@ -41,6 +41,15 @@ func (s *sizeText) UnmarshalText(text []byte) error {
 	return err
 }
 
+// countText is sizeText for a number of versions.
+type countText int32
+
+func (c *countText) UnmarshalText(text []byte) error {
+	count, err := strconv.ParseInt(ascii.TrimSpace(string(text)), 10, 32)
+	*c = countText(count)
+	return err
+}
+
 // lifecycleElement is the body of PutBucketLifecycleConfiguration. The SDKs differ in the name of its root.
 type lifecycleElement struct {
 	knownContentOnly
@@ -60,7 +69,8 @@ type ruleElement struct {
 	}]
 	NoncurrentVersionExpiration optionalElement[struct {
 		knownContentOnly
-		NoncurrentDays, NewerNoncurrentVersions leafElement[int32]
+		NoncurrentDays          leafElement[int32]
+		NewerNoncurrentVersions leafElement[countText]
 	}]
 	AbortIncompleteMultipartUpload optionalElement[struct {
 		knownContentOnly
@@ -133,7 +143,7 @@ func (e *ruleElement) toRule(number int) (*lifecycle.Rule, error) {
 		}
 	}
 	if noncurrent := e.NoncurrentVersionExpiration.value; noncurrent != nil {
-		rule.NoncurrentExpiration = &lifecycle.NoncurrentExpiration{Days: noncurrent.NoncurrentDays.value, RetainedCount: noncurrent.NewerNoncurrentVersions.getPointer()}
+		rule.NoncurrentExpiration = &lifecycle.NoncurrentExpiration{Days: noncurrent.NoncurrentDays.value, RetainedCount: (*int32)(noncurrent.NewerNoncurrentVersions.getPointer())}
 	}
 	if abort := e.AbortIncompleteMultipartUpload.value; abort != nil {
 		rule.AbortUploadDays = &abort.DaysAfterInitiation.value

@@ -61,11 +61,11 @@ func (g *Group) NewDigest() *Digest { return &Digest{group: g, scalar: md5.New()
 // Sum returns the MD5 of the bytes so far.
 func (d *Digest) Sum() []byte { return d.scalar.Sum(nil) }
 
-// WriteChunks adds chunks, which it neither modifies nor retains. Until due is closed, it waits for another write to hash them with its
+// WriteChunks adds chunks, which it neither modifies nor retains. Until due is closed, unless that is nil, it waits for another write to hash them with its
 // own. Only leading chunks of one size, a multiple of 64 bytes, share lanes.
 func (d *Digest) WriteChunks(chunks [][]byte, due <-chan struct{}) {
 	own := &write{digest: d, chunks: chunks, released: make(chan struct{}, 1)}
-	for hasLanes && own.getLaneChunkSize() > 0 {
+	for hasLanes && due != nil && own.getLaneChunkSize() > 0 {
 		companions, isDue := d.group.waitUntilDue(own, due)
 		if isDue && len(companions) == 0 {
 			break

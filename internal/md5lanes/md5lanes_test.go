@@ -56,7 +56,7 @@ func TestDueWriteHashesThoseThatWait(t *testing.T) {
 		for lane := range laneCount {
 			streams.Go(func() {
 				data, digest := createRandomBytes(4096, byte(lane)), group.NewDigest()
-				var ownDue chan struct{}
+				ownDue := make(chan struct{})
 				if lane == 0 {
 					ownDue = due
 				}

@@ -20,6 +20,8 @@ const (
 	segmentFillTimeout = time.Second
 	// slowSegmentDelay bounds the part of that time in which it holds the budget that others wait for.
 	slowSegmentDelay = 25 * time.Millisecond
+	// With minLaneUploads in progress, a segment waits for others to be hashed with, at most until its append has ended.
+	minLaneUploads = 6
 )
 
 var blockPool = sync.Pool{New: func() any { return new([extent.BlockSize]byte) }}
@@ -32,6 +34,8 @@ func (w *Writer) Write(ctx context.Context, owner extent.Owner, size int64, body
 
 // WriteHashed is Write, and also returns the MD5 of body. That is the slowest stage, so it runs beside receiving and replication.
 func (w *Writer) WriteHashed(ctx context.Context, owner extent.Owner, size int64, body io.Reader) (_ *Written, md5 []byte, _ error) {
+	w.hashedUploadCount.Add(1)
+	defer w.hashedUploadCount.Add(-1)
 	digest := w.digests.NewDigest()
 	written, err := w.writeBody(ctx, owner, size, body, digest)
 	return written, digest.Sum(), err
@@ -211,9 +215,7 @@ func (u *upload) flushLocked() {
 	if u.start == 0 && u.size >= 0 && u.size <= extent.MaxSmallSize {
 		queue = u.writer.smallQueue
 	}
-	// A segment that waits in the queue can wait for others to be hashed with, at no cost in latency.
-	queued, onDequeue := context.WithCancel(u.ctx)
-	request := queue.submitNotifying(u.owner, u.start, segment.blocks, onDequeue)
+	request := queue.submit(u.owner, u.start, segment.blocks)
 	u.requests = append(u.requests, request)
 	u.start += uint64(request.length)
 	// A fast body soon sends full segments, and a slow one reserves about what it sends.
@@ -224,7 +226,7 @@ func (u *upload) flushLocked() {
 		defer freeMemory()
 		<-previous
 		if u.digest != nil {
-			u.digest.WriteChunks(segment.blocks, queued.Done())
+			u.hashSegment(segment, request)
 		}
 		close(hashed)
 		if err := request.wait(u.ctx); err != nil {
@@ -236,4 +238,13 @@ func (u *upload) flushLocked() {
 		}
 		request.blocks = nil
 	})
+}
+
+func (u *upload) hashSegment(segment *pendingSegment, request *appendRequest) {
+	var due <-chan struct{}
+	if u.writer.hashedUploadCount.Load() >= minLaneUploads {
+		due = request.done
+		defer context.AfterFunc(u.ctx, func() { request.abandon() })()
+	}
+	u.digest.WriteChunks(segment.blocks, due)
 }

@@ -75,6 +75,8 @@ type Writer struct {
 
 	// currentExtents has as its keys each *openExtent that has acknowledged bytes and is not retired.
 	currentExtents sync.Map
+	// hashedUploadCount is the number of running calls of WriteHashed.
+	hashedUploadCount atomic.Int64
 	// relayLatency is the time from a large append to the result of a disk that it was relayed to.
 	relayLatency flow.MovingMean
 	// rotationCount is the number of calls of RotateExtents.

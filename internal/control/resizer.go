@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
@@ -32,6 +33,9 @@ const (
 	// batch well while a shard has that load, and each further shard adds its own rounds and Raft messages. See
 	// journal/decisions/read-rounds.md.
 	sharedSplitLoad, maxMinSplitLoad = 720_000, 30_000
+	// On separate machines, separateSplitLoad replaces sharedSplitLoad, because the busiest machine sets the latency there.
+	// See journal/decisions/new-bucket.md.
+	separateSplitLoad = 216_000
 	// Above that minimum, the default is at most smallClusterSplitLoad on nine nodes, and that limit falls with their number to
 	// largeClusterSplitLoad. More gateways send the same accesses in more messages, which are what a leader pays for.
 	smallClusterSplitLoad, largeClusterSplitLoad = 60_000, 10_000
@@ -79,11 +83,29 @@ func (c *ResizeConfig) applyDefaults() {
 	c.MergeBytes = cmp.Or(c.MergeBytes, int(min(journal.MaxMergeBytes/2, c.SplitBytes/8)))
 }
 
-func (c *ResizeConfig) getSplitLoad(nodeCount int, clusterLoad float64) float64 {
+type clusterSize struct {
+	// nodeCount counts the nodes with a store.
+	nodeCount int
+	// isOneMachine is true if the addresses of all nodes have the same host, so that they share its cores.
+	isOneMachine bool
+}
+
+func measureCluster(snapshot *topology.Snapshot) clusterSize {
+	getHost := func(node *topology.Node) string {
+		return node.Address[:max(0, strings.LastIndexByte(node.Address, ':'))]
+	}
+	hasOtherHost := slices.ContainsFunc(snapshot.Nodes, func(node *topology.Node) bool { return getHost(node) != getHost(snapshot.Nodes[0]) })
+	return clusterSize{nodeCount: countStoreNodes(snapshot), isOneMachine: !hasOtherHost}
+}
+
+func (c *ResizeConfig) getSplitLoad(size clusterSize, clusterLoad float64) float64 {
 	const minNodeCount = topology.ZoneCount * topology.VotersPerZone
-	nodeCount = max(minNodeCount, nodeCount)
+	nodeCount, dividend := max(minNodeCount, size.nodeCount), separateSplitLoad
+	if size.isOneMachine {
+		dividend = sharedSplitLoad
+	}
 	limit := float64(max(largeClusterSplitLoad, smallClusterSplitLoad*minNodeCount/nodeCount))
-	minimum := float64(min(max(minSplitLoad, sharedSplitLoad/nodeCount), maxMinSplitLoad))
+	minimum := float64(min(max(minSplitLoad, dividend/nodeCount), maxMinSplitLoad))
 	return cmp.Or(c.SplitLoad, max(minimum, min(limit, splitLoadFactor*clusterLoad/float64(nodeCount))))
 }
 
@@ -119,13 +141,13 @@ type resize struct {
 
 func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapshot, clusterLoad float64, status journal.Status, load journal.Load) resize {
 	h.load, h.isMeasured = float64(load.KeyCount+scanLoad*load.ScanCount)/config.Interval.Seconds(), true
-	shard, nodeCount := status.Shard, countStoreNodes(snapshot)
-	previousKeys, splitLoad := h.hotKeys, config.getSplitLoad(nodeCount, max(clusterLoad, h.load))
+	shard, size := status.Shard, measureCluster(snapshot)
+	previousKeys, splitLoad := h.hotKeys, config.getSplitLoad(size, max(clusterLoad, h.load))
 	hasKeyLoad := float64(load.KeyCount) >= min(minSplitKeyCount, splitLoad*config.Interval.Seconds())
 	if h.hotKeys = nil; h.load > splitLoad && hasKeyLoad {
 		h.hotKeys = load.Keys
 	}
-	if h.coldFor += config.Interval; h.load*coldLoadDivisor > config.getSplitLoad(nodeCount, math.Inf(1)) {
+	if h.coldFor += config.Interval; h.load*coldLoadDivisor > config.getSplitLoad(size, math.Inf(1)) {
 		h.coldFor = 0
 	}
 	isExtentShard := keys.GetExtentSpan().Contains(shard.StartKey)
@@ -140,7 +162,7 @@ func (h *shardHistory) planResize(config ResizeConfig, snapshot *topology.Snapsh
 	case len(listCaughtUpVoters(status))+1 < topology.ZoneCount*topology.VotersPerZone:
 		// The other changes can wait for a healthy shard.
 	case isExtentShard:
-		if key := findExtentSplitKey(shard, nodeCount/nodesPerExtentShard); key != nil {
+		if key := findExtentSplitKey(shard, size.nodeCount/nodesPerExtentShard); key != nil {
 			return resize{splitKeys: [][]byte{key}}
 		}
 	case h.coldFor >= config.MergeDelay:
@@ -211,7 +233,7 @@ func (a *Agent) RunResizer(ctx context.Context, config ResizeConfig) {
 	for clock.Sleep(ctx, config.Interval/checksPerInterval) {
 		previous, shardLoads := histories, map[topology.ShardID]uint32{}
 		histories = map[*journal.Replica]*shardHistory{}
-		splitLoad := config.getSplitLoad(countStoreNodes(a.config.View.Snapshot()), float64(a.clusterLoad.Load()))
+		splitLoad := config.getSplitLoad(measureCluster(a.config.View.Snapshot()), float64(a.clusterLoad.Load()))
 		for _, replica := range a.listLedReplicas() {
 			history := previous[replica]
 			if history == nil {

@@ -59,10 +59,25 @@ func TestOverloadedShardSplitsIntoSeveralPartsAtOnce(t *testing.T) {
 
 func TestSplitLoadFollowsTheLoadPerNode(t *testing.T) {
 	for clusterLoad, expected := range map[float64]float64{0: minSplitLoad, 480_000: 8000, 900_000: 10_000} {
-		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(120, clusterLoad))
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(clusterSize{nodeCount: 120}, clusterLoad))
 	}
 	for nodeCount, expected := range map[int]float64{9: 30_000, 36: 20_000, 1000: minSplitLoad} {
-		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount, 0))
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(clusterSize{nodeCount, true}, 0))
+	}
+}
+
+func TestShardsSplitEarlierOnSeparateMachines(t *testing.T) {
+	for expected, getAddress := range map[float64]func(index int) string{
+		6000:   func(index int) string { return fmt.Sprintf("[fd00::%x]:9100", index) },
+		20_000: func(index int) string { return fmt.Sprintf("127.0.0.1:%d", 9100+index) },
+	} {
+		registrations := newRegistrations(12, "a", "b", "c")
+		for index, registration := range registrations {
+			registration.Address = getAddress(index)
+		}
+		clusterMap, err := buildInitialMap(registrations, keys.GetInitialSplits())
+		require.NoError(t, err)
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(measureCluster(topology.NewSnapshot(clusterMap)), 0))
 	}
 }
 
@@ -94,8 +109,8 @@ func TestListingsWithFewKeyAccessesSplitNoShard(t *testing.T) {
 
 func TestSplitLoadFallsWithTheNumberOfNodes(t *testing.T) {
 	for nodeCount, expected := range map[int]float64{0: 60_000, 9: 60_000, 18: 30_000, 120: 10_000} {
-		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(nodeCount, 10_000_000))
-		require.Equal(t, 500.0, (&ResizeConfig{SplitLoad: 500}).getSplitLoad(nodeCount, 10_000_000))
+		require.Equal(t, expected, (&ResizeConfig{}).getSplitLoad(clusterSize{nodeCount: nodeCount}, 10_000_000))
+		require.Equal(t, 500.0, (&ResizeConfig{SplitLoad: 500}).getSplitLoad(clusterSize{nodeCount: nodeCount}, 10_000_000))
 	}
 }
 

@@ -37,3 +37,16 @@ So all shards of the target applied nothing during a flush of up to 32 MiB, incl
 | A flush, which blocks nobody, and then the ingestion | 1, 3 and 9 ms |
 
 The receiver now flushes first, as the voters of a split already did.
+
+## How many shards a load gets
+
+The lowest split load was [tuned on one machine](read-rounds.md#the-number-of-shards-and-the-batches), where all nodes share the cores and each shard's messages only cost. 36 separate machines disagree (`c46e206`, `mixed`, one run each; p99 of GET and PUT in ms):
+
+| split load | shards | 18,000/s | 36,000/s | 72,000/s | peak, /s | packets per request at 36,000/s; the busiest machine over the mean |
+|---|---|---|---|---|---|---|
+| 20,000, the former default | 13 to 19 | 68, 115 | 279, 315 (a stall) | 87, 350 | 132,700 | 10.9; 2.7 |
+| **6,000** | 30 to 55 | 42, 60 | 65, 88 | 60, 117 | 138,000 | 17.3; 1.4 |
+| 2,500 | 56 to 130 | 44, 64 | 37, 59 | 56, 100 | 129,500 | 21.6; 1.4 |
+
+The first row's PUTs also met [the backlog of a leader's appends](forwarded-bodies.md#what-failed). 6,000 gives about one led shard for each machine, and most of the gain. It is now the minimum on 36 nodes, unless all have the same host in their
+addresses. A signal that leaders observe, such as their peers' round trips, would need no such rule. But it also rises when shared cores are saturated, where more shards make things worse. Containers on one machine count as separate.

@@ -8,7 +8,9 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
+	metadataclient "github.com/tyto-store/tyto/internal/metadata/client"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
+	"github.com/tyto-store/tyto/internal/topology"
 )
 
 func (f *fixture) enableVersioning() {
@@ -70,5 +72,23 @@ func TestShardWithOnlyDeleteMarkersHasAMedianKey(t *testing.T) {
 		actual, err := f.WaitForLeader(shard).Store.Replica(shard).FindMedianKey(f.ctx, metadata.VersionOwners)
 		require.NoError(t, err)
 		require.Equal(t, keys.EncodeObject(bucketID, "b"), actual)
+	})
+}
+
+func TestNullVersionNeedsNoUpgrade(t *testing.T) {
+	runInCluster(t, nil, func(f *fixture) {
+		f.putObject("key", makeObject("content"))
+		f.publishProtocolVersion(topology.MinProtocolVersion)
+		gateway, otherID := f.AddGateway(), make([]byte, metadata.ObjectIDSize)
+		page, err := gateway.ListVersions(f.ctx, bucketName, metadata.ListQuery{Limit: 2}, nil)
+		require.NoError(t, err)
+		require.Equal(t, computeMD5("content"), page.Entries[0].Version.Md5)
+		_, err = gateway.ReadVersion(f.ctx, bucketName, "key", otherID)
+		require.ErrorIs(t, err, metadata.ErrNoSuchKey)
+		require.ErrorIs(t, gateway.DeleteVersion(f.ctx, bucketName, metadataclient.Deletion{Key: "key", VersionID: otherID}).Err, metadata.ErrUpgradePending)
+		_, err = gateway.ReadVersion(f.ctx, bucketName, "key", metadata.NullVersionID)
+		require.NoError(t, err)
+		require.NoError(t, gateway.DeleteVersion(f.ctx, bucketName, metadataclient.Deletion{Key: "key", VersionID: metadata.NullVersionID}).Err)
+		f.requireAbsent("key")
 	})
 }

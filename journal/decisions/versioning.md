@@ -34,3 +34,30 @@ A key that is written once, as a lake's data files are, has one row with or with
 - **A lost configuration.** A forced recovery of the root shard can lose PutBucketVersioning, while the object shards keep their versions. Unversioned commands would then leak content rows and break the order of versions. Each shard therefore remembers the buckets in which it has kept a version, and treats them as suspended. That costs an unversioned PUT one map lookup. No read depends on the configuration, except for the header `x-amz-delete-marker` of a 404.
 - **Dates go back.** Deleting the newest version promotes one with an earlier `Last-Modified`. Its record gets `promotion_time`, and a date between the two counts as modified.
 - **A thousand long objects in one entry.** An object from before versioning has its layout in the old table, and up to 10,000 rows are copied when it is replaced. After 20,000 rows, the entry's remaining writes get `SlowDown`.
+- **An impossible row stopped every store.** A mutant that drops the share count made a promotion miss its content row. The state machine returned an error, which fails all nine replicas at each replay, and the simulation showed three shards without a leader. Now only that version is unreadable.
+- **A shard of deleted keys could not split.** The median key came from the main table, which is nearly empty if keys are deleted as fast as they are written. The search now also visits each key of the version table, with one seek for each.
+- **A bare ID as the marker of a listing.** The first version used it whenever a page ended at a key's newest version. If that one was then deleted, the next page could list a version written meanwhile. Writing the checker showed it.
+
+## `tyto restore`
+
+It is only an S3 client: ListObjectVersions, then a conditional copy within the key or a conditional DELETE. So grants, policies and the audit log apply, and the server gained no operation.
+Deleting the newer versions would need no shared content, but could not be undone. It lists twice, once to count, so its memory does not grow with the prefix. It compares ETag, headers and tags, so a second run changes nothing.
+With the client and nine nodes on four cores, it deleted 59,047 keys at 4,300 a second and restored them at 2,200. A copy of a 130 MiB version took 12 to 19 ms.
+
+## Results
+
+| question | method | result |
+|---|---|---|
+| GET of a manifest with 1,000,000 versions, against one with a single version | `BenchmarkManyVersions`: nine nodes and the client on four shared cores, nine alternating rounds of 4,000 requests | Median ratio 1.00. Rounds 0.98 to 1.19, and 0.19 in the first, which directly followed the writes |
+| LIST of its directory | The same | Median 0.94; 0.80 to 1.15, which is the noise of this machine |
+| Writing those versions to one key | The same | 9,200 a second; 8,200 for the first 50,000 in another run, so the history does not slow it |
+| Reads and writes of rows for a PUT, DELETE, promotion, restore, move or page at 500 versions | `TestWorkOnAKeyDoesNotGrowWithItsVersions` | Under 40 each |
+| Faults | 99 simulation seeds with versioning; one promise round with erasure coding, 57 faults, 65 splits and 36 merges | No wrong answer |
+| Does the simulation see lost versions? | Three mutants on seed 24 | It fails with two. It misses the move that skips a promoted version's copy, which only the model test finds |
+| OpenTofu 1.11.5, provider 6.46.0 | Enabled, Suspended, Enabled, then `force_destroy` with versions and markers | Applied, with an empty plan after each change |
+
+## What is left
+
+- Liveness scans all external layouts and segment rows of a key. An index by write ID would make the removal of a version cost up to 10,000 point deletes, so it would need a sweep of its own.
+- A 404 in a versioned bucket costs a second call, only for `x-amz-delete-marker`. The lookup could return the marker, but its caches know only the main table.
+- The loss of the configuration by the root shard alone is tested in the model, and not by a real rebuild. `TestForcedRecoveryKeepsVersionsAndDropsALostConfiguration` rolls back all shards.

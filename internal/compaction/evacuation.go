@@ -145,7 +145,7 @@ func (s *Service) evacuateFrames(ctx context.Context, row *extent.Row, frames []
 	}
 	if err := s.config.Metadata.MoveFrames(ctx, id, liveFrames, written.Segments); err != nil {
 		if errors.Is(err, metadata.ErrExtentFenced) {
-			s.config.Writer.RotateExtents() // The disks may lack the shard's fence, and would accept the next copy too.
+			s.config.Writer.LeaveFencedExtents() // The disks may lack the shard's fence, and would accept the next copy too.
 		}
 		return fmt.Errorf("move %d frames: %w", len(liveFrames), err)
 	}

@@ -200,7 +200,7 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 	defer func() {
 		// The disks may lack the shard's fence, and would then accept every retry into the same extent.
 		if errors.Is(err, metadata.ErrExtentFenced) {
-			s.writer.RotateExtents()
+			s.writer.LeaveFencedExtents()
 		}
 	}()
 	if target.uploadID != nil {

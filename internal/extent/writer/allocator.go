@@ -100,13 +100,18 @@ func (a *allocator) forget(id extent.ID) {
 }
 
 // dropStandbys retires every standby. If repair has fenced one extent, it has probably fenced all.
-func (a *allocator) dropStandbys() {
+func (a *allocator) dropStandbys() { a.dropStandbysIf(func(*openExtent) bool { return true }) }
+
+func (a *allocator) dropStandbysIf(isDropped func(*openExtent) bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, standby := range a.standbys {
+	a.standbys = slices.DeleteFunc(a.standbys, func(standby *openExtent) bool {
+		if !isDropped(standby) {
+			return false
+		}
 		standby.retire()
-	}
-	a.standbys = nil
+		return true
+	})
 	flow.Notify(a.signal)
 }
 

@@ -159,6 +159,14 @@ func (w *Writer) OldestEpoch() uint32 { return w.allocator.getOldestEpoch() }
 // RotateExtents makes the writer leave the extents that it is appending to within a second.
 func (w *Writer) RotateExtents() { w.rotationCount.Add(1) }
 
+// LeaveFencedExtents follows a commit that a shard has refused for its fence. It is RotateExtents, and also retires the
+// standbys of earlier epochs, which outnumber the attempts of a write.
+func (w *Writer) LeaveFencedExtents() {
+	w.RotateExtents()
+	epoch := w.config.View.Snapshot().Epoch
+	w.allocator.dropStandbysIf(func(standby *openExtent) bool { return extent.ID(standby.row.Id).Epoch() < epoch })
+}
+
 // GetAcknowledgedLengths returns the length that each replica of the extents being appended to has synced, unless it is 0.
 func (w *Writer) GetAcknowledgedLengths() map[extent.Replica]uint64 {
 	lengths := make(map[extent.Replica]uint64)

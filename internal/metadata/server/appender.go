@@ -245,7 +245,7 @@ func (a *bodyAppender) proposeBody(body *pendingBody) {
 		body.written.Release()
 		// The disks may lack the shard's fence, and would then accept further appends to the same extent.
 		if err == nil && response.Statuses[0] == metadata.Status_STATUS_EXTENT_FENCED {
-			a.config.Writer.RotateExtents()
+			a.config.Writer.LeaveFencedExtents()
 		}
 		body.reply(response, err)
 	})

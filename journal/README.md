@@ -363,6 +363,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [A saved lineage outlived a restore and caused a false divergence](bugs/stale-lineage-reports-false-divergence.md)
 - [A blocked statfs call stopped a node's heartbeats](bugs/stalled-journal-disk-stops-heartbeats.md)
 - [A leader whose disk stalled during a split kept the shard](bugs/stalled-leader-during-split.md)
+- [Fenced standbys outnumber a write's attempts](bugs/standbys-outnumber-attempts.md)
 - [The status did not show an unfinished upgrade](bugs/status-hides-unfinished-upgrade.md)
 - [Status omitted a failed journal disk](bugs/status-omits-failed-journal-disk.md)
 - [A node with a stopped clock accepts a revoked key (open)](bugs/stopped-clock-keeps-revoked-key.md)

@@ -26,7 +26,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/erasure/**", "**/internal/flow/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
+          files: ["**/internal/rpc/**", "**/internal/disk/**", "**/internal/clock/**", "**/internal/encryption/**", "**/internal/erasure/**", "**/internal/flow/**", "**/internal/topology/**", "**/internal/sigv4/**", "**/internal/httpserver/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
             - github.com/tyto-store/tyto/internal/ascii
@@ -78,6 +78,7 @@ linters:
           files: ["**/internal/metadata/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/encryption
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/flow
@@ -119,6 +120,7 @@ linters:
           files: ["**/internal/object/**", "**/internal/control/**", "**/internal/repair/**", "**/internal/compaction/**", "**/internal/usage/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/encryption
             - github.com/tyto-store/tyto/internal/ascii
             - github.com/tyto-store/tyto/internal/clock
             - github.com/tyto-store/tyto/internal/failpoint
@@ -154,6 +156,7 @@ linters:
           files: ["**/internal/s3/**", "!$test", "!**/*test/**"]
           deny: [{pkg: github.com/tyto-store/tyto/internal/, desc: imports must point to a lower layer}]
           allow:
+            - github.com/tyto-store/tyto/internal/encryption
             - github.com/tyto-store/tyto/internal/ascii
             - github.com/tyto-store/tyto/internal/descriptors
             - github.com/tyto-store/tyto/internal/clock

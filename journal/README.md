@@ -30,6 +30,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Keeping and reporting a diverged history](decisions/divergence.md)
 - [Refusing a downgrade](decisions/downgrade-refusal.md)
 - [Downloads that outlast their version](decisions/download-pins.md)
+- [Encryption at rest: a derived key for each write, and sealed chunks inside ordinary blocks](decisions/encryption-at-rest.md)
 - [Erasure coding by default](decisions/erasure-coding-by-default.md)
 - [Erasure coding of cold extents](decisions/erasure-coding.md)
 - [Exactly-once commits without a row per write](decisions/exactly-once-sessions.md)

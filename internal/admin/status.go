@@ -18,6 +18,8 @@ type Status struct {
 	// Healthy is true if Problems is empty: every shard has nine live voters and every extent its copies.
 	Healthy  bool     `json:"healthy"`
 	Problems []string `json:"problems"`
+	// MasterKeyID is that of the key which encrypts new objects, if any.
+	MasterKeyID string `json:"master_key_id,omitempty"`
 	// Warnings describe a configuration that tolerates fewer failures than its numbers of nodes and disks suggest, and wrong clocks.
 	Warnings             []string      `json:"warnings,omitempty"`
 	UnderReplicatedBytes uint64        `json:"under_replicated_bytes"`
@@ -94,6 +96,7 @@ func BuildStatus(reports *control.ReportsResponse) *Status {
 	status.addShardProblems()
 	status.addUnreachableNodes(reports)
 	status.addSharedDevices()
+	status.addMasterKeys(snapshot)
 	status.addClockSkew(reports)
 	if !coversAllKeys(snapshot.Shards) {
 		status.addProblem("some keys belong to a new shard that has not had a leader yet")

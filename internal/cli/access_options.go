@@ -8,18 +8,20 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tyto-store/tyto/internal/audit"
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/webidentity"
 )
 
-// accessOptions are the flags of `tyto server` for web identities and the audit log.
+// accessOptions are the flags of `tyto server` for web identities, master keys and the audit log.
 type accessOptions struct {
-	rolesPath, auditPath string
-	auditsReads          bool
+	rolesPath, masterKeyPath, auditPath string
+	auditsReads                         bool
 }
 
 func (o *accessOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.rolesPath, "web-identity-roles", "", "YAML file of the OpenID Connect identities that may call AssumeRoleWithWebIdentity (default: none)")
+	flags.StringVar(&o.masterKeyPath, "master-key-file", "", "file of the keys that encrypt objects, the same on every node (default: none)")
 	flags.StringVar(&o.auditPath, "audit-log", "", "file that gets a JSON line for every change, refusal and administrative command (default: none)")
 	flags.BoolVar(&o.auditsReads, "audit-reads", false, "also write every read to --audit-log")
 }
@@ -28,6 +30,11 @@ func (o *accessOptions) completeConfig(config *node.Config) (err error) {
 	if o.rolesPath != "" {
 		if config.WebIdentityRoles, err = webidentity.LoadRoles(o.rolesPath); err != nil {
 			return fmt.Errorf("--web-identity-roles: %w", err)
+		}
+	}
+	if o.masterKeyPath != "" {
+		if config.MasterKeys, err = encryption.LoadKeyring(o.masterKeyPath); err != nil {
+			return fmt.Errorf("--master-key-file: %w", err)
 		}
 	}
 	if o.auditPath == "" {

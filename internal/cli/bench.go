@@ -90,6 +90,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&readBack, "read-back", true, "read and list every key at the end")
 	flags.StringSliceVar(&config.Clients, "clients", nil, "HOST:PORT of each process that shares the run; start all with the same options")
 	flags.IntVar(&config.ClientIndex, "client-index", 0, "index of this process in --clients")
+	flags.BoolVar(&config.Encrypts, "encrypt", false, "make SSE-S3 the default encryption of the bucket first")
 	flags.UintVar(&config.Sessions, "sessions", 0, "sign with this many temporary credentials, from AssumeRole with a catalog's policy (default: the access key)")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	flags.BoolVar(&isQuiet, "quiet", false, "print no progress")

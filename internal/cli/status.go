@@ -57,6 +57,10 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		fmt.Fprintln(table, status.DeletionHold.Description)
 	}
 
+	if status.MasterKeyID != "" {
+		fmt.Fprintf(table, "Master key in use: %s\n", status.MasterKeyID)
+	}
+
 	printRedundancy(table, status.Redundancy)
 
 	fmt.Fprintln(table, "\nNODE\tZONE\tADDRESS\tSTATE\tDISKS")

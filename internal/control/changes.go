@@ -55,6 +55,7 @@ func (c mapChanges) apply(clusterMap *topology.Map) error {
 			applyRegistration(clusterMap, registration)
 		}
 	}
+	activateMasterKey(clusterMap)
 	for _, shard := range c.shards {
 		updateDirectory(clusterMap, shard)
 	}
@@ -89,7 +90,10 @@ func applyChange(clusterMap *topology.Map, request *ChangeRequest) error {
 	case *ChangeRequest_UndrainNode:
 		return setDraining(clusterMap, change.UndrainNode, false)
 	case *ChangeRequest_RemoveNode:
+		defer activateMasterKey(clusterMap)
 		return removeNode(clusterMap, change.RemoveNode)
+	case *ChangeRequest_AnnounceDefaultEncryption:
+		clusterMap.DefaultEncryptionCount++
 	case *ChangeRequest_ReleaseDeletionHold:
 		return releaseDeletionHold(clusterMap, change.ReleaseDeletionHold)
 	default:

@@ -38,7 +38,8 @@ type Registration struct {
 	NodeId          uint32 `protobuf:"varint,8,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The node's disks still admit a build of an earlier protocol version.
-	IsUpgradePending bool `protobuf:"varint,21,opt,name=is_upgrade_pending,json=isUpgradePending,proto3" json:"is_upgrade_pending,omitempty"`
+	IsUpgradePending bool     `protobuf:"varint,21,opt,name=is_upgrade_pending,json=isUpgradePending,proto3" json:"is_upgrade_pending,omitempty"`
+	MasterKeyIds     []uint64 `protobuf:"fixed64,48,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -141,6 +142,13 @@ func (x *Registration) GetIsUpgradePending() bool {
 		return x.IsUpgradePending
 	}
 	return false
+}
+
+func (x *Registration) GetMasterKeyIds() []uint64 {
+	if x != nil {
+		return x.MasterKeyIds
+	}
+	return nil
 }
 
 type DiskReport struct {
@@ -1554,6 +1562,7 @@ type ChangeRequest struct {
 	//	*ChangeRequest_RemoveNode
 	//	*ChangeRequest_ReleaseDeletionHold
 	//	*ChangeRequest_SetGrants
+	//	*ChangeRequest_AnnounceDefaultEncryption
 	Change isChangeRequest_Change `protobuf_oneof:"change"`
 	// With revoke_access_key: the operator states that no removed node is running.
 	AssumesRemovedNodesStopped bool `protobuf:"varint,6,opt,name=assumes_removed_nodes_stopped,json=assumesRemovedNodesStopped,proto3" json:"assumes_removed_nodes_stopped,omitempty"`
@@ -1661,6 +1670,15 @@ func (x *ChangeRequest) GetSetGrants() *topology.AccessKey {
 	return nil
 }
 
+func (x *ChangeRequest) GetAnnounceDefaultEncryption() bool {
+	if x != nil {
+		if x, ok := x.Change.(*ChangeRequest_AnnounceDefaultEncryption); ok {
+			return x.AnnounceDefaultEncryption
+		}
+	}
+	return false
+}
+
 func (x *ChangeRequest) GetAssumesRemovedNodesStopped() bool {
 	if x != nil {
 		return x.AssumesRemovedNodesStopped
@@ -1704,6 +1722,11 @@ type ChangeRequest_SetGrants struct {
 	SetGrants *topology.AccessKey `protobuf:"bytes,21,opt,name=set_grants,json=setGrants,proto3,oneof"`
 }
 
+type ChangeRequest_AnnounceDefaultEncryption struct {
+	// Raises Map.default_encryption_count.
+	AnnounceDefaultEncryption bool `protobuf:"varint,48,opt,name=announce_default_encryption,json=announceDefaultEncryption,proto3,oneof"`
+}
+
 func (*ChangeRequest_AddAccessKey) isChangeRequest_Change() {}
 
 func (*ChangeRequest_RevokeAccessKey) isChangeRequest_Change() {}
@@ -1717,6 +1740,8 @@ func (*ChangeRequest_RemoveNode) isChangeRequest_Change() {}
 func (*ChangeRequest_ReleaseDeletionHold) isChangeRequest_Change() {}
 
 func (*ChangeRequest_SetGrants) isChangeRequest_Change() {}
+
+func (*ChangeRequest_AnnounceDefaultEncryption) isChangeRequest_Change() {}
 
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2070,7 +2095,7 @@ var File_internal_control_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xd4\x02\n" +
+	"\x1einternal/control/control.proto\x12\ftyto.control\x1a internal/topology/topology.proto\"\xfa\x02\n" +
 	"\fRegistration\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -2083,7 +2108,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\x05disks\x18\a \x03(\v2\x18.tyto.control.DiskReportR\x05disks\x12\x17\n" +
 	"\anode_id\x18\b \x01(\rR\x06nodeId\x12)\n" +
 	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
-	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xcf\x01\n" +
+	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\x12$\n" +
+	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIds\"\xcf\x01\n" +
 	"\n" +
 	"DiskReport\x12\x14\n" +
 	"\x05label\x18\x01 \x01(\tR\x05label\x12\x12\n" +
@@ -2220,7 +2246,7 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"\tmap_offer\x18\x1e \x01(\v2\x16.tyto.control.MapOfferR\bmapOffer\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x03\n" +
 	"\rChangeRequest\x12@\n" +
 	"\x0eadd_access_key\x18\x01 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\faddAccessKey\x12,\n" +
 	"\x11revoke_access_key\x18\x02 \x01(\tH\x00R\x0frevokeAccessKey\x12\x1f\n" +
@@ -2231,7 +2257,8 @@ const file_internal_control_control_proto_rawDesc = "" +
 	"removeNode\x124\n" +
 	"\x15release_deletion_hold\x18\x14 \x01(\rH\x00R\x13releaseDeletionHold\x129\n" +
 	"\n" +
-	"set_grants\x18\x15 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\tsetGrants\x12A\n" +
+	"set_grants\x18\x15 \x01(\v2\x18.tyto.topology.AccessKeyH\x00R\tsetGrants\x12@\n" +
+	"\x1bannounce_default_encryption\x180 \x01(\bH\x00R\x19announceDefaultEncryption\x12A\n" +
 	"\x1dassumes_removed_nodes_stopped\x18\x06 \x01(\bR\x1aassumesRemovedNodesStoppedB\b\n" +
 	"\x06change\"A\n" +
 	"\x0eChangeResponse\x12/\n" +
@@ -2365,6 +2392,7 @@ func file_internal_control_control_proto_init() {
 		(*ChangeRequest_RemoveNode)(nil),
 		(*ChangeRequest_ReleaseDeletionHold)(nil),
 		(*ChangeRequest_SetGrants)(nil),
+		(*ChangeRequest_AnnounceDefaultEncryption)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -44,6 +44,11 @@ func (m *Registration) CloneVT() *Registration {
 		}
 		r.Disks = tmpContainer
 	}
+	if rhs := m.MasterKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MasterKeyIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -630,6 +635,15 @@ func (m *ChangeRequest_SetGrants) CloneVT() isChangeRequest_Change {
 	return r
 }
 
+func (m *ChangeRequest_AnnounceDefaultEncryption) CloneVT() isChangeRequest_Change {
+	if m == nil {
+		return (*ChangeRequest_AnnounceDefaultEncryption)(nil)
+	}
+	r := new(ChangeRequest_AnnounceDefaultEncryption)
+	r.AnnounceDefaultEncryption = m.AnnounceDefaultEncryption
+	return r
+}
+
 func (m *ChangeResponse) CloneVT() *ChangeResponse {
 	if m == nil {
 		return (*ChangeResponse)(nil)
@@ -805,6 +819,15 @@ func (this *Registration) EqualVT(that *Registration) bool {
 	}
 	if this.IsUpgradePending != that.IsUpgradePending {
 		return false
+	}
+	if len(this.MasterKeyIds) != len(that.MasterKeyIds) {
+		return false
+	}
+	for i, vx := range this.MasterKeyIds {
+		vy := that.MasterKeyIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1709,6 +1732,23 @@ func (this *ChangeRequest_SetGrants) EqualVT(thatIface isChangeRequest_Change) b
 	return true
 }
 
+func (this *ChangeRequest_AnnounceDefaultEncryption) EqualVT(thatIface isChangeRequest_Change) bool {
+	that, ok := thatIface.(*ChangeRequest_AnnounceDefaultEncryption)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AnnounceDefaultEncryption != that.AnnounceDefaultEncryption {
+		return false
+	}
+	return true
+}
+
 func (this *ChangeResponse) EqualVT(that *ChangeResponse) bool {
 	if this == that {
 		return true
@@ -1925,6 +1965,17 @@ func (m *Registration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.MasterKeyIds) > 0 {
+		for iNdEx := len(m.MasterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MasterKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MasterKeyIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.IsUpgradePending {
 		i--
@@ -3681,6 +3732,25 @@ func (m *ChangeRequest_SetGrants) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ChangeRequest_AnnounceDefaultEncryption) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeRequest_AnnounceDefaultEncryption) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.AnnounceDefaultEncryption {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *ChangeResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4084,6 +4154,9 @@ func (m *Registration) SizeVT() (n int) {
 	}
 	if m.IsUpgradePending {
 		n += 3
+	}
+	if len(m.MasterKeyIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MasterKeyIds)*8)) + len(m.MasterKeyIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4780,6 +4853,15 @@ func (m *ChangeRequest_SetGrants) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ChangeRequest_AnnounceDefaultEncryption) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *ChangeResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5205,6 +5287,58 @@ func (m *Registration) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUpgradePending = bool(v != 0)
+		case 48:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MasterKeyIds = append(m.MasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MasterKeyIds) == 0 {
+					m.MasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MasterKeyIds = append(m.MasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9275,6 +9409,27 @@ func (m *ChangeRequest) UnmarshalVT(dAtA []byte) error {
 				m.Change = &ChangeRequest_SetGrants{SetGrants: v}
 			}
 			iNdEx = postIndex
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnounceDefaultEncryption", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &ChangeRequest_AnnounceDefaultEncryption{AnnounceDefaultEncryption: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10472,6 +10627,58 @@ func (m *Registration) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUpgradePending = bool(v != 0)
+		case 48:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MasterKeyIds = append(m.MasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MasterKeyIds) == 0 {
+					m.MasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MasterKeyIds = append(m.MasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14623,6 +14830,27 @@ func (m *ChangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Change = &ChangeRequest_SetGrants{SetGrants: v}
 			}
 			iNdEx = postIndex
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnounceDefaultEncryption", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Change = &ChangeRequest_AnnounceDefaultEncryption{AnnounceDefaultEncryption: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

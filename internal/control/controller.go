@@ -353,7 +353,8 @@ func (c *Controller) handleChange(ctx context.Context, request *ChangeRequest) e
 	defer cancel()
 	// A repeated revocation is refused, and waits too, because the first attempt may have ended before its wait.
 	_, isRefusal := errors.AsType[*RefusalError](err)
-	if (request.GetAddAccessKey() != nil || request.GetSetGrants() != nil) && err == nil || request.GetRevokeAccessKey() != "" && (err == nil || isRefusal) {
+	if (request.GetAddAccessKey() != nil || request.GetSetGrants() != nil || request.GetAnnounceDefaultEncryption()) && err == nil ||
+		request.GetRevokeAccessKey() != "" && (err == nil || isRefusal) {
 		// A later controller may have read the map before the change. The client's retry makes it read again.
 		if c.config.getRootStatus().Term != term {
 			return errNotController

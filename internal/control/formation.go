@@ -23,6 +23,7 @@ func buildInitialMap(registrations []*Registration, splitKeys [][]byte) (*topolo
 	for _, registration := range registrations {
 		applyRegistration(clusterMap, registration)
 	}
+	activateMasterKey(clusterMap)
 
 	zoneStores := map[string][]topology.StoreID{}
 	for _, node := range clusterMap.Nodes {

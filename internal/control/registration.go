@@ -47,7 +47,7 @@ func getReportedState(registration *Registration, label string) topology.DiskSta
 // isRegistered reports whether node, which may be nil, already reflects registration.
 func isRegistered(node *topology.Node, registration *Registration) bool {
 	if node == nil || node.Zone != registration.Zone || node.Address != registration.Address ||
-		node.ProtocolVersion != registration.ProtocolVersion ||
+		node.ProtocolVersion != registration.ProtocolVersion || !slices.Equal(node.MasterKeyIds, registration.MasterKeyIds) ||
 		node.Incarnation != registration.Incarnation || node.StoreId != getStoreID(node.Id, registration.StoreNonce) {
 		return false
 	}
@@ -122,6 +122,7 @@ func applyRegistration(clusterMap *topology.Map, registration *Registration) {
 	node.Address, node.IsUpgradePending = registration.Address, isPending
 	node.Incarnation, node.ProtocolVersion = registration.Incarnation, registration.ProtocolVersion
 	node.StoreId = getStoreID(node.Id, registration.StoreNonce)
+	node.MasterKeyIds = registration.MasterKeyIds
 	for _, report := range registration.Disks {
 		disk := findDiskByLabel(node, report.Label)
 		if disk == nil {

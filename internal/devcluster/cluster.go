@@ -164,7 +164,7 @@ func (c *Cluster) start(ctx context.Context, config Config) error {
 			return err
 		}
 	}
-	if err := os.RemoveAll(c.GetDescriptionPath()); err != nil {
+	if err := errors.Join(c.createMasterKey(), os.RemoveAll(c.GetDescriptionPath())); err != nil {
 		return err
 	}
 	err := c.updateDescription(func(description *Description) error {

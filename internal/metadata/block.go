@@ -19,14 +19,18 @@ func FindBlock(item *LookupItem, object *Object) (offset, length int64, isFound 
 	if start < 0 {
 		start = max(0, size+start)
 	}
-	if len(object.Parts) != 1 || start >= size || item.CachedVersion == GetVersionHint(object) ||
-		!extent.IsInOneBlock(start, min(item.RangeLength, size-start)) {
+	if len(object.Parts) != 1 || start >= size || item.CachedVersion == GetVersionHint(object) {
 		return 0, 0, false
 	}
+	start, readLength := object.Parts[0].GetStoredRange(start, min(item.RangeLength, size-start))
+	if !extent.IsInOneBlock(start, readLength) {
+		return 0, 0, false
+	}
+	_, size = object.Parts[0].GetStoredRange(0, size)
 	offset = start - start%extent.BlockSize
 	length = min(extent.BlockSize, size-offset)
 	if item.IsBlockOptional && length > maxOptionalBlockSize {
 		return 0, 0, false
 	}
-	return offset, length, !extent.IsReadAsSlice(min(item.RangeLength, size-start), length)
+	return offset, length, !extent.IsReadAsSlice(readLength, length)
 }

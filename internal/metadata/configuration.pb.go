@@ -76,13 +76,14 @@ func (Versioning) EnumDescriptor() ([]byte, []int) {
 type BucketConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// JSON text.
-	Policy        []byte     `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
-	Versioning    Versioning `protobuf:"varint,32,opt,name=versioning,proto3,enum=tyto.metadata.Versioning" json:"versioning,omitempty"`
-	Lifecycle     []byte     `protobuf:"bytes,40,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
-	QuotaBytes    uint64     `protobuf:"varint,41,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
-	QuotaObjects  uint64     `protobuf:"varint,42,opt,name=quota_objects,json=quotaObjects,proto3" json:"quota_objects,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Policy            []byte     `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
+	Versioning        Versioning `protobuf:"varint,32,opt,name=versioning,proto3,enum=tyto.metadata.Versioning" json:"versioning,omitempty"`
+	Lifecycle         []byte     `protobuf:"bytes,40,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	QuotaBytes        uint64     `protobuf:"varint,41,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	QuotaObjects      uint64     `protobuf:"varint,42,opt,name=quota_objects,json=quotaObjects,proto3" json:"quota_objects,omitempty"`
+	EncryptsByDefault bool       `protobuf:"varint,48,opt,name=encrypts_by_default,json=encryptsByDefault,proto3" json:"encrypts_by_default,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BucketConfiguration) Reset() {
@@ -150,11 +151,18 @@ func (x *BucketConfiguration) GetQuotaObjects() uint64 {
 	return 0
 }
 
+func (x *BucketConfiguration) GetEncryptsByDefault() bool {
+	if x != nil {
+		return x.EncryptsByDefault
+	}
+	return false
+}
+
 var File_internal_metadata_configuration_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_configuration_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/configuration.proto\x12\rtyto.metadata\"\xcc\x01\n" +
+	"%internal/metadata/configuration.proto\x12\rtyto.metadata\"\xfc\x01\n" +
 	"\x13BucketConfiguration\x12\x16\n" +
 	"\x06policy\x18\b \x01(\fR\x06policy\x129\n" +
 	"\n" +
@@ -163,7 +171,8 @@ const file_internal_metadata_configuration_proto_rawDesc = "" +
 	"\tlifecycle\x18( \x01(\fR\tlifecycle\x12\x1f\n" +
 	"\vquota_bytes\x18) \x01(\x04R\n" +
 	"quotaBytes\x12#\n" +
-	"\rquota_objects\x18* \x01(\x04R\fquotaObjects*Z\n" +
+	"\rquota_objects\x18* \x01(\x04R\fquotaObjects\x12.\n" +
+	"\x13encrypts_by_default\x180 \x01(\bR\x11encryptsByDefault*Z\n" +
 	"\n" +
 	"Versioning\x12\x1a\n" +
 	"\x16VERSIONING_UNSPECIFIED\x10\x00\x12\x16\n" +

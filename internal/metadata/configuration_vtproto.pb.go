@@ -27,6 +27,7 @@ func (m *BucketConfiguration) CloneVT() *BucketConfiguration {
 	r.Versioning = m.Versioning
 	r.QuotaBytes = m.QuotaBytes
 	r.QuotaObjects = m.QuotaObjects
+	r.EncryptsByDefault = m.EncryptsByDefault
 	if rhs := m.Policy; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -69,6 +70,9 @@ func (this *BucketConfiguration) EqualVT(that *BucketConfiguration) bool {
 	if this.QuotaObjects != that.QuotaObjects {
 		return false
 	}
+	if this.EncryptsByDefault != that.EncryptsByDefault {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -108,6 +112,18 @@ func (m *BucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EncryptsByDefault {
+		i--
+		if m.EncryptsByDefault {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.QuotaObjects != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaObjects))
@@ -171,6 +187,9 @@ func (m *BucketConfiguration) SizeVT() (n int) {
 	}
 	if m.QuotaObjects != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaObjects))
+	}
+	if m.EncryptsByDefault {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -330,6 +349,26 @@ func (m *BucketConfiguration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncryptsByDefault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EncryptsByDefault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -500,6 +539,26 @@ func (m *BucketConfiguration) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 48:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncryptsByDefault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EncryptsByDefault = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,8 @@ var (
 	ErrNoSuchBucket   = errors.New("bucket does not exist")
 	ErrBucketExists   = errors.New("bucket already exists")
 	ErrBucketNotEmpty = errors.New("bucket is not empty")
+	// ErrEncryptionRequired means that the bucket got a default encryption after the plaintext of a write was stored.
+	ErrEncryptionRequired = errors.New("bucket has become encrypted by default")
 	// ErrBucketReplaced means that the bucket's name now has another ID. Frames name their owner by
 	// bucket ID, so the caller must resolve the name and write the bytes again.
 	ErrBucketReplaced     = errors.New("bucket was deleted and created again")

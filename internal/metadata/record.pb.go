@@ -61,7 +61,8 @@ type Object struct {
 	// If deleting a newer version has made this one current again, a time at or after that of every such version.
 	PromotionTime int64 `protobuf:"varint,35,opt,name=promotion_time,json=promotionTime,proto3" json:"promotion_time,omitempty"`
 	// If set, ContentTable has the parts under this ID, and those in the record are a copy. Versions of one key can share it.
-	ContentId     []byte `protobuf:"bytes,36,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	ContentId     []byte      `protobuf:"bytes,36,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	Encryption    *Encryption `protobuf:"bytes,48,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +237,66 @@ func (x *Object) GetContentId() []byte {
 	return nil
 }
 
+func (x *Object) GetEncryption() *Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return nil
+}
+
+// Encryption names the secret from which the keys of all parts are derived. It is absent for plaintext, and has exactly one field otherwise.
+type Encryption struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	MasterKeyId         uint64                 `protobuf:"fixed64,1,opt,name=master_key_id,json=masterKeyId,proto3" json:"master_key_id,omitempty"`
+	CustomerKeyVerifier []byte                 `protobuf:"bytes,2,opt,name=customer_key_verifier,json=customerKeyVerifier,proto3" json:"customer_key_verifier,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Encryption) Reset() {
+	*x = Encryption{}
+	mi := &file_internal_metadata_record_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Encryption) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Encryption) ProtoMessage() {}
+
+func (x *Encryption) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_record_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Encryption.ProtoReflect.Descriptor instead.
+func (*Encryption) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_record_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Encryption) GetMasterKeyId() uint64 {
+	if x != nil {
+		return x.MasterKeyId
+	}
+	return 0
+}
+
+func (x *Encryption) GetCustomerKeyVerifier() []byte {
+	if x != nil {
+		return x.CustomerKeyVerifier
+	}
+	return nil
+}
+
 // Part is one immutable byte sequence: the body of a PUT or an uploaded part.
 type Part struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -252,6 +313,8 @@ type Part struct {
 	ModifiedTime int64  `protobuf:"varint,8,opt,name=modified_time,json=modifiedTime,proto3" json:"modified_time,omitempty"`
 	// As in Upload.
 	Epoch uint32 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The segments have the chunks of package encryption. size and offset count plaintext.
+	IsEncrypted bool `protobuf:"varint,10,opt,name=is_encrypted,json=isEncrypted,proto3" json:"is_encrypted,omitempty"`
 	// The segments are in a row of their own, whose key has the upload's ID and number.
 	HasSegmentRow bool `protobuf:"varint,11,opt,name=has_segment_row,json=hasSegmentRow,proto3" json:"has_segment_row,omitempty"`
 	// In every row of a layout in which any part has a segment row, the ID of their upload.
@@ -262,7 +325,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_record_proto_msgTypes[1]
+	mi := &file_internal_metadata_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +337,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_record_proto_msgTypes[1]
+	mi := &file_internal_metadata_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +350,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_record_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Part) GetWriteId() []byte {
@@ -353,6 +416,13 @@ func (x *Part) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Part) GetIsEncrypted() bool {
+	if x != nil {
+		return x.IsEncrypted
+	}
+	return false
+}
+
 func (x *Part) GetHasSegmentRow() bool {
 	if x != nil {
 		return x.HasSegmentRow
@@ -378,14 +448,15 @@ type Upload struct {
 	Tags        []byte `protobuf:"bytes,4,opt,name=tags,proto3" json:"tags,omitempty"`
 	Checksum    []byte `protobuf:"bytes,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The allocation epoch at creation, which Client sets. It dates the upload without a wall clock.
-	Epoch         uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint32      `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Encryption    *Encryption `protobuf:"bytes,48,opt,name=encryption,proto3" json:"encryption,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_metadata_record_proto_msgTypes[2]
+	mi := &file_internal_metadata_record_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +468,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_record_proto_msgTypes[2]
+	mi := &file_internal_metadata_record_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -410,7 +481,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_record_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_record_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Upload) GetId() []byte {
@@ -455,6 +526,13 @@ func (x *Upload) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *Upload) GetEncryption() *Encryption {
+	if x != nil {
+		return x.Encryption
+	}
+	return nil
+}
+
 type Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -475,7 +553,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_internal_metadata_record_proto_msgTypes[3]
+	mi := &file_internal_metadata_record_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +565,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_record_proto_msgTypes[3]
+	mi := &file_internal_metadata_record_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +578,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_record_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_record_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Bucket) GetName() string {
@@ -559,7 +637,7 @@ type ETag struct {
 
 func (x *ETag) Reset() {
 	*x = ETag{}
-	mi := &file_internal_metadata_record_proto_msgTypes[4]
+	mi := &file_internal_metadata_record_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +649,7 @@ func (x *ETag) String() string {
 func (*ETag) ProtoMessage() {}
 
 func (x *ETag) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_record_proto_msgTypes[4]
+	mi := &file_internal_metadata_record_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +662,7 @@ func (x *ETag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ETag.ProtoReflect.Descriptor instead.
 func (*ETag) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_record_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_record_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ETag) GetAny() bool {
@@ -628,7 +706,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_record_proto_msgTypes[5]
+	mi := &file_internal_metadata_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +718,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_record_proto_msgTypes[5]
+	mi := &file_internal_metadata_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +731,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_record_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Conditions) GetIfMatch() []*ETag {
@@ -702,7 +780,7 @@ var File_internal_metadata_record_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_record_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\x9a\x05\n" +
+	"\x1einternal/metadata/record.proto\x12\rtyto.metadata\x1a\x1cinternal/extent/extent.proto\"\xd5\x05\n" +
 	"\x06Object\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x10\n" +
 	"\x03md5\x18\x02 \x01(\fR\x03md5\x12\x1d\n" +
@@ -727,7 +805,14 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\x0fnoncurrent_time\x18\" \x01(\x03R\x0enoncurrentTime\x12%\n" +
 	"\x0epromotion_time\x18# \x01(\x03R\rpromotionTime\x12\x1d\n" +
 	"\n" +
-	"content_id\x18$ \x01(\fR\tcontentId\"\xd4\x02\n" +
+	"content_id\x18$ \x01(\fR\tcontentId\x129\n" +
+	"\n" +
+	"encryption\x180 \x01(\v2\x19.tyto.metadata.EncryptionR\n" +
+	"encryption\"d\n" +
+	"\n" +
+	"Encryption\x12\"\n" +
+	"\rmaster_key_id\x18\x01 \x01(\x06R\vmasterKeyId\x122\n" +
+	"\x15customer_key_verifier\x18\x02 \x01(\fR\x13customerKeyVerifier\"\xf7\x02\n" +
 	"\x04Part\x12\x19\n" +
 	"\bwrite_id\x18\x01 \x01(\fR\awriteId\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -737,16 +822,21 @@ const file_internal_metadata_record_proto_rawDesc = "" +
 	"\bsegments\x18\x06 \x03(\v2\x14.tyto.extent.SegmentR\bsegments\x12\x10\n" +
 	"\x03md5\x18\a \x01(\fR\x03md5\x12#\n" +
 	"\rmodified_time\x18\b \x01(\x03R\fmodifiedTime\x12\x14\n" +
-	"\x05epoch\x18\t \x01(\rR\x05epoch\x12&\n" +
+	"\x05epoch\x18\t \x01(\rR\x05epoch\x12!\n" +
+	"\fis_encrypted\x18\n" +
+	" \x01(\bR\visEncrypted\x12&\n" +
 	"\x0fhas_segment_row\x18\v \x01(\bR\rhasSegmentRow\x12*\n" +
-	"\x11segment_upload_id\x18\f \x01(\fR\x0fsegmentUploadId\"\x9b\x01\n" +
+	"\x11segment_upload_id\x18\f \x01(\fR\x0fsegmentUploadId\"\xd6\x01\n" +
 	"\x06Upload\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fcreated_time\x18\x02 \x01(\x03R\vcreatedTime\x12\x18\n" +
 	"\aheaders\x18\x03 \x01(\fR\aheaders\x12\x12\n" +
 	"\x04tags\x18\x04 \x01(\fR\x04tags\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\fR\bchecksum\x12\x14\n" +
-	"\x05epoch\x18\x06 \x01(\rR\x05epoch\"\xb4\x01\n" +
+	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x129\n" +
+	"\n" +
+	"encryption\x180 \x01(\v2\x19.tyto.metadata.EncryptionR\n" +
+	"encryption\"\xb4\x01\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12!\n" +
@@ -784,26 +874,29 @@ func file_internal_metadata_record_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_record_proto_rawDescData
 }
 
-var file_internal_metadata_record_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_metadata_record_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_metadata_record_proto_goTypes = []any{
 	(*Object)(nil),         // 0: tyto.metadata.Object
-	(*Part)(nil),           // 1: tyto.metadata.Part
-	(*Upload)(nil),         // 2: tyto.metadata.Upload
-	(*Bucket)(nil),         // 3: tyto.metadata.Bucket
-	(*ETag)(nil),           // 4: tyto.metadata.ETag
-	(*Conditions)(nil),     // 5: tyto.metadata.Conditions
-	(*extent.Segment)(nil), // 6: tyto.extent.Segment
+	(*Encryption)(nil),     // 1: tyto.metadata.Encryption
+	(*Part)(nil),           // 2: tyto.metadata.Part
+	(*Upload)(nil),         // 3: tyto.metadata.Upload
+	(*Bucket)(nil),         // 4: tyto.metadata.Bucket
+	(*ETag)(nil),           // 5: tyto.metadata.ETag
+	(*Conditions)(nil),     // 6: tyto.metadata.Conditions
+	(*extent.Segment)(nil), // 7: tyto.extent.Segment
 }
 var file_internal_metadata_record_proto_depIdxs = []int32{
-	1, // 0: tyto.metadata.Object.parts:type_name -> tyto.metadata.Part
-	6, // 1: tyto.metadata.Part.segments:type_name -> tyto.extent.Segment
-	4, // 2: tyto.metadata.Conditions.if_match:type_name -> tyto.metadata.ETag
-	4, // 3: tyto.metadata.Conditions.if_none_match:type_name -> tyto.metadata.ETag
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: tyto.metadata.Object.parts:type_name -> tyto.metadata.Part
+	1, // 1: tyto.metadata.Object.encryption:type_name -> tyto.metadata.Encryption
+	7, // 2: tyto.metadata.Part.segments:type_name -> tyto.extent.Segment
+	1, // 3: tyto.metadata.Upload.encryption:type_name -> tyto.metadata.Encryption
+	5, // 4: tyto.metadata.Conditions.if_match:type_name -> tyto.metadata.ETag
+	5, // 5: tyto.metadata.Conditions.if_none_match:type_name -> tyto.metadata.ETag
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_record_proto_init() }
@@ -817,7 +910,7 @@ func file_internal_metadata_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_record_proto_rawDesc), len(file_internal_metadata_record_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

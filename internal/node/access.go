@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/access"
@@ -16,6 +17,15 @@ func (s *services) newResolver() *access.Resolver {
 		Tokens: access.NewTokens([]byte(s.view.Snapshot().ClusterId + " " + s.node.config.Token)),
 	}
 }
+
+// encryptionAnnouncer implements object.EncryptionAnnouncer.
+type encryptionAnnouncer struct{ services *services }
+
+func (a encryptionAnnouncer) AnnounceDefaultEncryption(ctx context.Context) error {
+	return a.services.controlClient.AnnounceDefaultEncryption(ctx)
+}
+
+func (a encryptionAnnouncer) IsMapCurrent() bool { return a.services.keyLease.IsValid() }
 
 // s3Access implements s3.Access for a node whose S3 server starts before it has joined.
 type s3Access struct{ node *Node }

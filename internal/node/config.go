@@ -18,6 +18,7 @@ import (
 	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/descriptors"
 	"github.com/tyto-store/tyto/internal/disk"
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
@@ -60,6 +61,8 @@ type Config struct {
 	// WebIdentityRoles and Audit may be nil.
 	WebIdentityRoles *webidentity.Roles
 	Audit            *audit.Log
+	// MasterKeys may be nil.
+	MasterKeys *encryption.Keyring
 	// Descriptors defaults to the budget of descriptors.DefaultLimit.
 	Descriptors descriptors.Budget
 

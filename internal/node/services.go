@@ -132,7 +132,7 @@ func (s *services) startGateway() {
 	})
 	s.node.startLoop(s.usage.Run)
 	s.objects = object.NewService(object.Config{
-		Quotas:   s.usage,
+		Quotas: s.usage, MasterKeys: s.node.config.MasterKeys, Announcer: encryptionAnnouncer{s},
 		Metadata: s.metadataClient, Writer: s.extentWriter, Reader: s.extentReader, Clock: s.cappedClock, Stopped: s.node.ctx.Done(),
 	})
 	s.node.s3Objects.Operations, s.node.s3Objects.BucketPolicies = s.objects, s.objects

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
-	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -34,6 +34,8 @@ type body struct {
 	bucket, key         string
 	// record changes when compaction moves the bytes, but its write ID never does.
 	record *metadata.Object
+	// secret is nil unless the version is encrypted.
+	secret *encryption.Secret
 	// position is the offset of the first byte that has not been fetched, and end that of the range's end.
 	position, end uint64
 	layout        pinnedLayout
@@ -47,8 +49,8 @@ type body struct {
 
 // openBody fetches the first chunk, so that an unreadable object fails before any header is sent. That may take
 // up to timeout, whereas ctx bounds the whole body.
-func (s *Service) openBody(ctx context.Context, timeout time.Duration, bucket, key string, record *metadata.Object, offset, length int64) (Body, error) {
-	opened := &body{service: s, requestContext: ctx, bucket: bucket, key: key, record: record, position: uint64(offset), end: uint64(offset + length)}
+func (s *Service) openBody(ctx context.Context, timeout time.Duration, bucket, key string, record *metadata.Object, secret *encryption.Secret, offset, length int64) (Body, error) {
+	opened := &body{service: s, requestContext: ctx, bucket: bucket, key: key, record: record, secret: secret, position: uint64(offset), end: uint64(offset + length)}
 	opened.ctx, opened.stall = startStallTimer(ctx, timeout, s.reader.GetQueueProgressTime)
 	err := opened.loadLayout(s.readRecentParts)
 	if err == nil {
@@ -125,10 +127,13 @@ func (b *body) advancePart() (err error) {
 
 func (b *body) openPart(offset uint64) (partStream, error) {
 	part, end, err := b.layout.findPart(offset)
+	if err == nil && part.IsEncrypted != (b.secret != nil) {
+		err = fmt.Errorf("the part at offset %d and its version disagree about encryption", offset)
+	}
 	if err != nil {
 		return partStream{}, ErrInternal.withCause(fmt.Errorf("version %x: %w", b.record.WriteId, err))
 	}
-	return partStream{b.service.reader.Open(b.ctx, extent.WriteID(part.WriteId), part.Segments, int64(offset-part.Offset), int64(end-offset)), end}, nil
+	return b.service.openPartStream(b.ctx, part, b.secret, offset, end), nil
 }
 
 // prefetchNextPart keeps the read-ahead running across the boundary between two parts.
@@ -251,17 +256,4 @@ func (b *body) release() {
 	b.closeStreams()
 	b.layout.release()
 	b.chunk, b.err = nil, io.ErrClosedPipe
-}
-
-// partStream reads one part up to the object offset end. The zero value is no stream.
-type partStream struct {
-	*reader.Stream
-	end uint64
-}
-
-func (p *partStream) release() {
-	if p.Stream != nil {
-		p.Close()
-		*p = partStream{}
-	}
 }

@@ -41,6 +41,11 @@ func (s *Service) commitCompletion(ctx context.Context, input *CompleteUploadInp
 		if err != nil {
 			return WriteOutput{}, err
 		}
+		if input.Encryption != (Encryption{}) {
+			if err := checkUploadEncryption(cmp.Or(page.Upload.GetEncryption(), page.Completed.GetEncryption()), input.Encryption); err != nil {
+				return WriteOutput{}, err
+			}
+		}
 		if page.Completed != nil {
 			return s.verifyRepeatedCompletion(ctx, input, page.Completed, etag)
 		}
@@ -173,13 +178,14 @@ func assembleObject(input *CompleteUploadInput, page *metadata.PartPage, etag ET
 	}
 	writeID := extent.NewWriteID()
 	return &metadata.Object{
-		Size:      uint64(size),
-		Md5:       etag.MD5[:],
-		PartCount: uint32(etag.PartCount),
-		WriteId:   writeID[:],
-		Headers:   page.Upload.Headers,
-		Tags:      page.Upload.Tags,
-		Checksum:  encodeChecksum(checksum),
+		Size:       uint64(size),
+		Md5:        etag.MD5[:],
+		PartCount:  uint32(etag.PartCount),
+		WriteId:    writeID[:],
+		Headers:    page.Upload.Headers,
+		Tags:       page.Upload.Tags,
+		Checksum:   encodeChecksum(checksum),
+		Encryption: page.Upload.Encryption,
 	}, records, nil
 }
 

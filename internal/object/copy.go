@@ -12,8 +12,11 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
+// errOtherEncryption never reaches a client.
+var errOtherEncryption = &Error{Code: "OtherEncryption", Message: "The copy cannot share the stored bytes."}
+
 // CopyObject copies the bytes of the source, because each frame has one owner. A copy within one key
-// changes only the record, or adds a version that shares the bytes, unless it asks for a new checksum.
+// changes only the record, or adds a version that shares the bytes, unless it asks for a new checksum or other encryption.
 func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output WriteOutput, err error) {
 	if err := validateObject(input.Key, input.Tags); err != nil {
 		return WriteOutput{}, err
@@ -25,7 +28,9 @@ func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output Write
 	case !input.isSelfCopy():
 		output, err = s.copyVersion(ctx, openContext, &input, conditions)
 	case input.ChecksumAlgorithm == ChecksumNone:
-		output, err = s.replaceAttributes(openContext, &input, conditions)
+		if output, err = s.replaceAttributes(openContext, &input, conditions); errors.Is(err, errOtherEncryption) {
+			output, err = s.rewriteObject(ctx, openContext, &input, conditions)
+		}
 	default:
 		output, err = s.rewriteObject(ctx, openContext, &input, conditions)
 	}
@@ -40,6 +45,9 @@ func (s *Service) getCopyConditions(input *CopyInput) *metadata.Conditions {
 	}
 	options := fmt.Sprint(input.ReplaceHeaders, input.ReplaceTags, input.ChecksumAlgorithm,
 		source.Conditions.IfModifiedSince.Unix(), source.Conditions.IfUnmodifiedSince.Unix())
+	if mode := input.Encryption.getMode(); mode != EncryptionNone {
+		options += fmt.Sprint(" ", mode)
+	}
 	return s.addRequestID(conditions, input.Attempt, "copy", input.Bucket, input.Key, source.Bucket, source.Key, source.VersionID,
 		source.Conditions.IfMatch, source.Conditions.IfNoneMatch, string(input.Headers), string(input.Tags), options)
 }
@@ -78,6 +86,9 @@ func (s *Service) copyVersion(ctx, openContext context.Context, input *CopyInput
 		target.conditions.WriteId, target.conditions.Revision = source.record.WriteId, source.record.Revision
 	}
 	target.openContext, target.readsStoredTime = openContext, true
+	if target.encryption = input.Encryption; input.isSelfCopy() && source.Encryption == EncryptionMasterKey && input.Encryption.CustomerKey == nil {
+		target.encryption.UsesMasterKey = true
+	}
 	target.headers, target.tags = input.selectAttributes(&source.Info)
 	return s.copyBytes(ctx, &source, cmp.Or(input.ChecksumAlgorithm, source.Checksum.Algorithm), target)
 }
@@ -95,14 +106,17 @@ func (c *CopyInput) selectAttributes(source *Info) (headers, tags Pairs) {
 
 // replaceAttributes is how clients change the metadata of an object, or restore a version. It keeps the bytes and the ETag.
 func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, conditions *metadata.Conditions) (output WriteOutput, err error) {
-	if !input.ReplaceHeaders && !input.ReplaceTags && input.Source.VersionID == "" {
-		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags or checksum.")
+	if !input.ReplaceHeaders && !input.ReplaceTags && input.Source.VersionID == "" && !input.mentionsEncryption() {
+		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, checksum or encryption.")
 	}
 	versionID, err := parseVersionID(input.Source.VersionID)
 	if err != nil {
 		return output, err
 	}
 	err = s.readVersion(ctx, input.Bucket, input.Key, input.Source.VersionID, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
+		if canShare, err := s.canShareBytes(ctx, input, record); !canShare {
+			return cmp.Or(err, error(errOtherEncryption))
+		}
 		source := toInfo(record)
 		if err := input.Source.Conditions.checkCopySource(&source); err != nil {
 			return err
@@ -155,12 +169,12 @@ func (s *Service) resolveStoredTime(ctx context.Context, bucket, key string, com
 
 // UploadPartCopy uploads a part whose bytes are a range of an object.
 func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (WriteOutput, error) {
-	target, err := newPartDestination(input.UploadName, input.PartNumber)
+	openContext, cancel := s.deadlines.limit(ctx)
+	defer cancel()
+	target, err := s.openPartDestination(openContext, input.UploadName, input.PartNumber, input.Encryption)
 	if err != nil {
 		return WriteOutput{}, err
 	}
-	openContext, cancel := s.deadlines.limit(ctx)
-	defer cancel()
 	source, err := s.openCopySource(ctx, openContext, input.Source, input.Range)
 	if err != nil {
 		return WriteOutput{}, err
@@ -170,7 +184,9 @@ func (s *Service) UploadPartCopy(ctx context.Context, input CopyPartInput) (Writ
 }
 
 func (s *Service) openCopySource(ctx, openContext context.Context, source CopySource, byteRange Range) (GetOutput, error) {
-	output, err := s.openObject(ctx, openContext, GetInput{Bucket: source.Bucket, Key: source.Key, VersionID: source.VersionID, Conditions: source.Conditions, Range: byteRange})
+	output, err := s.openObject(ctx, openContext, GetInput{
+		Bucket: source.Bucket, Key: source.Key, VersionID: source.VersionID, Conditions: source.Conditions, Range: byteRange, CustomerKey: source.CustomerKey,
+	})
 	switch {
 	case errors.Is(err, ErrNotModified), errors.Is(err, ErrPreconditionFailed):
 		err = cmp.Or(source.Conditions.checkCopySource(&output.Info), err)

@@ -15,15 +15,18 @@ func (s *Service) CreateUpload(ctx context.Context, input CreateUploadInput) (Up
 	if err != nil {
 		return Upload{}, err
 	}
-	now := s.clock.Wall()
-	record := &metadata.Upload{
-		Id:          newUploadID(now, input.ChecksumAlgorithm, checksumType),
-		CreatedTime: now.UnixMilli(),
-		Headers:     input.Headers,
-		Tags:        input.Tags,
-	}
 	ctx, cancel := s.deadlines.limit(ctx)
 	defer cancel()
+	_, key, err := s.prepareWrite(ctx, &destination{bucket: input.Bucket, key: input.Key, encryption: input.Encryption})
+	if err != nil {
+		return Upload{}, translateError(err)
+	}
+	now := s.clock.Wall()
+	id := newUploadID(now, input.ChecksumAlgorithm, checksumType)
+	if key.secret != nil {
+		id = id.markEncrypted()
+	}
+	record := &metadata.Upload{Id: id, CreatedTime: now.UnixMilli(), Headers: input.Headers, Tags: input.Tags, Encryption: key.stored}
 	if err := s.metadata.CreateUpload(ctx, input.Bucket, input.Key, record); err != nil {
 		return Upload{}, translateError(err)
 	}
@@ -50,19 +53,23 @@ func resolveChecksumType(algorithm ChecksumAlgorithm, requested ChecksumType) (C
 // UploadPart stores a part, replacing any with the same number. If the upload has a checksum algorithm,
 // that checksum is stored and returned, whichever one the payload declares.
 func (s *Service) UploadPart(ctx context.Context, input UploadPartInput) (WriteOutput, error) {
-	target, err := newPartDestination(input.UploadName, input.PartNumber)
+	target, err := s.openPartDestination(ctx, input.UploadName, input.PartNumber, input.Encryption)
 	if err != nil {
 		return WriteOutput{}, err
 	}
 	return s.writePayload(ctx, &input.Payload, target)
 }
 
-func newPartDestination(name UploadName, partNumber int) (*destination, error) {
+func (s *Service) openPartDestination(ctx context.Context, name UploadName, partNumber int, stated Encryption) (*destination, error) {
 	if err := validatePartNumber(partNumber); err != nil {
 		return nil, err
 	}
 	id, err := name.parse()
-	return &destination{bucket: name.Bucket, key: name.Key, uploadID: id, partNumber: partNumber}, err
+	if err != nil {
+		return nil, err
+	}
+	target := &destination{bucket: name.Bucket, key: name.Key, uploadID: id, partNumber: partNumber, encryption: stated}
+	return target, s.loadUploadKey(ctx, target)
 }
 
 // AbortUpload deletes an upload and its parts.
@@ -125,5 +132,6 @@ func toUpload(key string, record *metadata.Upload) Upload {
 		CreationTime:      toTime(record.CreatedTime),
 		ChecksumAlgorithm: id.getAlgorithm(),
 		ChecksumType:      id.getChecksumType(),
+		Encryption:        getEncryptionMode(record.Encryption),
 	}
 }

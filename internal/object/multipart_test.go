@@ -88,7 +88,7 @@ func TestEmptyAndCopiedParts(t *testing.T) {
 
 		f.put("source", []byte("0123456789"))
 		request := f.uploadParts(CreateUploadInput{Key: "copy", ChecksumAlgorithm: ChecksumCRC32}, []byte("replaced"))
-		input := CopyPartInput{request.UploadName, 1, CopySource{Bucket: testBucket, Key: "source"}, Range{Kind: RangeBounded, First: 2, Last: 10}}
+		input := CopyPartInput{UploadName: request.UploadName, PartNumber: 1, Source: CopySource{Bucket: testBucket, Key: "source"}, Range: Range{Kind: RangeBounded, First: 2, Last: 10}}
 		require.ErrorIs(f, getError(f.writer.UploadPartCopy(background, input)), ErrInvalidRange)
 		input.Range.Last = 4
 		part, err := f.writer.UploadPartCopy(background, input)
@@ -128,7 +128,7 @@ func TestListAndAbortUploads(t *testing.T) {
 		require.NoError(f, f.writer.AbortUpload(background, name))
 		require.ErrorIs(f, f.reader.AbortUpload(background, name), ErrNoSuchUpload)
 		for _, payload := range []Payload{{Data: []byte("late")}, streamPayload([]byte("late"))} {
-			require.ErrorIs(f, getError(f.writer.UploadPart(background, UploadPartInput{name, 1, payload})), ErrNoSuchUpload)
+			require.ErrorIs(f, getError(f.writer.UploadPart(background, UploadPartInput{UploadName: name, PartNumber: 1, Payload: payload})), ErrNoSuchUpload)
 		}
 	})
 }

@@ -40,4 +40,7 @@ type Operations interface {
 
 	GetLifecycle(ctx context.Context, bucket string) (*lifecycle.Configuration, error)
 	SetLifecycle(ctx context.Context, bucket string, configuration *lifecycle.Configuration) error
+
+	GetDefaultEncryption(ctx context.Context, bucket string) (isEnabled bool, err error)
+	SetDefaultEncryption(ctx context.Context, bucket string, isEnabled bool) error
 }

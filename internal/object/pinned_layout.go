@@ -74,8 +74,8 @@ func (l *pinnedLayout) pinExtents(start, end uint64) {
 	firstIndex, isPinned := len(l.pins), make(map[extent.ID]bool)
 	for _, part := range slices.Backward(l.parts) {
 		for _, segment := range slices.Backward(part.Segments) {
-			segmentStart := part.Offset + segment.Start
-			pin := extentPin{extent.ID(segment.ExtentId), segmentStart + uint64(segment.Length)}
+			segmentStart, segmentEnd := part.GetSegmentBounds(segment)
+			pin := extentPin{extent.ID(segment.ExtentId), segmentEnd}
 			if segmentStart < end && pin.end > start && !isPinned[pin.id] {
 				isPinned[pin.id], l.pins = true, append(l.pins, pin)
 				l.service.reader.PinExtent(pin.id)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -23,14 +24,17 @@ func (s *Service) openObject(ctx, openContext context.Context, input GetInput) (
 		if err := s.selectBytes(stepContext, &input, record, &output); err != nil || output.Length == 0 {
 			return err
 		}
-		var err error
-		if len(record.Parts) == 1 && extent.IsInOneBlock(output.Offset, output.Length) {
+		secret, err := s.findSecret(record.Encryption, input.CustomerKey)
+		if err != nil {
+			return err
+		}
+		if len(record.Parts) == 1 && extent.IsInOneBlock(record.Parts[0].GetStoredRange(output.Offset, output.Length)) {
 			// Only a body can follow bytes that have moved.
-			if output.Data, err = s.readBlock(stepContext, record, output.Offset, output.Length); !errors.Is(err, extent.ErrLocationGone) {
+			if output.Data, err = s.readPlaintextBlock(stepContext, record, secret, output.Offset, output.Length); !errors.Is(err, extent.ErrLocationGone) {
 				return err
 			}
 		}
-		output.Body, err = s.openBody(ctx, getRemainingTime(stepContext), input.Bucket, input.Key, record, output.Offset, output.Length)
+		output.Body, err = s.openBody(ctx, getRemainingTime(stepContext), input.Bucket, input.Key, record, secret, output.Offset, output.Length)
 		return err
 	})
 	return output, err
@@ -52,7 +56,20 @@ func (input *GetInput) predictRange() coherence.Range {
 	}
 }
 
-// readBlock returns a range inside one block of the record's only part.
+// readPlaintextBlock returns a range of the record's only part whose stored bytes are inside one block.
+func (s *Service) readPlaintextBlock(ctx context.Context, record *metadata.Object, secret *encryption.Secret, offset, length int64) ([]byte, error) {
+	storedOffset, storedLength := record.Parts[0].GetStoredRange(offset, length)
+	data, err := s.readBlock(ctx, record, storedOffset, storedLength)
+	if err != nil || secret == nil {
+		return data, err
+	}
+	if data, err = decryptRange(secret.NewOpener(record.Parts[0].WriteId), make([]byte, 0, len(data)), data, offset, length); err != nil {
+		return nil, toStorageFailure(err)
+	}
+	return data, nil
+}
+
+// readBlock returns stored bytes inside one block of the record's only part.
 func (s *Service) readBlock(ctx context.Context, record *metadata.Object, offset, length int64) ([]byte, error) {
 	part := record.Parts[0]
 	if data, isCached := s.reader.ReadCached(extent.WriteID(part.WriteId), offset, length); isCached {
@@ -86,6 +103,9 @@ func (s *Service) HeadObject(ctx context.Context, input GetInput) (output GetOut
 // are numbered from 1 without gaps, whatever their numbers in the upload were.
 func (s *Service) GetObjectAttributes(ctx context.Context, input GetInput, page PartPage) (output AttributesOutput, err error) {
 	err = s.readVersion(ctx, input.Bucket, input.Key, input.VersionID, coherence.Range{}, func(ctx context.Context, record *metadata.Object) error {
+		if err := checkCustomerKey(record.Encryption, input.CustomerKey); err != nil {
+			return err
+		}
 		output = AttributesOutput{Info: toInfo(record)}
 		output.VersionID = cmp.Or(input.VersionID, output.VersionID)
 		first := max(page.PartNumberMarker, 0)
@@ -131,6 +151,9 @@ func (s *Service) readVersion(ctx context.Context, bucket, key, versionText stri
 
 // selectBytes applies the conditions, and then the range or the part number, to record.
 func (s *Service) selectBytes(ctx context.Context, input *GetInput, record *metadata.Object, output *GetOutput) error {
+	if err := checkCustomerKey(record.Encryption, input.CustomerKey); err != nil && !input.IgnoresCustomerKey {
+		return err
+	}
 	*output = GetOutput{Info: toInfo(record), Length: int64(record.Size), record: record, Expiration: s.findExpiration(input.Bucket, input.Key, record)}
 	output.VersionID = cmp.Or(input.VersionID, output.VersionID)
 	if failpoint.IsEnabled("omit-last-byte") {

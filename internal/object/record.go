@@ -41,6 +41,7 @@ func toInfo(record *metadata.Object) Info {
 		Headers:          record.Headers,
 		Tags:             record.Tags,
 		VersionID:        getVersionID(record),
+		Encryption:       getEncryptionMode(record.Encryption),
 		IsNoncurrent:     !record.IsLatest(),
 	}
 	if record.PromotionTime != 0 {
@@ -51,7 +52,7 @@ func toInfo(record *metadata.Object) Info {
 
 func toWriteOutput(record *metadata.Object) WriteOutput {
 	info := toInfo(record)
-	return WriteOutput{Size: info.Size, ETag: info.ETag, ModificationTime: info.ModificationTime, Checksum: info.Checksum, VersionID: info.VersionID}
+	return WriteOutput{Size: info.Size, ETag: info.ETag, ModificationTime: info.ModificationTime, Checksum: info.Checksum, VersionID: info.VersionID, Encryption: info.Encryption}
 }
 
 func toPart(record *metadata.Part) Part {

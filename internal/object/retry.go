@@ -69,10 +69,11 @@ func (s *Service) checkIdenticalVersion(ctx context.Context, target *destination
 	if err != nil && !errors.Is(err, metadata.ErrNoSuchKey) {
 		return WriteOutput{}, err
 	}
-	if current.GetPartCount() > 0 || current.GetSize() != refused.Size || !bytes.Equal(current.GetMd5(), refused.Md5) {
+	if current.GetPartCount() > 0 || current.GetSize() != refused.Size || !bytes.Equal(current.GetMd5(), refused.Md5) ||
+		target.encryption.UsesMasterKey && current.Encryption == nil {
 		return WriteOutput{}, metadata.ErrPreconditionFailed
 	}
 	output := toWriteOutput(refused)
-	output.VersionID = getVersionID(current)
+	output.VersionID, output.Encryption = getVersionID(current), getEncryptionMode(current.Encryption)
 	return output, nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/reader"
 	"github.com/tyto-store/tyto/internal/extent/writer"
@@ -27,6 +28,9 @@ type Config struct {
 	Clock    clock.Clock
 	// Quotas may be nil.
 	Quotas Quotas
+	// MasterKeys may be nil. Announcer may be nil if no node has a master key.
+	MasterKeys *encryption.Keyring
+	Announcer  EncryptionAnnouncer
 	// Stopped is closed when the node stops, which ends the retries of downloads. It may be nil.
 	Stopped <-chan struct{}
 }
@@ -42,6 +46,11 @@ type Service struct {
 	deadlines deadlines
 	layouts   *otter.Cache[layoutKey, cachedLayout]
 	policies  *otter.Cache[policyKey, cachedPolicy]
+
+	masterKeys       *encryption.Keyring
+	announcer        EncryptionAnnouncer
+	confirmedBuckets *otter.Cache[policyKey, uint64]
+
 	// encodedLayoutBytes is the sum of pinnedLayout.encodedBytes.
 	encodedLayoutBytes atomic.Int64
 }
@@ -59,6 +68,10 @@ func NewService(config Config) *Service {
 		quotas:   config.Quotas,
 		layouts:  newLayoutCache(),
 		policies: newPolicyCache(),
+
+		masterKeys:       config.MasterKeys,
+		announcer:        config.Announcer,
+		confirmedBuckets: newConfirmationCache(),
 	}
 }
 
@@ -114,6 +127,8 @@ func toStorageFailure(err error) error {
 	switch {
 	case errors.Is(err, metadata.ErrOverloaded), errors.Is(err, extent.ErrOverloaded):
 		return ErrOverloaded.withCause(err)
+	case errors.Is(err, metadata.ErrEncryptionRequired):
+		return ErrUnavailable.withMessage("The bucket became encrypted by default during the upload; retry the request.")
 	case errors.Is(err, extent.ErrClusterFull):
 		return ErrClusterFull.withCause(err)
 	case errors.Is(err, extent.ErrCorrupt):

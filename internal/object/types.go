@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
@@ -43,6 +44,7 @@ type Info struct {
 	VersionID    string
 	IsNoncurrent bool
 	Checksum     Checksum
+	Encryption   EncryptionMode
 	// Headers holds the content headers and the user metadata, under the names that the writer chose.
 	Headers Pairs
 	Tags    Pairs
@@ -85,6 +87,10 @@ type GetInput struct {
 	Range      Range
 	// PartNumber selects one part, counted from 1. It is 0 when absent, and excludes Range.
 	PartNumber int
+	// CustomerKey is required exactly if the version is encrypted with it.
+	CustomerKey *encryption.Secret
+	// IgnoresCustomerKey is for a HeadObject that reveals only the tags, or that the version exists.
+	IgnoresCustomerKey bool
 }
 
 // GetOutput is the output of GetObject and HeadObject. Info is also set with ErrNotModified,
@@ -140,6 +146,7 @@ type PutInput struct {
 	Headers, Tags Pairs
 	Conditions    Conditions
 	Payload       Payload
+	Encryption    Encryption
 	Attempt       Attempt
 	// AcceptsIdenticalVersion turns a failed condition into a success if the current version has the payload's bytes.
 	AcceptsIdenticalVersion bool
@@ -153,6 +160,7 @@ type WriteOutput struct {
 	ETag             ETag
 	ModificationTime time.Time
 	Checksum         Checksum
+	Encryption       EncryptionMode
 	// Expiration is zero if no rule selects the object, and after the retry of a copy or a completion that had succeeded.
 	Expiration lifecycle.Deadline
 	// VersionID is empty without versioning. SourceVersionID is the Info.VersionID of the source of a copy.
@@ -163,6 +171,7 @@ type WriteOutput struct {
 type CopySource struct {
 	Bucket, Key, VersionID string
 	Conditions             Conditions
+	CustomerKey            *encryption.Secret
 	// OnTransferStart, if not nil, is called at most once, on the caller's goroutine: when the source and
 	// the destination have passed every check, and a transfer begins that can take long.
 	OnTransferStart func()
@@ -178,7 +187,9 @@ type CopyInput struct {
 	Headers, Tags               Pairs
 	// ChecksumAlgorithm defaults to that of the source.
 	ChecksumAlgorithm ChecksumAlgorithm
-	Attempt           Attempt
+	// Encryption is not inherited from the source, except by a copy onto itself of a version under a master key.
+	Encryption Encryption
+	Attempt    Attempt
 }
 
 // Deletion names one key to delete, or one version of it to remove for good. IfMatch is as in Conditions.
@@ -235,6 +246,7 @@ type CreateUploadInput struct {
 	Headers, Tags     Pairs
 	ChecksumAlgorithm ChecksumAlgorithm
 	ChecksumType      ChecksumType
+	Encryption        Encryption
 }
 
 // Upload describes a multipart upload in progress.
@@ -243,6 +255,7 @@ type Upload struct {
 	CreationTime      time.Time
 	ChecksumAlgorithm ChecksumAlgorithm
 	ChecksumType      ChecksumType
+	Encryption        EncryptionMode
 }
 
 // UploadName names a multipart upload in a request.
@@ -255,6 +268,8 @@ type UploadPartInput struct {
 	UploadName
 	PartNumber int
 	Payload    Payload
+	// Encryption must have the customer's key of the upload, if that has one.
+	Encryption Encryption
 }
 
 // CopyPartInput is the input of UploadPartCopy.
@@ -262,6 +277,7 @@ type CopyPartInput struct {
 	UploadName
 	PartNumber int
 	Source     CopySource
+	Encryption Encryption
 	// Range is RangeNone, or RangeBounded within the source.
 	Range Range
 }
@@ -279,10 +295,11 @@ type CompleteUploadInput struct {
 	UploadName
 	Parts      []CompletedPart
 	Conditions Conditions
-	// Checksum, ChecksumType and ObjectSize are verified unless they are zero.
+	// Checksum, ChecksumType, ObjectSize and Encryption are verified unless they are zero.
 	Checksum     Checksum
 	ChecksumType ChecksumType
 	ObjectSize   *int64
+	Encryption   Encryption
 	Attempt      Attempt
 }
 

@@ -8,6 +8,7 @@ import (
 )
 
 // uploadID is the creation time (8 bytes), 8 random bytes, the checksum algorithm and the checksum type.
+// That of an encrypted upload has one more byte.
 // The time orders the uploads of a key, and the algorithm lets UploadPart start without a read. An
 // altered ID names no upload, so its fields need no other protection.
 type uploadID []byte
@@ -25,9 +26,13 @@ func newUploadID(now time.Time, algorithm ChecksumAlgorithm, checksumType Checks
 
 func parseUploadID(text string) (uploadID, bool) {
 	id, err := hex.DecodeString(text)
-	return id, err == nil && len(id) == uploadIDSize &&
+	return id, err == nil && (len(id) == uploadIDSize || uploadID(id).isEncrypted()) &&
 		int(id[algorithmIndex]) < len(algorithms) && int(id[checksumTypeIndex]) < len(checksumTypeNames)
 }
+
+func (id uploadID) markEncrypted() uploadID { return append(id, 1) }
+
+func (id uploadID) isEncrypted() bool { return len(id) == uploadIDSize+1 }
 
 func (id uploadID) String() string { return hex.EncodeToString(id) }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/writer"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -23,8 +24,12 @@ type destination struct {
 	attempt                 Attempt
 	acceptsIdenticalVersion bool
 
+	encryption Encryption
+
 	uploadID   uploadID
 	partNumber int
+	// uploadKey is that of the upload, and writeKey that of the attempt in progress.
+	uploadKey, writeKey writeKey
 
 	// onTransferStart is set for a copy. Its conditions are also checked before the transfer, which an
 	// upload's are not: a client that is still sending might see a reset instead of the response.
@@ -49,6 +54,7 @@ func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, e
 		tags:       input.Tags,
 		conditions: input.Conditions.toRecordConditions(),
 		attempt:    input.Attempt,
+		encryption: input.Encryption,
 
 		acceptsIdenticalVersion: input.AcceptsIdenticalVersion,
 	})
@@ -88,7 +94,7 @@ func (s *Service) writeBuffered(ctx context.Context, payload *Payload, target *d
 	for attempt := 1; ; attempt++ {
 		part := &metadata.Part{Size: uint64(len(payload.Data)), Md5: digest[:], Checksum: checksum}
 		output, err := s.storeAndCommit(ctx, payload.Data, part, target, attempt == 1)
-		isRefused := errors.Is(err, metadata.ErrBucketReplaced) || errors.Is(err, metadata.ErrExtentFenced)
+		isRefused := errors.Is(err, metadata.ErrBucketReplaced) || errors.Is(err, metadata.ErrExtentFenced) || errors.Is(err, metadata.ErrEncryptionRequired)
 		if !isRefused || attempt == maxAttempts {
 			return output, translateError(err)
 		}
@@ -97,11 +103,16 @@ func (s *Service) writeBuffered(ctx context.Context, payload *Payload, target *d
 
 // storeAndCommit may leave the append of an object to the leader of its shard, if mayForward is true.
 func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadata.Part, target *destination, mayForward bool) (WriteOutput, error) {
-	bucket, err := s.metadata.ResolveBucket(ctx, target.bucket)
+	bucket, key, err := s.prepareWrite(ctx, target)
 	if err != nil {
 		return WriteOutput{}, err
 	}
 	writeID := extent.NewWriteID()
+	if target.writeKey = key; key.secret != nil {
+		var cipher *encryption.Cipher
+		writeID, cipher = key.secret.NewSealer()
+		data = cipher.Seal(data)
+	}
 	part.WriteId = writeID[:]
 	if len(data) == 0 {
 		return s.commit(ctx, bucket, part, target, nil)
@@ -131,6 +142,9 @@ func (s *Service) storeAndCommit(ctx context.Context, data []byte, part *metadat
 // writeStreamed stores the payload as it arrives, and verifies it before the commit.
 func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *destination) (WriteOutput, error) {
 	bucket, err := s.proveDestination(cmp.Or(target.openContext, ctx), target)
+	if err == nil {
+		target.writeKey, err = s.selectWriteKey(bucket, target)
+	}
 	if err != nil {
 		return WriteOutput{}, translateError(err)
 	}
@@ -142,7 +156,7 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	defer stall.stop()
 	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
 	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}
-	written, digest, err := s.writer.WriteHashed(transferContext, owner, payload.Size, reader)
+	written, digest, err := s.storeStream(transferContext, &owner, reader, target.writeKey.secret)
 	stall.pause()
 	part := &metadata.Part{WriteId: owner.WriteID[:], Size: uint64(reader.size), Md5: digest}
 	if err == nil {
@@ -169,6 +183,22 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 		return WriteOutput{}, ErrNoSuchBucket
 	}
 	return output, translateError(err)
+}
+
+// storeStream also returns the MD5 of the plaintext. With a secret, it replaces the write ID of owner.
+func (s *Service) storeStream(ctx context.Context, owner *extent.Owner, reader *payloadReader, secret *encryption.Secret) (*writer.Written, []byte, error) {
+	size := reader.payload.Size
+	if secret == nil {
+		return s.writer.WriteHashed(ctx, *owner, size, reader)
+	}
+	if size != UnknownSize {
+		size = encryption.GetStoredSize(size)
+	}
+	var cipher *encryption.Cipher
+	owner.WriteID, cipher = secret.NewSealer()
+	reader.md5 = md5.New()
+	written, err := s.writer.Write(ctx, *owner, size, cipher.NewReader(reader))
+	return written, reader.md5.Sum(nil), err
 }
 
 // proveDestination returns the bucket's current ID, because a streamed payload cannot be written again
@@ -203,12 +233,15 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 			s.writer.LeaveFencedExtents()
 		}
 	}()
+	part.IsEncrypted, part.Md5 = target.writeKey.secret != nil, target.writeKey.getETag(part.Md5)
 	if target.uploadID != nil {
 		part.Number, part.ModifiedTime = uint32(target.partNumber), s.getTimestamp()
 		if err := s.metadata.PutPart(ctx, bucket, target.key, target.uploadID, part); err != nil {
 			return WriteOutput{}, err
 		}
-		return toPart(part).WriteOutput, nil
+		output := toPart(part).WriteOutput
+		output.Encryption = getEncryptionMode(target.writeKey.stored)
+		return output, nil
 	}
 	conditions := target.conditions
 	if conditions != nil {
@@ -224,6 +257,7 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 		Tags:         target.tags,
 		Checksum:     part.Checksum,
 		RequestId:    conditions.GetRequestId(),
+		Encryption:   target.writeKey.stored,
 	}
 	if part.Size > 0 {
 		part.Md5, part.Checksum = nil, nil
@@ -243,6 +277,10 @@ func (s *Service) commit(ctx context.Context, bucket *metadata.Bucket, part *met
 	output.Expiration = s.findExpiration(target.bucket, target.key, record)
 	if target.readsStoredTime {
 		output.ModificationTime = s.resolveStoredTime(ctx, target.bucket, target.key, record, receipt.StoredTime)
+	}
+	if part.IsEncrypted && conditions.GetIsRetry() {
+		// The attempt that has succeeded may precede the bucket's default.
+		return s.resolveRetry(ctx, target.bucket, target.key, conditions, output, nil)
 	}
 	output.VersionID, err = s.resolveVersionID(ctx, target.bucket, target.key, conditions, receipt.VersionID)
 	return output, err

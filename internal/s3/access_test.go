@@ -69,7 +69,7 @@ func TestInvalidCredentialsAreRefusedOnEveryOperation(t *testing.T) {
 
 func TestGrantsAreEnforcedOnEveryOperation(t *testing.T) {
 	always := []string{"ListBuckets"}
-	inBucket := slices.Concat(always, []string{"HeadBucket", "GetBucketLocation", "GetBucketLifecycleConfiguration", "GetBucketVersioning"})
+	inBucket := slices.Concat(always, []string{"HeadBucket", "GetBucketLocation", "GetBucketLifecycleConfiguration", "GetBucketVersioning", "GetBucketEncryption"})
 	reads := slices.Concat(inBucket, []string{
 		"GetObject", "HeadObject", "GetObjectTagging", "GetObjectAttributes", "ListParts",
 		"ListObjects", "ListObjectsV2", "ListObjectVersions", "ListMultipartUploads",
@@ -78,7 +78,7 @@ func TestGrantsAreEnforcedOnEveryOperation(t *testing.T) {
 		"PutObject", "CopyObject", "DeleteObject", "DeleteObjects", "PutObjectTagging", "PutObjectAcl", "DeleteObjectTagging",
 		"CreateMultipartUpload", "UploadPart", "UploadPartCopy", "CompleteMultipartUpload", "AbortMultipartUpload",
 	})
-	all := slices.Concat(writes, []string{"CreateBucket", "DeleteBucket", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle", "PutBucketAcl", "PutBucketVersioning"})
+	all := slices.Concat(writes, []string{"CreateBucket", "DeleteBucket", "PutBucketLifecycleConfiguration", "DeleteBucketLifecycle", "PutBucketAcl", "PutBucketVersioning", "PutBucketEncryption", "DeleteBucketEncryption"})
 
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})

@@ -41,6 +41,9 @@ func (c *call) copyObject() (err error) {
 	if input.Headers, input.Tags, err = c.parseObjectMetadata(); err != nil {
 		return err
 	}
+	if input.Encryption, err = c.parseEncryption(); err != nil {
+		return err
+	}
 	if input.ChecksumAlgorithm, err = c.parseAlgorithmHeader("x-amz-checksum-algorithm"); err != nil {
 		return err
 	}
@@ -51,6 +54,7 @@ func (c *call) copyObject() (err error) {
 		return err
 	}
 	c.addWrittenVersionHeader(&output)
+	c.addEncryptionHeaders(output.Encryption)
 	c.addVersionHeader(sourceVersionIDHeader, output.SourceVersionID)
 	c.addExpirationHeader(output.Expiration)
 	const root = "CopyObjectResult"
@@ -82,5 +86,6 @@ func (c *call) parseCopySource() (source object.CopySource, err error) {
 		return source, err
 	}
 	source.VersionID, source.Conditions = versionID, c.parseConditions(&sourceConditionHeaders)
-	return source, nil
+	source.CustomerKey, err = c.parseCustomerKey(&sourceKeyHeaders)
+	return source, err
 }

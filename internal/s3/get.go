@@ -30,20 +30,22 @@ func init() {
 }
 
 // getObject serves GetObject and HeadObject.
-func (c *call) getObject() error {
+func (c *call) getObject() (err error) {
 	input := object.GetInput{
 		Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID(),
 		Conditions: c.parseConditions(&targetConditionHeaders),
 		Range:      parseRange(c.getHeader("range")),
 	}
 	if _, hasPartNumber := c.findParameter("partNumber"); hasPartNumber {
-		var err error
 		if input.PartNumber, err = c.parsePartNumber(); err != nil {
 			return err
 		}
 		if input.Range.Kind != object.RangeNone {
 			return newError("InvalidRequest", "A request cannot have both a Range header and partNumber.")
 		}
+	}
+	if input.CustomerKey, err = c.parseCustomerKey(&targetKeyHeaders); err != nil {
+		return err
 	}
 	output, err := c.readObject(input)
 	if validator, hasValidator := c.findHeader("if-range"); hasValidator && input.Range.Kind != object.RangeNone &&
@@ -91,6 +93,7 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	c.addLastModifiedHeader(output.ModificationTime)
 	c.exchange.AddHeader("Accept-Ranges", "bytes")
 	c.addVersionHeader(versionIDHeader, output.VersionID)
+	c.addEncryptionHeaders(output.Encryption)
 	c.addStoredHeaders(output.Headers)
 	if !output.IsNoncurrent {
 		c.addExpirationHeader(output.Expiration)
@@ -144,6 +147,9 @@ func (c *call) getObjectAttributes() error {
 		return err
 	}
 	input := object.GetInput{Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID(), Conditions: c.parseConditions(&targetConditionHeaders)}
+	if input.CustomerKey, err = c.parseCustomerKey(&targetKeyHeaders); err != nil {
+		return err
+	}
 	output, err := c.objects.GetObjectAttributes(c.ctx, input, page)
 	if errors.Is(err, object.ErrNotModified) {
 		return c.respond(http.StatusNotModified, nil)

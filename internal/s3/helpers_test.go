@@ -327,4 +327,8 @@ var validRequests = map[string]testRequest{
 	"GetBucketLifecycleConfiguration": {line: "GET /lake?lifecycle"},
 	"PutBucketLifecycleConfiguration": {line: "PUT /lake?lifecycle", body: wrapRules("<Status>Enabled</Status>" + oneDayExpiration)},
 	"DeleteBucketLifecycle":           {line: "DELETE /lake?lifecycle"},
+
+	"GetBucketEncryption":    {line: "GET /lake?encryption"},
+	"PutBucketEncryption":    {line: "PUT /lake?encryption", body: wrapEncryptionRule(defaultAlgorithmElement, "<BucketKeyEnabled>true</BucketKeyEnabled>")},
+	"DeleteBucketEncryption": {line: "DELETE /lake?encryption"},
 }

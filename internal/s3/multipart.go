@@ -55,10 +55,14 @@ func (c *call) createUpload() (err error) {
 	if input.ChecksumType, err = c.parseChecksumType(); err != nil {
 		return err
 	}
+	if input.Encryption, err = c.parseEncryption(); err != nil {
+		return err
+	}
 	upload, err := c.objects.CreateUpload(c.ctx, input)
 	if err != nil {
 		return err
 	}
+	c.addEncryptionHeaders(upload.Encryption)
 	c.addOptionalHeader("x-amz-checksum-algorithm", upload.ChecksumAlgorithm.String())
 	c.addOptionalHeader("x-amz-checksum-type", upload.ChecksumType.String())
 	const root = "InitiateMultipartUploadResult"
@@ -68,6 +72,9 @@ func (c *call) createUpload() (err error) {
 func (c *call) uploadPart() (err error) {
 	input := object.UploadPartInput{UploadName: c.getUploadName()}
 	if input.PartNumber, err = c.parsePartNumber(); err != nil {
+		return err
+	}
+	if input.Encryption, err = c.parseEncryption(); err != nil {
 		return err
 	}
 	if input.Payload, err = c.openPayload(); err != nil {
@@ -85,6 +92,9 @@ func (c *call) uploadPartCopy() (err error) {
 	if input.PartNumber, err = c.parsePartNumber(); err != nil {
 		return err
 	}
+	if input.Encryption, err = c.parseEncryption(); err != nil {
+		return err
+	}
 	if input.Source, err = c.parseCopySource(); err != nil {
 		return err
 	}
@@ -99,6 +109,7 @@ func (c *call) uploadPartCopy() (err error) {
 	if err != nil {
 		return err
 	}
+	c.addEncryptionHeaders(output.Encryption)
 	c.addVersionHeader(sourceVersionIDHeader, output.SourceVersionID)
 	const root = "CopyPartResult"
 	result := c.startResult(root).timestamp("LastModified", output.ModificationTime).etag(output.ETag)
@@ -162,6 +173,9 @@ func (c *call) completeUpload() (err error) {
 		}
 		input.ObjectSize = &size
 	}
+	if input.Encryption, err = c.parseEncryption(); err != nil {
+		return err
+	}
 	if input.Parts, err = c.readCompletedParts(); err != nil {
 		return err
 	}
@@ -170,6 +184,7 @@ func (c *call) completeUpload() (err error) {
 		return err
 	}
 	c.addWrittenVersionHeader(&output)
+	c.addEncryptionHeaders(output.Encryption)
 	c.addExpirationHeader(output.Expiration)
 	const root = "CompleteMultipartUploadResult"
 	result := c.startResult(root).raw("<Location>http")

@@ -70,7 +70,7 @@ func listProbeOperations(target resource, probes ...probe) (list []*operation) {
 // checkTargetExists returns the error for an absent bucket or object.
 func (c *call) checkTargetExists() (err error) {
 	if c.operation.resource == resourceObject {
-		_, err = c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID()})
+		_, err = c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID(), IgnoresCustomerKey: true})
 	} else {
 		_, err = c.objects.GetBucket(c.ctx, c.bucket)
 	}

@@ -20,15 +20,14 @@ func TestProbesAnswerAsS3Does(t *testing.T) {
 	for expected, targets := range map[string]string{
 		"200 ": "?abac ?accelerate ?acl ?logging ?notification ?ownershipControls ?requestPayment " +
 			"?analytics ?intelligent-tiering ?inventory ?metrics /key?acl /key?annotation /key?annotation&annotation-prefix=a&max-annotation-results=5",
-		"400 InvalidRequest":                                 "/key?legal-hold /key?retention&versionId=null",
-		"404 NoSuchCORSConfiguration":                        "?cors",
-		"404 NoSuchConfiguration":                            "?analytics&id=a ?intelligent-tiering&id=a ?inventory&id=a ?metrics&id=a",
-		"404 NoSuchPublicAccessBlockConfiguration":           "?publicAccessBlock",
-		"404 NoSuchTagSet":                                   "?tagging",
-		"404 NoSuchWebsiteConfiguration":                     "?website",
-		"404 ObjectLockConfigurationNotFoundError":           "?object-lock",
-		"404 ReplicationConfigurationNotFoundError":          "?replication",
-		"404 ServerSideEncryptionConfigurationNotFoundError": "?encryption",
+		"400 InvalidRequest":                        "/key?legal-hold /key?retention&versionId=null",
+		"404 NoSuchCORSConfiguration":               "?cors",
+		"404 NoSuchConfiguration":                   "?analytics&id=a ?intelligent-tiering&id=a ?inventory&id=a ?metrics&id=a",
+		"404 NoSuchPublicAccessBlockConfiguration":  "?publicAccessBlock",
+		"404 NoSuchTagSet":                          "?tagging",
+		"404 NoSuchWebsiteConfiguration":            "?website",
+		"404 ObjectLockConfigurationNotFoundError":  "?object-lock",
+		"404 ReplicationConfigurationNotFoundError": "?replication",
 	} {
 		for target := range strings.FieldsSeq(targets) {
 			line := "GET /lake" + target

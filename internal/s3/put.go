@@ -33,6 +33,9 @@ func (c *call) putObject() (err error) {
 	if input.Headers, input.Tags, err = c.parseObjectMetadata(); err != nil {
 		return err
 	}
+	if input.Encryption, err = c.parseEncryption(); err != nil {
+		return err
+	}
 	if input.Payload, err = c.openPayload(); err != nil {
 		return err
 	}
@@ -49,6 +52,7 @@ func (c *call) respondStored(output *object.WriteOutput, checksumType object.Che
 	c.receivedBytes = output.Size
 	c.addETagHeader(output.ETag)
 	c.addWrittenVersionHeader(output)
+	c.addEncryptionHeaders(output.Encryption)
 	c.addChecksumHeaders(output.Checksum, checksumType)
 	return c.respond(http.StatusOK, nil)
 }

@@ -40,7 +40,7 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 	server := startServer(t, Config{Objects: store})
 	for name, valid := range validRequests {
 		var requests []testRequest
-		for _, parameter := range []string{"acl", "retention", "legal-hold", "website", "encryption", "renameObject"} {
+		for _, parameter := range []string{"acl", "retention", "legal-hold", "website", "replication", "renameObject"} {
 			if name == "GetObject" && slices.Contains([]string{"acl", "retention", "legal-hold"}, parameter) {
 				continue // That request is a probe.
 			}
@@ -52,8 +52,8 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 			requests = append(requests, request)
 		}
 		for _, header := range []string{
-			"x-amz-acl: public-read", "x-amz-grant-read: id=other", "x-amz-server-side-encryption: AES256",
-			"x-amz-server-side-encryption-customer-key: KEYMATERIAL", "x-amz-object-lock-mode: COMPLIANCE",
+			"x-amz-acl: public-read", "x-amz-grant-read: id=other", "x-amz-server-side-encryption-context: e30=",
+			"x-amz-server-side-encryption-aws-kms-key-id: KEYMATERIAL", "x-amz-object-lock-mode: COMPLIANCE",
 			"x-amz-bucket-object-lock-enabled: true", "x-amz-storage-class: GLACIER", "x-amz-write-offset-bytes: 5",
 			"x-amz-if-match-size: 5", "x-amz-checksum-sha512: AA==", "x-amz-website-redirect-location: /a",
 		} {

@@ -34,7 +34,7 @@ func parseTaggingHeader(text string) (tags object.Pairs, err error) {
 }
 
 func (c *call) getObjectTagging() error {
-	output, err := c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID()})
+	output, err := c.objects.HeadObject(c.ctx, object.GetInput{Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID(), IgnoresCustomerKey: true})
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,8 @@ const (
 	FeatureForwardedBodies
 	// FeatureLifecycle is the expiry of versions, and the reports of bucket usage.
 	FeatureLifecycle
+	// FeatureEncryption is the parts whose stored bytes are ciphertext.
+	FeatureEncryption
 	featureCount
 )
 
@@ -64,6 +66,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureQuiescence:          4,
 	FeatureLifecycle:           4,
 	FeatureVersioning:          4,
+	FeatureEncryption:          4,
 }
 
 // GetVersion returns the first protocol version that has the feature.

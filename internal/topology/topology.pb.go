@@ -111,8 +111,12 @@ type Map struct {
 	RevokedAccessKeys []string `protobuf:"bytes,32,rep,name=revoked_access_keys,json=revokedAccessKeys,proto3" json:"revoked_access_keys,omitempty"`
 	// Increases with every revocation and change of grants. A shard refuses requests that were authenticated with a lower one than its floor.
 	RevocationVersion uint64 `protobuf:"varint,40,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The ID of the master key that encrypts new objects, or 0 if there has never been one. The map has no master key itself.
+	MasterKeyId uint64 `protobuf:"fixed64,48,opt,name=master_key_id,json=masterKeyId,proto3" json:"master_key_id,omitempty"`
+	// Increases after each change of a bucket's default encryption.
+	DefaultEncryptionCount uint64 `protobuf:"varint,49,opt,name=default_encryption_count,json=defaultEncryptionCount,proto3" json:"default_encryption_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Map) Reset() {
@@ -281,6 +285,20 @@ func (x *Map) GetRevokedAccessKeys() []string {
 func (x *Map) GetRevocationVersion() uint64 {
 	if x != nil {
 		return x.RevocationVersion
+	}
+	return 0
+}
+
+func (x *Map) GetMasterKeyId() uint64 {
+	if x != nil {
+		return x.MasterKeyId
+	}
+	return 0
+}
+
+func (x *Map) GetDefaultEncryptionCount() uint64 {
+	if x != nil {
+		return x.DefaultEncryptionCount
 	}
 	return 0
 }
@@ -744,8 +762,10 @@ type Node struct {
 	// The node's disks still admit a build of the previous protocol version. It is never set once the cluster has
 	// protocol_version, so that the cluster's version does not fall.
 	IsUpgradePending bool `protobuf:"varint,21,opt,name=is_upgrade_pending,json=isUpgradePending,proto3" json:"is_upgrade_pending,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The IDs of the keys in the node's --master-key-file, the newest last.
+	MasterKeyIds  []uint64 `protobuf:"fixed64,48,rep,packed,name=master_key_ids,json=masterKeyIds,proto3" json:"master_key_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -846,6 +866,13 @@ func (x *Node) GetIsUpgradePending() bool {
 		return x.IsUpgradePending
 	}
 	return false
+}
+
+func (x *Node) GetMasterKeyIds() []uint64 {
+	if x != nil {
+		return x.MasterKeyIds
+	}
+	return nil
 }
 
 type Disk struct {
@@ -1249,7 +1276,7 @@ var File_internal_topology_topology_proto protoreflect.FileDescriptor
 
 const file_internal_topology_topology_proto_rawDesc = "" +
 	"\n" +
-	" internal/topology/topology.proto\x12\rtyto.topology\"\xaa\a\n" +
+	" internal/topology/topology.proto\x12\rtyto.topology\"\x88\b\n" +
 	"\x03Map\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1275,7 +1302,9 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\x13cluster_incarnation\x18\x1e \x01(\v2!.tyto.topology.ClusterIncarnationR\x12clusterIncarnation\x12@\n" +
 	"\rdeletion_hold\x18\x1f \x01(\v2\x1b.tyto.topology.DeletionHoldR\fdeletionHold\x12.\n" +
 	"\x13revoked_access_keys\x18  \x03(\tR\x11revokedAccessKeys\x12-\n" +
-	"\x12revocation_version\x18( \x01(\x04R\x11revocationVersion\"s\n" +
+	"\x12revocation_version\x18( \x01(\x04R\x11revocationVersion\x12\"\n" +
+	"\rmaster_key_id\x180 \x01(\x06R\vmasterKeyId\x128\n" +
+	"\x18default_encryption_count\x181 \x01(\x04R\x16defaultEncryptionCount\"s\n" +
 	"\rIncarnationID\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x124\n" +
 	"\x16wall_unix_milliseconds\x18\x02 \x01(\x03R\x14wallUnixMilliseconds\x12\x14\n" +
@@ -1306,7 +1335,7 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\vMapManifest\x12*\n" +
 	"\x06header\x18\x01 \x01(\v2\x12.tyto.topology.MapR\x06header\x12\x1f\n" +
 	"\vpage_hashes\x18\x02 \x03(\fR\n" +
-	"pageHashes\"\xb5\x02\n" +
+	"pageHashes\"\xdb\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1317,7 +1346,8 @@ const file_internal_topology_topology_proto_rawDesc = "" +
 	"\vincarnation\x18\a \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bdraining\x18\b \x01(\bR\bdraining\x12)\n" +
 	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12,\n" +
-	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\"\xd9\x01\n" +
+	"\x12is_upgrade_pending\x18\x15 \x01(\bR\x10isUpgradePending\x12$\n" +
+	"\x0emaster_key_ids\x180 \x03(\x06R\fmasterKeyIds\"\xd9\x01\n" +
 	"\x04Disk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x12\n" +

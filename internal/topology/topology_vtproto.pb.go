@@ -38,6 +38,8 @@ func (m *Map) CloneVT() *Map {
 	r.ClusterIncarnation = m.ClusterIncarnation.CloneVT()
 	r.DeletionHold = m.DeletionHold.CloneVT()
 	r.RevocationVersion = m.RevocationVersion
+	r.MasterKeyId = m.MasterKeyId
+	r.DefaultEncryptionCount = m.DefaultEncryptionCount
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -304,6 +306,11 @@ func (m *Node) CloneVT() *Node {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Disks = tmpContainer
+	}
+	if rhs := m.MasterKeyIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MasterKeyIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -611,6 +618,12 @@ func (this *Map) EqualVT(that *Map) bool {
 		}
 	}
 	if this.RevocationVersion != that.RevocationVersion {
+		return false
+	}
+	if this.MasterKeyId != that.MasterKeyId {
+		return false
+	}
+	if this.DefaultEncryptionCount != that.DefaultEncryptionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -930,6 +943,15 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.IsUpgradePending != that.IsUpgradePending {
 		return false
 	}
+	if len(this.MasterKeyIds) != len(that.MasterKeyIds) {
+		return false
+	}
+	for i, vx := range this.MasterKeyIds {
+		vy := that.MasterKeyIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1174,6 +1196,21 @@ func (m *Map) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefaultEncryptionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefaultEncryptionCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.MasterKeyId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MasterKeyId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.RevocationVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationVersion))
@@ -1861,6 +1898,17 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MasterKeyIds) > 0 {
+		for iNdEx := len(m.MasterKeyIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MasterKeyIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MasterKeyIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.IsUpgradePending {
 		i--
 		if m.IsUpgradePending {
@@ -2407,6 +2455,12 @@ func (m *Map) SizeVT() (n int) {
 	if m.RevocationVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RevocationVersion))
 	}
+	if m.MasterKeyId != 0 {
+		n += 10
+	}
+	if m.DefaultEncryptionCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DefaultEncryptionCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2629,6 +2683,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.IsUpgradePending {
 		n += 3
+	}
+	if len(m.MasterKeyIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.MasterKeyIds)*8)) + len(m.MasterKeyIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3398,6 +3455,35 @@ func (m *Map) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RevocationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 48:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyId", wireType)
+			}
+			m.MasterKeyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MasterKeyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultEncryptionCount", wireType)
+			}
+			m.DefaultEncryptionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefaultEncryptionCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4969,6 +5055,58 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUpgradePending = bool(v != 0)
+		case 48:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MasterKeyIds = append(m.MasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MasterKeyIds) == 0 {
+					m.MasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MasterKeyIds = append(m.MasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6764,6 +6902,35 @@ func (m *Map) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 48:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyId", wireType)
+			}
+			m.MasterKeyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MasterKeyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultEncryptionCount", wireType)
+			}
+			m.DefaultEncryptionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefaultEncryptionCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8346,6 +8513,58 @@ func (m *Node) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUpgradePending = bool(v != 0)
+		case 48:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MasterKeyIds = append(m.MasterKeyIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MasterKeyIds) == 0 {
+					m.MasterKeyIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MasterKeyIds = append(m.MasterKeyIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MasterKeyIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

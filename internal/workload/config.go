@@ -49,6 +49,8 @@ type Config struct {
 	SessionToken string
 	// Sessions, unless 0, is the number of temporary credentials that the connections share instead of the key.
 	Sessions uint
+	// Encrypts makes SSE-S3 the bucket's default.
+	Encrypts bool
 	// UnmeasuredEndpoints are those of Endpoints whose requests are sent and checked, but left out of the steps' reports.
 	UnmeasuredEndpoints []string
 	// Bucket is created if it is absent. The default is a new bucket.

@@ -262,7 +262,9 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 func (r *Runner) Prepare(ctx context.Context) error {
 	data, isFirstClient := r.data, r.config.ClientIndex == 0
 	if isFirstClient {
-		if err := r.runBatch(ctx, "create bucket", 1, func(w *worker, _ int) bool { return w.createBucket() }); err != nil {
+		if err := r.runBatch(ctx, "create bucket", 1, func(w *worker, _ int) bool {
+			return w.createBucket() && (!r.config.Encrypts || w.enableEncryption())
+		}); err != nil {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ const catalogPolicy = `{"Version":"2012-10-17","Statement":[
 {"Effect":"Allow","Action":["s3:GetObject","s3:GetObjectVersion"],"Resource":"arn:aws:s3:::BUCKET/*"},
 {"Effect":"Allow","Action":["s3:PutObject","s3:DeleteObject","s3:AbortMultipartUpload"],"Resource":"arn:aws:s3:::BUCKET/*"},
 {"Effect":"Allow","Action":"s3:ListBucket","Resource":"arn:aws:s3:::BUCKET","Condition":{"StringLikeIfExists":{"s3:prefix":"*"}}},
-{"Effect":"Allow","Action":["s3:GetBucketLocation","s3:CreateBucket"],"Resource":"arn:aws:s3:::BUCKET"}]}`
+{"Effect":"Allow","Action":["s3:GetBucketLocation","s3:CreateBucket","s3:PutEncryptionConfiguration"],"Resource":"arn:aws:s3:::BUCKET"}]}`
 
 // credentials sign the requests of a connection.
 type credentials struct {

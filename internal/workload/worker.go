@@ -147,6 +147,17 @@ func (w *worker) createBucket() bool {
 	return w.finish(0)
 }
 
+// enableEncryption makes SSE-S3 the bucket's default.
+func (w *worker) enableEncryption() bool {
+	const document = "<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>AES256</SSEAlgorithm>" +
+		"</ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"
+	w.begin(history.Put, nil)
+	if w.sendDocument(request{method: http.MethodPut, path: w.run.bucketPath, query: []sigv4.Field{{Name: "encryption"}}}, document) && w.current.status != http.StatusOK {
+		w.failWithStatus()
+	}
+	return w.finish(0)
+}
+
 // findElement returns the text after the first occurrence of an XML start tag, and the input after
 // that text. It returns nil twice if there is none. Unlike encoding/xml, it does not allocate.
 func findElement(document []byte, startTag string) (text, rest []byte) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/client/table"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
@@ -270,7 +271,7 @@ func (c *Client) runInBucket(ctx context.Context, name string, operation func(*m
 }
 
 // commitInBucket commits a command whose frames name bucket.Id as their owner.
-func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command, body *Body) (storedTime int64, err error) {
+func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, command *metadata.Command, body *Body, isEncrypted bool) (storedTime int64, err error) {
 	for {
 		if storedTime, err := c.commitVersion(ctx, bucket, command, body); !errors.Is(err, metadata.ErrBucketClosed) {
 			return storedTime, err
@@ -281,6 +282,9 @@ func (c *Client) commitInBucket(ctx context.Context, bucket *metadata.Bucket, co
 		}
 		if current.Id != bucket.Id {
 			return 0, metadata.ErrBucketReplaced
+		}
+		if !isEncrypted && current.EncryptsByDefault() && !failpoint.IsEnabled("commit-plaintext-under-default") {
+			return 0, metadata.ErrEncryptionRequired
 		}
 		bucket = current
 		setBucketFields(command, bucket)

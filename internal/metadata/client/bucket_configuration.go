@@ -59,6 +59,9 @@ func (c *Client) replaceConfiguration(ctx context.Context, bucket *metadata.Buck
 	return closure.reopen(ctx, configuration)
 }
 
+// GetClusterMap returns the map by which the client routes.
+func (c *Client) GetClusterMap() *topology.Snapshot { return c.view.Snapshot() }
+
 // hasSameConfiguration reports whether a write that was built for one version of a bucket's row is valid for the other.
 func hasSameConfiguration(left, right *metadata.Bucket) bool {
 	return left.GetId() == right.GetId() &&

@@ -58,7 +58,7 @@ func (c *Client) PutVersion(
 		slices.ContainsFunc(c.view.Snapshot().Nodes, func(node *topology.Node) bool { return c.view.GetDowntime(node.Id) > 0 }) {
 		return Receipt{}, metadata.ErrUnavailable
 	}
-	storedTime, err := c.commitInBucket(ctx, bucket, command, body)
+	storedTime, err := c.commitInBucket(ctx, bucket, command, body, object.Encryption != nil)
 	if failpoint.IsEnabled("acknowledge-failed-commit") && (ctx.Err() != nil || errors.Is(err, metadata.ErrOutcomeUnknown)) {
 		err = nil
 	}

@@ -28,7 +28,7 @@ func (c *Client) PutPart(ctx context.Context, bucket *metadata.Bucket, key strin
 		command.Operation = metadata.Operation_OPERATION_PUT_LONG_PART
 	}
 	requireActiveEpoch(command, epoch)
-	_, err := c.commitInBucket(ctx, bucket, command, nil)
+	_, err := c.commitInBucket(ctx, bucket, command, nil, part.IsEncrypted)
 	return err
 }
 

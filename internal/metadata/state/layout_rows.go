@@ -104,7 +104,7 @@ func (l layoutRows) findFirstPart(reader journal.Reader, request *metadata.ReadR
 // trimSegments removes the segments outside the given bytes of the object.
 func trimSegments(part *metadata.Part, offset, length uint64) {
 	part.Segments = slices.DeleteFunc(part.Segments, func(segment *extent.Segment) bool {
-		start := part.Offset + segment.Start
-		return start >= offset+length || start+uint64(segment.Length) <= offset
+		start, end := part.GetSegmentBounds(segment)
+		return start >= offset+length || end <= offset
 	})
 }

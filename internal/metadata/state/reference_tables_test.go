@@ -75,8 +75,8 @@ func TestEveryRowTypeThatCanHoldSegmentsIsRegistered(t *testing.T) {
 		}
 		require.Equal(t, expected, actual, "registered row types of table %d", table)
 	}
-	// These two occur only in commands.
-	storedNames = append(storedNames, getMessageName(&metadata.ETag{}), getMessageName(&metadata.Conditions{}))
+	// The first two occur only in commands, and the third only inside other records.
+	storedNames = append(storedNames, getMessageName(&metadata.ETag{}), getMessageName(&metadata.Conditions{}), getMessageName(&metadata.Encryption{}))
 	messages := metadata.File_internal_metadata_record_proto.Messages()
 	for index := range messages.Len() {
 		require.Contains(t, storedNames, messages.Get(index).FullName(), "message of record.proto without a table")

@@ -75,7 +75,7 @@ func findRequestResult(reader journal.Reader, key, requestID []byte) (*metadata.
 func summarizeResult(version *metadata.Object, requestID []byte) *metadata.Object {
 	result := &metadata.Object{
 		Size: version.GetSize(), Md5: version.GetMd5(), PartCount: version.GetPartCount(), ModifiedTime: version.GetModifiedTime(),
-		Checksum: version.GetChecksum(), RequestId: requestID,
+		Checksum: version.GetChecksum(), RequestId: requestID, Encryption: version.GetEncryption(),
 	}
 	if version.GetVersionSequence() > 0 {
 		result.WriteId, result.HasVersionId, result.VersionSequence = version.WriteId, version.HasVersionId, version.VersionSequence

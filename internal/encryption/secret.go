@@ -1,0 +1,83 @@
+package encryption
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"log/slog"
+)
+
+// SecretSize is the length of a master key or a customer's key.
+const SecretSize = 32
+
+// Secret is a master key or a customer's key. It is only ever the key of HMAC-SHA256, from which all other values are derived.
+type Secret struct{ key [SecretSize]byte }
+
+// NewSecret returns nil unless key has SecretSize bytes.
+func NewSecret(key []byte) *Secret {
+	if len(key) != SecretSize {
+		return nil
+	}
+	return &Secret{[SecretSize]byte(key)}
+}
+
+// String keeps the key out of messages.
+func (Secret) String() string { return "(secret)" }
+
+// LogValue keeps the key out of logs.
+func (s Secret) LogValue() slog.Value { return slog.StringValue(s.String()) }
+
+// The labels separate the derived values. They are part of the stored format.
+const (
+	labelKeyID    = "tyto key ID\x00"
+	labelDataKey  = "tyto data key\x00"
+	labelVerifier = "tyto verifier\x00"
+	labelETag     = "tyto ETag\x00"
+)
+
+func (s *Secret) deriveValue(label string, input []byte) []byte {
+	mac := hmac.New(sha256.New, s.key[:])
+	buffer := append(append(make([]byte, 0, sha256.Size+len(label)), label...), input...)
+	mac.Write(buffer)
+	return mac.Sum(buffer[:0])
+}
+
+// NewSealer returns a new write ID, and the cipher for the only plaintext that may be stored under it.
+func (s *Secret) NewSealer() (writeID [16]byte, _ *Cipher) {
+	rand.Read(writeID[:])
+	return writeID, s.NewOpener(writeID[:])
+}
+
+// NewOpener returns the cipher that opens the part with writeID.
+func (s *Secret) NewOpener(writeID []byte) *Cipher {
+	block, err := aes.NewCipher(s.deriveValue(labelDataKey, writeID))
+	if err != nil {
+		panic("encryption: " + err.Error())
+	}
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic("encryption: " + err.Error())
+	}
+	return &Cipher{aead: aead}
+}
+
+// A verifier is a random salt and a MAC of it, each of verifierHalfSize bytes.
+const verifierHalfSize = 16
+
+// NewVerifier returns a value by which MatchesVerifier recognizes the secret. Two verifiers of one secret are unlinkable.
+func (s *Secret) NewVerifier() []byte {
+	salt := make([]byte, verifierHalfSize, 2*verifierHalfSize)
+	rand.Read(salt)
+	return append(salt, s.deriveValue(labelVerifier, salt)[:verifierHalfSize]...)
+}
+
+// MatchesVerifier reports whether verifier is a result of NewVerifier for the same key.
+func (s *Secret) MatchesVerifier(verifier []byte) bool {
+	return len(verifier) == 2*verifierHalfSize &&
+		hmac.Equal(verifier[verifierHalfSize:], s.deriveValue(labelVerifier, verifier[:verifierHalfSize])[:verifierHalfSize])
+}
+
+// MaskDigest returns a replacement for the MD5 of a plaintext, with which nobody who lacks the secret can test a guess.
+func (s *Secret) MaskDigest(md5 []byte) []byte { return s.deriveValue(labelETag, md5)[:len(md5)] }

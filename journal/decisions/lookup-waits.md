@@ -1,3 +1,69 @@
 # Why a lookup waits longer than a call
 
-The first evidence is in [where-the-time-goes.md](../measurements/where-the-time-goes.md).
+## Problem
+
+On 120 machines a lookup took 35 ms at the peak, although an idle call takes 3 ms ([where-the-time-goes.md](../measurements/where-the-time-goes.md)). On 36 nodes the lookup is 85 to 95% of a GET,
+typical and slowest alike, and the main job held its limits only to 12,700 requests/s of a target of 33,000. [lookup-relays.md](lookup-relays.md) covers `hot-key`, whose cause was different.
+
+## Where the time goes
+
+A lookup is four steps in series: the gateway's queue, a call, the leader's interval between rounds, and the round. The counters of that run show that the 3 ms did not apply at the peak.
+The round alone had a p50 of 17 ms, and an extent read took about 12. With 25,000 packets a second on each machine, every call took that long.
+
+The same numbers appear without any CPU cost. These are lookups of one shard by 120 gateways, in virtual time, with a uniform random delay for each message.
+
+| lookups a second | mean round trip | before: p50; p99 in ms | after: p50; p99 | lookup calls a second, before → after | probes a second |
+|---|---|---|---|---|---|
+| 450 | 3 ms | 7.0; 8.9 | 6.9; 8.6 | 450 → 440 | 1,450 |
+| 3,000 | 3 ms | 7.3; **14.0** | 7.3; **8.8** | 3,000 → 2,970 | 2,340 |
+| 3,000 | 14 ms | 39.7; **79.6** | 37.1; **51.0** | 2,580 → 2,980 | 520 |
+
+So the median is 2.4 to 2.7 round trips, by design. The tail was a defect.
+
+**The defect.** While a request was in flight, the gateway held the next read for the recent queueing delay, in order to form a batch. But no timer ended the wait, only another read or the reply.
+A gateway has a read for one shard every 8 to 50 ms. So the read usually waited for the whole reply, and then left alone. It paid two lookups in series, exactly when the leader was slow, and saved no message.
+
+**The fix.** The queue measures the time between its reads, and holds one only if two more are expected in the interval. At the peak of 36 nodes, where batches do form, it still holds them.
+
+## 36 nodes
+
+24 cores, disks in memory, `mixed` with 200,000 objects. All nodes switched the variant every 430 ms, and measured inside the gateway. Each cell is the GET p50; p99 in ms, over about 2 s.
+The host withheld 34 CPU seconds of this run, which had ten busy shards.
+
+| variant | 20,000/s | probes per request; CPU | 28,000/s | probes; CPU |
+|---|---|---|---|---|
+| Before | 6.9; 47 | 0.88; 924 µs | 6.4; 28 | 0.70; 651 µs |
+| **No lone read is held** | **5.3; 28** | 0.95; 911 µs | **5.8; 21** | 0.72; 652 µs |
+| That, and a third of the interval between rounds | 5.3; 30 | 1.75; 942 µs | 5.3; 21 | 1.45; 671 µs |
+| That, and at least 2.5 ms between rounds | 6.4; 30 | 0.52; 893 µs | 6.9; 30 | 0.37; 632 µs |
+| That, and no round: unsafe, and the bound of any proof | 1.0; 14 | 0.07; 843 µs | 1.1; 14 | 0.06; 631 µs |
+| [Views](views.md), in a cluster of their own with four busy shards, with the fix | 1.6; 15 | 831 µs | 2.7; 18 | 621 µs |
+
+The gateway's queue had a p99 of 21 and 13 ms before, and under 0.1 ms after. In a disturbed and a quiet run with four busy shards, summed, the fix lowered the p99 from 121 to 66 ms and from 47 to 36.
+There, the clients of the quiet run saw a p99 of 18.8 ms at 20,000/s and 22.5 at 28,000/s over all variants. The clients of views saw 18.8 and 22.9.
+
+| also tried, with four busy shards at 28,000/s | GET p50; p99, against 9.8; 36 |
+|---|---|
+| A kernel time slice of 0.1 ms, on the guess that woken threads wait for a slice to end | 10.7; 43 |
+| Four threads instead of two, on leaders only | 7.6; 33, for 3% more CPU. It would tune `tyto dev`, and no deployment. |
+| One spare probe in each round | 9.0; 47 |
+
+## Designs that were computed and not built
+
+A proof that survives a forced recovery must hear from a majority of the shard's own voters ([views.md](views.md#removal)). That is four calls in each round, so probes per request are
+4 × busy leaders ÷ (interval × request rate).
+
+| design | why not |
+|---|---|
+| One round for all shards of a node pair | It exists, but a level cluster has one busy shard on each leader. |
+| One group of nine confirms the terms of all shards, and each gateway asks it beside the lookup | It saves a round trip. But at 250,000/s each of the nine would answer 6,700 calls a second, and more groups do not meet a shard's majority. |
+| Leaders ask one node, which runs a single round for all of them | One call instead of four, for a third round trip. |
+| Proofs ride on messages that are sent anyway | A chain of messages must lead from the arrival to five given nodes and back. At 1,500 writes a second on each of 120 nodes that takes about 20 ms. |
+| Appends count as probes | At 120,000/s a leader has about 70 entries and 300 rounds a second, so it saves under a quarter. |
+| Two chains of two voters | Six messages instead of eight, and three hops instead of two. |
+| Two of three voters in two of three zones as the quorum | Three calls instead of four. Elections would need the same quorum, and no longer survive any four failures. |
+| A gateway sends all lookups to one node, which batches them by shard | At 33,000/s and 2 ms: 0.36 + 0.45 calls per read, against 0.9, and one more round trip. |
+| A follower polls a majority by itself when the leader is late | Five more calls for the slowest tenth of the reads, on cores that are already the limit. |
+
+The 3.3 probes per request at 30,000/s on 120 machines came from the order of the steps. The step of 120,000/s ran first and left 72 shards. Shards split by load, so a cluster that grows into its rate
+has a number of busy leaders that follows it, and under one probe per request.

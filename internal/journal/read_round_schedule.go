@@ -11,9 +11,10 @@ import (
 )
 
 // A read round asks just enough voters whether they still follow this store, for all shards on which reads wait. This
-// file decides when a round is sent and to whom, without I/O. journal/decisions/read-rounds.md has the measurements.
+// file decides when a round is sent and to whom, without I/O. journal/decisions/lookup-waits.md has the measurements.
 const (
-	// While reads overlap, the time between rounds is half of the mean wait for a probe, within these bounds.
+	// While reads overlap, the time between rounds is the mean wait for a probe, within these bounds. From minRoundInterval
+	// on, a round also asks one spare voter, because the slowest of the required ones then sets the tail.
 	minRoundInterval, maxRoundInterval = time.Millisecond, 8 * time.Millisecond
 	// The interval applies in full once 1/pacingGain of the reads arrive while another waits. A single client never waits for it.
 	pacingGain = 4
@@ -179,7 +180,7 @@ func (s *roundSchedule) getDeadline() time.Time {
 	case len(s.active) == 0:
 		return time.Time{}
 	case s.newWaiterCount > 0:
-		interval := min(max(s.meanRoundTrip/2, minRoundInterval), maxRoundInterval)
+		interval := min(max(s.meanRoundTrip, minRoundInterval), maxRoundInterval)
 		return s.lastSendTime.Add(time.Duration(float64(interval) * min(1, pacingGain*s.overlapShare)))
 	case !s.isHedged:
 		return s.lastSendTime.Add(2*s.meanRoundTrip + hedgeMargin)
@@ -217,6 +218,9 @@ func (s *roundSchedule) advance(now time.Time, actions *roundActions) {
 // selectVoters returns the voters that the newest waiter of quorum still needs a probe of.
 func (s *roundSchedule) selectVoters(quorum *readQuorum, now time.Time) []*roundVoter {
 	round, missingCount := quorum.waiters[len(quorum.waiters)-1].round, quorum.requiredCount
+	if s.meanRoundTrip >= minRoundInterval {
+		missingCount++
+	}
 	s.candidates = s.candidates[:0]
 	for index := range quorum.voters {
 		if voter := &quorum.voters[index]; voter.acknowledgedRound >= round {

@@ -229,3 +229,27 @@ func TestReadRoundsAreSharedAndAvoidPausedVoters(t *testing.T) {
 		require.Less(t, countProbes()-before, float64(readerCount*readCount))
 	})
 }
+
+func TestOneSilentVoterDelaysNoRoundOverALongLink(t *testing.T) {
+	runCluster(t, journaltest.Config{}, func(t *testing.T, c *testCluster) {
+		const oneWayDelay = time.Millisecond
+		c.Network.SetDefaultConditions(rpc.Conditions{Delay: oneWayDelay})
+		c.put(1, "key", "value")
+		time.Sleep(time.Second)
+		leader := c.WaitForLeader(1)
+		timeRead := func() time.Duration {
+			start := time.Now()
+			_, err := read(leader.Store.Replica(1), journal.ReadQuorum, "key")
+			require.NoError(t, err)
+			return time.Since(start)
+		}
+		for _, voter := range c.listOthers(leader) {
+			for range 20 {
+				timeRead()
+			}
+			c.Network.SetBlocked(leader.Name, voter.Name, true)
+			require.Equal(t, 2*oneWayDelay, timeRead(), "without %s", voter.Name)
+			c.Network.Heal()
+		}
+	})
+}

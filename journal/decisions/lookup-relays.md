@@ -56,6 +56,18 @@ Three details:
 I expected a gain there, and it is within 10%. Those disks take no time, so the apply that relays avoid is cheap. The servers use 15.8 cores at 50,000 reads a second and 17.0 at 100,000:
 a read costs 25 µs, and the overwrites cost nearly all the rest.
 
+**36 separate machines,** one run of each configuration. The limits there are 43 ms for a GET and 94 ms for a PUT. The four runs with relays differ in their rounds and their split load, and in how much CPU the hosts withheld.
+
+| design | reads a second | overwrites | GET p50; p99 in ms | mean stolen cores |
+|---|---|---|---|---|
+| Followers (`e64e8bd`), 64 writers | 60,000 | Fell behind by 9 s | 16.6; 81 | 0.46 |
+| Relays, 470 writers | 100,000 | 5,000/s, p99 89 ms | 17.8; 82 | 0.44 |
+| | 100,000 | 5,000/s, p99 62 ms | 18.6; 55 | 0.25 |
+| | 100,000 | 5,000/s, p99 52 ms | 15.6; **37** | 0.19 |
+| | 100,000 | 5,000/s, p99 54 ms | 15.3; **37** | 0.18 |
+
+The p99 follows the stolen CPU. The busiest machine, which is presumably the leader, still has about 30,000 packets a second. Lookups are 0.02 calls per request, and commits, appends, Raft and probes are 0.2.
+
 ## Deleting the reads by index
 
 With relays, followers answered by index only for a shard between 10,000 requests a second and its split. On 36 nodes that is the range of the main job's target: at 28,000/s,

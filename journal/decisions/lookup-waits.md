@@ -67,3 +67,20 @@ A proof that survives a forced recovery must hear from a majority of the shard's
 
 The 3.3 probes per request at 30,000/s on 120 machines came from the order of the steps. The step of 120,000/s ran first and left 72 shards. Shards split by load, so a cluster that grows into its rate
 has a number of busy leaders that follows it, and under one probe per request.
+
+## A spare probe in half as many rounds
+
+Since each round waits for the slowest of exactly four voters, one stalled machine delays it until the next round replaces that voter. A run on 36 nodes whose host withheld about 300 CPU seconds
+showed both levers. A fifth probe lowered the median round in nine of ten comparisons, by 9 to 41%, but the shorter rounds were also more frequent: 9 to 64% more probes. A least interval of 2.5 ms
+saved up to 56% of the probes, and added up to 1.3 ms to the round. Together they should give fewer probes at the same latency.
+
+On 36 separate machines, with 13 to 21 shards, that held. Each cell is one run. The hosts withheld a mean of 0.49 cores in the first column's second step and 0.36 in the other's, which favours the change.
+
+| offered | four probes, every half round trip: GET p50; p99 in ms | probes per request | **five, every round trip** | probes |
+|---|---|---|---|---|
+| 18,000/s | 9.9; 68 | 0.94 | 9.9; 48 | 0.67 |
+| 36,000/s | 13.5; 279, with a stall | 0.43 | 10.9; 49 | 0.33 |
+| 72,000/s | 16.9; 87 | 0.19 | 16.5; 77 | 0.17 |
+| Peak | 133,000/s | 0.10 | 150,000/s | 0.09 |
+
+It is the default. The spare is sent only while rounds take 1 ms or more, so a quiet cluster with short links is unchanged.

@@ -65,6 +65,19 @@ All nodes switch a variant every 310 ms, so each row shares its cluster and its 
 
 No removal of hand-offs can therefore save over about a tenth of the CPU, or a quarter of the latency.
 
+The next clusters ran `c740090`, which has the kept changes, and each row undoes one or adds one. The first of each three was disturbed. A peak's variants differ by up to 7% by chance.
+
+| variant | N36 at 20,000/s: CPU, µs | switches | socket writes | GET p99, ms | N36 peak, thousands/s | 120 nodes, peak |
+|---|---|---|---|---|---|---|
+| All kept changes | 808, 774, 783 | 8.0, 8.6, 8.9 | 3.9, 4.6, 5.0 | 24, 11.2, 9.6 | 53, 80, 78 | 33, 40, 43 |
+| No [blocks from leaders](blocks-from-leaders.md) | 839, 794, 795 | 8.1, 8.8, 9.2 | 4.2, 4.9, 5.2 | 32, 15.4, 10.8 | 57, 80, 84 | 31, 39, 41 |
+| No batched writes | 794, 800, 793 | 8.4, 9.1, 9.4 | 3.9, 4.5, 4.9 | 23, 13.0, 11.0 | 55, 76, 87 | |
+| A stall timer of 25 ms | 765, 757, 762 | 7.6, 8.1, 8.5 | 3.9, 4.5, 4.9 | 32, 13.0, 10.0 | 51, 80, 82 | 32, 40, 41 |
+| `GOMAXPROCS` by load, from 1 to 4 | 727, 696, 690 | 5.8, 6.2, 6.3 | 4.0, 4.7, 5.1 | 32, 9.6, 22.5 | 54, 82, 86 | 30, 35, 38 |
+
+At their clients, the two quiet clusters had a GET p99 of 13.7 and 12.5 ms at 20,000/s, over all variants. **None of these changes raises a peak.** The peaks are of a new bucket's first 17 and 22 s, with cold caches.
+On 120 nodes a gateway has 20 connections for over 20 shards, so 0.88 lookups per request remain at the peak, and a request makes 4 to 5 page faults while the heaps grow.
+
 These ran on four cores of a busy machine, once each unless stated:
 
 | variant | result |
@@ -87,9 +100,11 @@ The scope is explicit. Deferring all writes while any reader runs would cover Ra
 - **Fewer threads** help only where nodes share cores. With one thread, each `fsync` and each time slice of a compaction stops the node's polling.
 - **The byte in the queue** (`eb72701`). Linux sends an ACK when a read empties the queue after two short segments, even if the reply follows at once. Peeking avoids that, but a close then resets the connection.
 - **A cheaper stall timer.** A `timerfd` in the poller would cost one switch in place of five. But a saturated process polls late, so a busy leader would report stalls and hand over; a longer
-  interval lowers the followers' values, which hold back handovers in an overload. It needs those overload runs again, and is the largest item left on 120 nodes.
+  interval lowers the followers' values, which hold back handovers in an overload. It needs those overload runs again, for 2 to 5% of the CPU below saturation. I expected a tenth of the peak on 120 nodes, and it gains nothing there.
 
 ## What stands in the way
 
 33,000/s at the 60% of the cores at which the limits hold allows 440 µs a request. The client's two messages, HTTP and S3 cost about 160, and a message between nodes 85 to 100 with its
 wake-ups. That leaves three messages per request, and the lookup with its round needs two to three by itself at that rate. The rest is the lookup's latency at its leader, which no saving elsewhere shortens.
+
+A peak of 145,000/s allows 165 µs, and the measured one costs 260 with 1.4 socket writes. Twelve nodes on four cores need 138 µs for the same mix with 0.9, so a part of the difference is the machine's shared caches and memory; I did not separate it.

@@ -62,3 +62,18 @@ shows the same in virtual time once its clients pause 40 ms instead of 400. 15 o
 A gateway that had sent nothing during the handover called the former leader after its restart. That node is reachable, and knows no leader until its recovery ends. So it counted as a slow leader, whose voters are asked
 only every 200 ms. A route whose last call was refused or failed now asks them every 40 ms.
 Afterwards the slowest of 31,260 requests took 84 ms.
+
+## Faults at 70% of the peak
+
+Twelve processes on three cores of a busy machine, disks in memory, `mixed` at 70% of a peak of 5,300 to 6,400 a second, `--shard-split-load 3000`, and steps of 3 s (`scripts/faults.sh` in `8edd114`, with the server of `cda1028`).
+Each fault hits the zone of a busy leader, and each figure is of the requests through the other zones. No request failed or was wrong.
+
+| step | slowest request in six runs, ms | target F1 |
+|---|---|---|
+| No fault | 56, 91, 91, 115, 117, 143 | |
+| Three nodes of the zone restart, 0.7 s apart | 83, 87, 135, **154, 164, 175** | 150 |
+| The zone is killed | 75, 92, 104, 124, 132, 303 | 500 |
+| The zone is paused | 399, 786, 803, 803, 901, 938 | 1,000 |
+
+Three of the restarts miss the target by up to 25 ms, on cores where a step without a fault reaches 143 ms and the starting processes compete too. 36 nodes on idle cores were not measured.
+The same runs stalled one node that leads little for 20 ms in every 100. The PUT p99 changed by factors of 0.4 to 2.8, with a median of 1.05, so they cannot decide target W1's limit of 1.5.

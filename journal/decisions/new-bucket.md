@@ -50,3 +50,8 @@ The lowest split load was [tuned on one machine](read-rounds.md#the-number-of-sh
 
 The first row's PUTs also met [the backlog of a leader's appends](forwarded-bodies.md#what-failed). 6,000 gives about one led shard for each machine, and most of the gain. It is now the minimum on 36 nodes, unless all have the same host in their
 addresses. A signal that leaders observe, such as their peers' round trips, would need no such rule. But it also rises when shared cores are saturated, where more shards make things worse. Containers on one machine count as separate.
+
+## What is not shown
+
+On 36 machines, 900,000 objects took 14 and 12 s with the faster moves (`8a3f92c`), against 16 s with `e64e8bd` and 12 s with release 0.3. That is no clear gain, but the split load there was still 20,000, which left too few shards to spread.
+The lower split load and the 120 machines of the problem were not measured with these changes. A move still waits for about two heartbeats, so a shard's eight take 1.6 s; a round at each step of a move would shorten that.

@@ -125,7 +125,7 @@ At the peak, in later steps of the two quietest runs: 35,000 and 24,300 PUTs/s w
 **A wrong guess: the linger was expected to match B.** At 83 PUTs a second for each gateway and fast commits, too few writes overlap and it hardly starts. **B at the leaders takes a quarter to a third less CPU at low rates.**
 It is not the default, because it about halves the peak, and loads the nodes that already limit reads: in two disturbed runs at 7,000/s its p99 was 0.3 and 1.5 s, against 0.2 and 0.4 s. Its gain also needs far fewer busy shards than
 gateways, and 120 machines had 72. The promising next step is to choose for each write: forward only while the gateway's own batches hold one write, and let a leader refuse above a byte rate. That needs a feature gate, a hedge to the
-gateway's own extent, and a rule for how long the appender keeps its extent open for the commit.
+gateway's own extent, and a rule for how long the appender keeps its extent open for the commit. [That has since been built](forwarded-bodies.md).
 
 ## The peak
 

@@ -55,8 +55,8 @@ type settings struct {
 	// RosterReadRate is mostly so low that every shard with a reader has a roster, and overlapping reads use relays.
 	RosterReadRate float64
 	// MaxActiveReplicas is sometimes negative, so that every unused shard is quiescent.
-	MaxActiveReplicas int
-	Encodes, Expires  bool
+	MaxActiveReplicas          int
+	Encodes, Expires, Encrypts bool
 	// ForwardsBodies makes gateways send their small bodies to the leaders at any rate.
 	ForwardsBodies bool
 }
@@ -84,6 +84,7 @@ func drawSettings(random *rand.Rand, seed uint64, plan plan) settings {
 		EpochInterval:      plan.epochInterval,
 		Encodes:            plan.encodes,
 		Expires:            plan.expires,
+		Encrypts:           plan.encrypts,
 		RosterReadRate:     []float64{1, 1, 30}[seed%3],
 		MaxActiveReplicas:  -int(seed % 2),
 		ForwardsBodies:     seed/2%2 == 1,
@@ -220,6 +221,9 @@ func (c *cluster) start(target *machine) {
 		Network: started.host, ListenAddress: target.name, Join: c.seeds, Token: joinToken,
 		CacheBytes: 2 << 20, Coherence: c.settings.Coherence, VoterGracePeriod: 4 * time.Second, EpochInterval: c.settings.EpochInterval,
 		RosterReadRate: c.settings.RosterReadRate, Tune: c.settings.tune, Clock: target.clock, Logger: c.logger.With("machine", target.name), Registerer: started.registry,
+	}
+	if c.settings.Encrypts {
+		config.MasterKeys = masterKeys
 	}
 	if c.settings.HasJournalDisk && len(target.disks) > 0 {
 		config.JournalDisk, config.Disks = config.Disks[0], config.Disks[1:]

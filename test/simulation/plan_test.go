@@ -27,6 +27,8 @@ type plan struct {
 	encodes bool
 	// keepsVersions enables the versioning of one bucket.
 	keepsVersions bool
+	// encrypts gives the nodes a master key, and the buckets a default encryption.
+	encrypts bool
 }
 
 func drawPlan(seed uint64) plan {
@@ -48,6 +50,7 @@ func drawPlan(seed uint64) plan {
 	}
 	drawn.keepsVersions = random.IntN(2) == 0
 	drawn.expires = random.IntN(3) == 0 && drawn.longFault.inject == nil
+	drawn.encrypts = random.IntN(3) == 0
 	return drawn
 }
 
@@ -76,6 +79,9 @@ func (p plan) describePlan() string {
 	}
 	if p.keepsVersions {
 		description += ", versioning"
+	}
+	if p.encrypts {
+		description += ", encryption"
 	}
 	return description
 }

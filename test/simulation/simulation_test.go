@@ -57,6 +57,7 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 func (s *simulation) execute() {
 	s.formCluster()
 	s.enableVersioning()
+	s.enableEncryption()
 	s.checkFailover()
 	stopExpiryClient, checkExpiry := s.startExpiry()
 	defer stopExpiryClient()

@@ -71,19 +71,15 @@ func (c *Cipher) Open(buffer, chunks []byte, storedOffset int64) (_ []byte, err 
 	return buffer, nil
 }
 
-// NewReader is Seal for a stream. An error of source ends the ciphertext, and is returned unchanged.
+// NewReader is Seal for a stream. An error of source ends the ciphertext, and is returned unchanged. The reader seals
+// in the caller's buffer if that holds a chunk, so a stalled upload needs no further memory.
 func (c *Cipher) NewReader(source io.Reader) io.Reader {
-	return &sealingReader{cipher: c, source: source, buffer: make([]byte, chunksPerRead*ChunkSize)}
+	return &sealingReader{cipher: c, source: source}
 }
-
-// chunksPerRead makes the reads of the source about as long as the blocks of an extent.
-const chunksPerRead = 16
 
 type sealingReader struct {
 	cipher *Cipher
 	source io.Reader
-	// plaintext is the part of buffer that is not sealed yet.
-	buffer, plaintext []byte
 	// overflow is the rest of a chunk that did not fit into the caller's buffer.
 	overflow   []byte
 	chunkIndex int64
@@ -91,32 +87,34 @@ type sealingReader struct {
 }
 
 func (r *sealingReader) Read(destination []byte) (int, error) {
-	if len(r.plaintext) == 0 && len(r.overflow) == 0 {
-		r.fillBuffer()
-		if len(r.plaintext) == 0 {
+	if len(r.overflow) == 0 {
+		if len(destination) >= StoredChunkSize {
+			return len(r.readChunks(destination)), r.err
+		}
+		if r.overflow = r.readChunks(make([]byte, StoredChunkSize)); len(r.overflow) == 0 {
 			return 0, r.err
 		}
-	}
-	if len(r.overflow) == 0 {
-		length := min(len(r.plaintext), ChunkSize)
-		chunk, nonce := r.plaintext[:length], r.cipher.getNonce(r.chunkIndex)
-		r.plaintext, r.chunkIndex = r.plaintext[length:], r.chunkIndex+1
-		if len(destination) >= length+tagSize {
-			return len(r.cipher.aead.Seal(destination[:0], nonce, chunk, nil)), nil
-		}
-		r.overflow = r.cipher.aead.Seal(nil, nonce, chunk, nil)
 	}
 	count := copy(destination, r.overflow)
 	r.overflow = r.overflow[count:]
 	return count, nil
 }
 
-func (r *sealingReader) fillBuffer() {
-	length := 0
-	for length < len(r.buffer) && r.err == nil {
+// readChunks returns as many chunks as fit into buffer, or fewer at the end of the source.
+func (r *sealingReader) readChunks(buffer []byte) []byte {
+	length, limit := 0, len(buffer)/StoredChunkSize*ChunkSize
+	for length < limit && r.err == nil {
 		var count int
-		count, r.err = r.source.Read(r.buffer[length:])
+		count, r.err = r.source.Read(buffer[length:limit])
 		length += count
 	}
-	r.plaintext = r.buffer[:length]
+	// The tags move each chunk towards the end of buffer, so the last is sealed first.
+	chunkCount := (length + ChunkSize - 1) / ChunkSize
+	for index := chunkCount - 1; index >= 0; index-- {
+		chunk := buffer[index*StoredChunkSize:]
+		chunk = chunk[:copy(chunk, buffer[index*ChunkSize:min(length, (index+1)*ChunkSize)])]
+		r.cipher.aead.Seal(chunk[:0], r.cipher.getNonce(r.chunkIndex+int64(index)), chunk, nil)
+	}
+	r.chunkIndex += int64(chunkCount)
+	return buffer[:length+chunkCount*tagSize]
 }

@@ -23,7 +23,7 @@ func generateBytes(size int) []byte {
 }
 
 func TestStreamsAndBuffersHaveOneFormat(t *testing.T) {
-	for _, size := range []int{0, 1, ChunkSize - 1, ChunkSize, ChunkSize + 1, chunksPerRead * ChunkSize, chunksPerRead*ChunkSize + 1, 200_000} {
+	for _, size := range []int{0, 1, ChunkSize - 1, ChunkSize, ChunkSize + 1, 16 * ChunkSize, 16*ChunkSize + 1, 200_000} {
 		plaintext := generateBytes(size)
 		writeID, sealer := testSecret.NewSealer()
 		expected, opener := sealer.Seal(plaintext), testSecret.NewOpener(writeID[:])

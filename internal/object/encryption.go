@@ -158,8 +158,8 @@ func (s *Service) loadUploadKey(ctx context.Context, target *destination) error 
 // just proven the cached bucket.
 func (s *Service) canShareBytes(ctx context.Context, input *CopyInput, source *metadata.Object) (bool, error) {
 	requested, mode := input.Encryption, getEncryptionMode(source.Encryption)
-	if mode == EncryptionCustomerKey && input.restoresVersion() {
-		return true, nil // This reveals nothing, so it needs no key.
+	if input.restoresVersion() {
+		return true, nil // This reveals and stores no byte, so it needs no key and ignores the default.
 	}
 	if err := checkCustomerKey(source.Encryption, input.Source.CustomerKey); err != nil {
 		return false, err

@@ -224,7 +224,10 @@ func TestCopiesBetweenAllEncryptions(t *testing.T) {
 					require.Equal(f, key == "key" && expected == from, bytes.Equal(original.WriteId, part.WriteId), "the bytes are shared")
 				}
 				restore := CopyInput{Source: CopySource{Bucket: testBucket, Key: "key", VersionID: versionID}, Bucket: testBucket, Key: "key"}
+				require.NoError(f, f.writer.SetDefaultEncryption(background, testBucket, true))
 				require.NoError(f, getError(f.writer.CopyObject(background, restore)))
+				require.NoError(f, f.writer.SetDefaultEncryption(background, testBucket, false))
+				require.Equal(f, original.WriteId, f.getPartRecord("key").WriteId)
 				for _, id := range []string{"", versionID} {
 					require.Equal(f, from.getMode(), f.requireBytes(GetInput{Key: "key", VersionID: id, CustomerKey: from.CustomerKey}, data).Encryption)
 				}

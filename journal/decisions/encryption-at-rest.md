@@ -53,6 +53,7 @@ The lease uses clocks, so the refusal at the commit stays as the proof that no p
 
 - An upload's ID has one more byte if it is encrypted, so a part of a plain upload still starts without a read.
 - A plain upload takes no part under a new default. Encrypting only its later parts would give an object for which neither header is true.
+- A restore keeps the version as it is. At first a default encrypted it, which turned one commit into a copy that `tyto restore` gives up after 30 s, and changed the ETag of a multipart object. It would not have removed the plaintext either, which the old version holds.
 - The ETag of SSE-C is a MAC of the MD5. It is deterministic, which request IDs need.
 - A retried conditional PUT reports the encryption of the attempt that succeeded, which may precede the default.
 - A wrong SSE-C key gets 400, as ceph/s3-tests expects.

@@ -30,7 +30,7 @@ func buildDeletionHold(snapshot *topology.Snapshot) *DeletionHold {
 	for _, node := range snapshot.DeletionHold.UnresolvedNodes {
 		hold.Nodes = append(hold.Nodes, snapshot.FindNode(node).GetName())
 	}
-	hold.Description = fmt.Sprintf("Deleted objects free no space, because the former journal stores of %s may hold writes that the cluster has "+
+	hold.Description = fmt.Sprintf("Deleted objects free no space and lifecycle rules are paused, because the former journal stores of %s may hold writes that the cluster has "+
 		"continued without. Start those nodes with their disks, decommission them, or give the writes up with 'tyto release-hold'.",
 		strings.Join(hold.Nodes, ", "))
 	return hold

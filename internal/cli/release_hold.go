@@ -16,7 +16,7 @@ func newReleaseHoldCommand() *cobra.Command {
 		Use:   "release-hold",
 		Short: "Free the space that is kept for journal stores that will not return",
 		Long: "After a recovery without some journal stores, the cluster deletes no older bytes until it has examined those stores.\n" +
-			"This command ends that hold. The bytes of the writes that only those stores list are then deleted.",
+			"This command ends that hold. The bytes of the writes that only those stores list are then deleted,\nand lifecycle rules apply again.",
 		Args: cobra.NoArgs,
 		RunE: connection.run(func(command *cobra.Command, client admin.Client, _ []string) error {
 			status, err := client.GetStatus(command.Context())

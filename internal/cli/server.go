@@ -117,6 +117,7 @@ func newServerCommand() *cobra.Command {
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.BoolVar(&options.logAsJSON, "log-json", false, "log JSON lines instead of key=value lines")
 	flags.BoolVar(&options.faultInjection, "fault-injection", false, "let the admin API inject faults, which can destroy data; for tests only")
+	flags.BoolVar(&config.PausesLifecycle, "pause-lifecycle", false, "apply no lifecycle rules to the shards that this node leads; set it on every node to start a restored backup")
 	flags.DurationVar(&config.LifecycleDay, "lifecycle-day", lifecycle.Day, "length of a day in lifecycle rules; needs --fault-injection, because a shorter one deletes objects early")
 	options.access.addFlags(flags)
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")

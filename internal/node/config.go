@@ -94,6 +94,8 @@ type Config struct {
 	SnapshotWindow time.Duration
 	// LifecycleDay is expiry.Config.Day.
 	LifecycleDay time.Duration
+	// PausesLifecycle is expiry.Config.IsPaused.
+	PausesLifecycle bool
 	// UnthrottledRepair ends a repair sooner. It is off because clients then queue behind repair on
 	// links and disks. Turn it on when redundancy matters more than latency; see journal/decisions/repair-rate.md.
 	UnthrottledRepair bool

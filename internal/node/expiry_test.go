@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/coherence"
+	"github.com/tyto-store/tyto/internal/control"
 	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/lifecycle/expiry"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -338,5 +339,50 @@ func TestExpiryRechecksTheOtherVersionsOfAKey(t *testing.T) {
 			return objects.DeleteObject(ctx, "bucket", object.Deletion{Key: "kept/a", VersionID: retained[1]}).Err
 		})
 		require.Equal(t, "Cv", cluster.describeVersions("kept/"))
+	})
+}
+
+// The survivors' journals are from before the removal of the rule.
+func TestRuleThatARecoveryRevivesWaitsForTheOperator(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		cluster.putKeys("key")
+		cluster.setRules(newExpirationRule(100, nil))
+		backups := cluster.stopNodes(fourSurvivors)
+		cluster.startNodes(backups)
+		cluster.waitUntilHealthy()
+		cluster.waitUntil(func() error { return cluster.getObjects("c3").SetLifecycle(t.Context(), "bucket", nil) })
+		survivors := cluster.stopNodes(fourSurvivors)
+		cluster.stopNodes(fiveOthers)
+		for index := range survivors {
+			survivors[index].JournalDisk = backups[index].JournalDisk
+		}
+		cluster.startNodes(survivors)
+		cluster.stepClocks(fourSurvivors, 200*expiryDay)
+		(&recoveryScenario{testCluster: cluster.testCluster}).forceRecovery("c3")
+		cluster.runFor(10 * time.Second)
+		require.Equal(t, "content", cluster.getContentOrError("c3", "bucket", "key"))
+
+		client, err := cluster.nodes["c3"].GetControlClient()
+		require.NoError(t, err)
+		release := &control.ChangeRequest_ReleaseDeletionHold{ReleaseDeletionHold: cluster.getView("c3").Snapshot().DeletionHold.Epoch}
+		require.NoError(t, client.ChangeMap(t.Context(), &control.ChangeRequest{Change: release}))
+		require.Eventually(t, func() bool {
+			return strings.Contains(cluster.getContentOrError("c3", "bucket", "key"), "NoSuchKey")
+		}, time.Minute, time.Second)
+	})
+}
+
+func TestPausedNodesExpireNothing(t *testing.T) {
+	runWithExpiry(t, coherence.ModeQuorum, func(t *testing.T, cluster *expiryCluster) {
+		cluster.putKeys("key")
+		cluster.setRules(newExpirationRule(100, nil))
+		backups := cluster.stopNodes(nineNodes)
+		for index := range backups {
+			backups[index].PausesLifecycle = true
+		}
+		cluster.startNodes(backups)
+		cluster.waitUntilHealthy()
+		cluster.skipDays(200)
+		require.Equal(t, []string{"key"}, cluster.listKeys())
 	})
 }

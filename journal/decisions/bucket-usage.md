@@ -28,6 +28,13 @@ A write whose batch is open during the pin can be in either state. It is therefo
 
 A retried conditional PUT is not refused before its request ID is known. Its first attempt may have filled the bucket, and a table format that took the 403 for a failed commit could delete that commit's files.
 
+## Measured
+
+A CPU profile of nine nodes under the main job (four shared cores, 16,000 requests/s, 24.7 CPU seconds) has 0.36% in the counting, 0.04% in the log, 0.08% in the quota check and 0.08% in the sums.
+The search for `x-amz-expiration` takes 0.32%, so lifecycle and usage together cost a bucket that uses neither 0.9%. A timed comparison could not resolve that.
+
+In five trials on an idle cluster, `tyto bucket list` showed a PUT after 0.4 to 1.1 s, and all nine gateways refused uploads after 2.4 to 3.1 s. The intervals add up to at most 3.5 s and 5.5 s.
+
 ## Wrong guess
 
 A new controller answered "0 objects, still counting" for three seconds, and a test met that at once, because leader balancing moves the root shard too. `tyto bucket list` now waits until every node has had time to report.

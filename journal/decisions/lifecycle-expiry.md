@@ -19,7 +19,7 @@ A lake that writes 40,000 objects a second must also expire that many.
 | a newer noncurrent version was deleted, so this one is now among those to retain | `OPERATION_EXPIRE_VERSION` counts up to 100 newer rows |
 | a marker that ends a page has older versions | the same operation looks for one |
 
-Compaction raises the revision too, so a page with a conflict is read again, up to three times.
+Compaction raises the revision too, so the rows of an entry with a conflict are read again, up to twice.
 
 **No cursor is stored**, although a row was reserved for one. Deleted rows are the progress, and a new leader's repeated scan of a shard takes seconds. Deadlines are at midnight, so one sweep a day finds them all.
 
@@ -41,3 +41,28 @@ Dating by epochs, as for idle uploads, was rejected: it adds bytes to every reco
 - A `Filter` with several conditions outside `And` is accepted as their conjunction, as Ceph does. That can only select less than any one of them.
 - A repeated or unknown element is refused, because skipping one would widen a rule.
 - `x-amz-expiration` keeps real days under `--lifecycle-day`, because ceph/s3-tests expects that.
+
+## A recovery can revive a rule
+
+An independent test removed a rule, lost that write in a forced recovery, and saw the old rule delete objects within 40 s. The manual's check of the settings came two steps later.
+I had dismissed this as part of the accepted data loss. It is not: the operator accepted the loss of recent writes, not of old objects that every survivor held. No sweep or commit now runs while the incarnation is unpublished or the map has a deletion hold,
+which ends only when the absent stores turn out to have nothing newer, or by an operator's command.
+
+A restore of all disks has the same effect, and no node can tell it from a restart. It gets a flag, `--pause-lifecycle`.
+
+## Speed
+
+Nine nodes on 32 vCPUs with disks in memory, 515,000 objects in one bucket, no other load, three alternating runs of `scripts/bench-expiry.sh 500000`.
+The time runs from the PUT of the rule, so it includes up to a second until the nodes read it, and the ramp of the background limit.
+
+| version | objects/s | CPU µs per object, all nodes |
+|---|---|---|
+| One entry of 250 deletes at a time | 54,000, 60,700, 65,100 | 200 to 241 |
+| Two entries in flight, and one lookup per delete | 77,100, 80,900, 87,200 | 165 to 176 |
+
+The two changes were timed together. In a profile of the first version, the second lookup (for the tombstone's time) was 21% of all CPU, which is the whole fall in CPU. That alone would explain a gain of 27%, of the 33% between the medians; the gain of the pipeline by itself is not known.
+
+**Where the time went** in that profile, on four shared cores: applying entries 75% (lookups in Pebble 49%, the memtable 7%), the leader's usage count 4%, receiving messages 5%.
+The floor is one lookup and one tombstone on each of nine replicas, about 100 µs at the measured costs. Going below it needs a range deletion, which the record cache cannot follow. The target was 40,000, so I stopped.
+
+Not measured: the latency of clients during a sweep, and shards that do not fit in the cache.

@@ -136,6 +136,10 @@ func (s *simulation) checkExpiry(w *expiryWorkload) {
 				remainingKeys = append(remainingKeys, version.Key)
 			}
 		}
+		inspector, inspectorErr := s.listGateways()[0].getInspector()
+		if inspectorErr != nil || inspector.View.Snapshot().DeletionHold != nil {
+			return cmp.Or(err, inspectorErr) // A hold pauses the rules, and may last.
+		}
 		if index := slices.IndexFunc(w.expiredKeys, func(key string) bool { return slices.Contains(remainingKeys, key) }); index >= 0 {
 			return fmt.Errorf("%s still exists", w.expiredKeys[index])
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/metadata"
@@ -64,7 +65,9 @@ type Config struct {
 	GetLedShards func() []*topology.Shard
 
 	// Day defaults to lifecycle.Day.
-	Day        time.Duration
+	Day time.Duration
+	// IsPaused keeps the node from sweeping, as for the start of a restored backup.
+	IsPaused   bool
 	Throttle   *flow.Throttle
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -146,6 +149,17 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
+// getSweepTime returns the confirmed time in Unix milliseconds, or 0 while nothing may expire. A recovery that has
+// continued without some journal stores may have lost the removal of a rule or of a tag.
+func (s *Service) getSweepTime() int64 {
+	view := s.config.View
+	isHeld := !view.IsIncarnationPublished() || view.Snapshot().DeletionHold != nil
+	if s.config.IsPaused || isHeld && !failpoint.IsEnabled("expire-during-deletion-hold") {
+		return 0
+	}
+	return s.config.Clock.GetConfirmedTime()
+}
+
 func (s *Service) recordResult(ctx context.Context, result sweepResult) {
 	state := s.sweeps[result.id]
 	state.cancel()
@@ -206,7 +220,7 @@ func (s *Service) scheduleSweeps(ctx context.Context) {
 		}
 		return !assigned[id] && state.cancel == nil
 	})
-	now, pendingCount := s.config.Clock.GetConfirmedTime(), 0
+	now, pendingCount := s.getSweepTime(), 0
 	day := now / s.config.Day.Milliseconds()
 	for id := range assigned {
 		state := cmp.Or(s.sweeps[id], &sweepState{})

@@ -33,7 +33,7 @@ const (
 	maxRepeatedEntries = 10_000
 )
 
-var errTimeUnconfirmed = errors.New("the clocks of two zones have not confirmed the time recently")
+var errSuspended = errors.New("the cluster has a deletion hold, or the clocks of two zones have not confirmed the time recently")
 
 // sweep is one pass over a part of a bucket, under one configuration.
 type sweep struct {
@@ -131,8 +131,8 @@ func (s *sweep) scanSpan(ctx context.Context, swept *tableSweep, span keys.Span,
 		if err != nil {
 			return err
 		}
-		if s.now = s.config.Clock.GetConfirmedTime(); s.now == 0 {
-			return errTimeUnconfirmed
+		if s.now = s.getSweepTime(); s.now == 0 {
+			return errSuspended
 		}
 		expirations, err := swept.selectExpired(page.Rows)
 		if err != nil {
@@ -164,8 +164,12 @@ func (s *sweep) readPage(ctx context.Context, rowTable journal.Table, span keys.
 
 // commitEntry reports whether the record of a command had changed.
 func (s *sweep) commitEntry(ctx context.Context, entry []expiration) (hasConflict bool, err error) {
+	now := s.getSweepTime()
+	if now == 0 {
+		return false, errSuspended
+	}
 	// It dates a delete marker, from which the expired version ages.
-	gatewayTime := max(s.config.Clock.GetConfirmedTime(), s.config.Clock.Wall().UnixMilli())
+	gatewayTime := max(now, s.config.Clock.Wall().UnixMilli())
 	commands := make([]*metadata.Command, len(entry))
 	for index, expired := range entry {
 		commands[index], expired.command.GatewayTime = expired.command, gatewayTime

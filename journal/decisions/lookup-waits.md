@@ -27,7 +27,8 @@ A gateway has a read for one shard every 8 to 50 ms. So the read usually waited 
 
 ## 36 nodes
 
-24 cores, disks in memory, `mixed` with 200,000 objects. All nodes switched the variant every 430 ms, and measured inside the gateway. Each cell is the GET p50; p99 in ms, over about 2 s.
+24 cores, disks in memory, `mixed` with 200,000 objects. All nodes switched the variant every 430 ms, and measured inside the gateway.
+Commit `4d0e267` has the switches, `scripts/xp.sh` and the test in virtual time, and `5049390` the later switches. Each cell is the GET p50; p99 in ms, over about 2 s.
 The host withheld 34 CPU seconds of this run, which had ten busy shards.
 
 | variant | 20,000/s | probes per request; CPU | 28,000/s | probes; CPU |
@@ -66,7 +67,8 @@ A proof that survives a forced recovery must hear from a majority of the shard's
 | A follower polls a majority by itself when the leader is late | Five more calls for the slowest tenth of the reads, on cores that are already the limit. |
 
 The 3.3 probes per request at 30,000/s on 120 machines came from the order of the steps. The step of 120,000/s ran first and left 72 shards. Shards split by load, so a cluster that grows into its rate
-has a number of busy leaders that follows it, and under one probe per request.
+has a number of busy leaders that follows it. On 36 machines, with rates in ascending order, that gave 0.2 to 0.9 probes per request with 13 shards, but 0.7 to 2.4 with one busy shard for each machine.
+**So no design here makes the probes few at all rates.** At low rates they use idle capacity, and at the peak they are 0.1 to 0.3 per request.
 
 ## A spare probe in half as many rounds
 
@@ -84,3 +86,16 @@ On 36 separate machines, with 13 to 21 shards, that held. Each cell is one run. 
 | Peak | 133,000/s | 0.10 | 150,000/s | 0.09 |
 
 It is the default. The spare is sent only while rounds take 1 ms or more, so a quiet cluster with short links is unchanged.
+
+## What stands in the way
+
+| target | limit | attempts |
+|---|---|---|
+| 33,000/s on 36 nodes with a GET p99 of 10 ms | With no proof at all, the p99 is 14 ms at 20,000/s. The servers then use 17 of 24 cores, and the rounds are only 7% of that. In a trace of three leaders, in a disturbed run, a socket write held a thread for over 1.5 ms 916 times in 12 s, 3.1 s in all. Flushes and collections together held one for under 0.3 s. I infer that the kernel or the host takes the core from the writer. | The queue's fix: p99 47 → 28 ms. Shorter and longer intervals: 30 and 30. Views: 15. A spare probe, a shorter kernel slice and more threads: within the noise. |
+| A peak of 145,000/s on 36 nodes | 165 µs per request, against about 240. Probes are 0.09 calls per request there, so no proof can close that gap. | In a step during which shards still split: 69,000/s before, 66,000 with the queue's fix, 72,000 with a longer interval, 60,000 with a shorter one, and 97,000 without rounds. Views, in a cluster of their own: 87,000 and 93,000. |
+| 2.5 times the peak on 120 nodes | A gateway with 20 connections has nothing to batch. | Not measured again. |
+| `hot-key` within 10 ms on 36 nodes | The overwrites use about 14 of the 17 busy cores. | [Relays](lookup-relays.md): p99 18.7 → 16.8 ms. In a disturbed run that served only 80,000/s: relays 72 ms, relays with a shorter interval 86, and the leader alone 78. |
+| 250,000/s on 120 machines within 43 ms | A GET is three or four round trips, and a machine's round trip rises with its packets and its stolen CPU. A gateway that has lost two cores exceeds the limit by itself. | On 36 machines: the spare probe above, relays, and one busy shard for each machine, which held the limits at 36,000/s and had a GET p99 of 56 ms at 72,000/s. |
+
+The estimates of [compaction](garbage-estimation.md) also run rounds, although they need no proof. On 120 machines they were 6,000 to 8,000 reads a second at any client rate, and most of the 31,000 probes a second
+during `hot-key`. They share the rounds of a busy shard, so they cost nothing at the rates that matter, and I left them.

@@ -137,7 +137,7 @@ func TestGrantsBucketPolicyAndSessionPoliciesCombine(t *testing.T) {
 			for _, statement := range test.inSession {
 				principal.Session.PolicyTexts = append(principal.Session.PolicyTexts, wrapStatements(statement))
 			}
-			require.NoError(t, principal.Session.parsePolicies())
+			require.NoError(t, NewTokens(nil).parsePolicies(principal.Session))
 		}
 		require.Equal(t, test.expected, principal.Allows(&Request{Action: GetObject, Bucket: "lake", Key: "data/a"}, bucketPolicy, nil), "%+v", test)
 	}

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -53,7 +54,7 @@ type Session struct {
 	Secret string `json:"k"`
 	// ParentDigest tells the parent from a later key that is imported with the same ID.
 	ParentID           string `json:"p"`
-	ParentDigest       []byte `json:"d"`
+	ParentDigest       uint64 `json:"d"`
 	ExpiresUnixSeconds int64  `json:"e"`
 	// Role and Names are the callers' own labels, and permit nothing. Names has one entry per session of the chain.
 	Role  string   `json:"r,omitempty"`
@@ -62,7 +63,9 @@ type Session struct {
 	Subject     string   `json:"s,omitempty"`
 	PolicyTexts []string `json:"t,omitempty"`
 
-	policies []*Policy
+	// policies refers to policyArray, which saves a cache miss.
+	policies    []*Policy
+	policyArray [maxSessionDepth]*Policy
 }
 
 func (s *Session) listPolicies() []*Policy {
@@ -72,24 +75,29 @@ func (s *Session) listPolicies() []*Policy {
 	return s.policies
 }
 
-func (s *Session) parsePolicies() error {
-	for _, text := range s.PolicyTexts {
-		policy, err := ParseSessionPolicy([]byte(text))
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidPolicy, err)
+func (t *Tokens) parsePolicies(session *Session) error {
+	session.policies = session.policyArray[:0]
+	for _, text := range session.PolicyTexts {
+		policy, isCached := t.policies.GetIfPresent(text)
+		if !isCached {
+			var err error
+			if policy, err = ParseSessionPolicy([]byte(text)); err != nil {
+				return fmt.Errorf("%w: %w", ErrInvalidPolicy, err)
+			}
+			t.policies.Set(strings.Clone(text), policy)
 		}
-		s.policies = append(s.policies, policy)
+		session.policies = append(session.policies, policy)
 	}
 	return nil
 }
 
 func (s *Session) hasParent(key *topology.AccessKey) bool {
-	return bytes.Equal(s.ParentDigest, digestSecret(key)[:])
+	return s.ParentDigest == digestSecret(key)
 }
 
-func digestSecret(key *topology.AccessKey) *[8]byte {
+func digestSecret(key *topology.AccessKey) uint64 {
 	digest := sha256.Sum256([]byte(key.Secret))
-	return (*[8]byte)(digest[:8])
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // SessionRequest describes temporary credentials.
@@ -105,6 +113,8 @@ type Tokens struct {
 	secret []byte
 	// sessions is keyed by Session.ID.
 	sessions *otter.Cache[string, *Session]
+	// policies is keyed by the text, so that the sessions of one table share a policy that stays in the CPU's caches.
+	policies *otter.Cache[string, *Policy]
 }
 
 // NewTokens takes a secret that the nodes share and no client has: the holder of a parent key must not be able to
@@ -117,6 +127,10 @@ func NewTokens(secret []byte) *Tokens {
 		},
 		// Eviction runs on the caller, so the cache owns no goroutine.
 		Executor: func(task func()) { task() },
+	}), policies: otter.Must(&otter.Options[string, *Policy]{
+		MaximumWeight: sessionCacheBytes / 8,
+		Weigher:       func(text string, _ *Policy) uint32 { return uint32(PolicyBytesPerTextByte * len(text)) },
+		Executor:      func(task func()) { task() },
 	})}
 }
 
@@ -136,7 +150,7 @@ func (t *Tokens) deriveCipher(id string) (cipher.AEAD, error) {
 // Issue returns a session that can do no more than parent, and ends no later.
 func (t *Tokens) Issue(parent Principal, request SessionRequest) (*Session, error) {
 	session := &Session{
-		ID: "TS" + rand.Text(), Secret: GenerateSecret(), ParentID: parent.Key.Id, ParentDigest: digestSecret(parent.Key)[:],
+		ID: "TS" + rand.Text(), Secret: GenerateSecret(), ParentID: parent.Key.Id, ParentDigest: digestSecret(parent.Key),
 		ExpiresUnixSeconds: parent.Time.Add(request.Duration).Unix(),
 		Role:               request.Role, Names: []string{request.Name}, Subject: request.Subject, PolicyTexts: request.PolicyTexts,
 	}
@@ -150,7 +164,7 @@ func (t *Tokens) Issue(parent Principal, request SessionRequest) (*Session, erro
 		session.ExpiresUnixSeconds, session.Subject = min(session.ExpiresUnixSeconds, outer.ExpiresUnixSeconds), outer.Subject
 		session.Names, session.PolicyTexts = slices.Concat(outer.Names, session.Names), slices.Concat(outer.PolicyTexts, session.PolicyTexts)
 	}
-	if err := session.parsePolicies(); err != nil {
+	if err := t.parsePolicies(session); err != nil {
 		return nil, err
 	}
 	var compressed bytes.Buffer
@@ -188,12 +202,15 @@ func (t *Tokens) open(id, token string) (*Session, error) {
 	if err != nil {
 		return nil, ErrInvalidToken
 	}
-	session := &Session{ID: strings.Clone(id), Token: strings.Clone(token)}
+	session := &Session{}
 	decoder := json.NewDecoder(flate.NewReader(bytes.NewReader(compressed)))
 	decoder.DisallowUnknownFields() // A later version may add a restriction.
-	if decoder.Decode(session) != nil || session.parsePolicies() != nil {
+	if decoder.Decode(session) != nil || t.parsePolicies(session) != nil {
 		return nil, ErrInvalidToken
 	}
+	// Each request reads these three, so they share an allocation.
+	joined := id + session.Secret + token
+	session.ID, session.Secret, session.Token = joined[:len(id)], joined[len(id):len(joined)-len(token)], joined[len(joined)-len(token):]
 	t.sessions.Set(session.ID, session)
 	return session, nil
 }

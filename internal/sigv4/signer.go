@@ -2,7 +2,6 @@ package sigv4
 
 import (
 	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -47,7 +46,7 @@ func (s *Signer) Presign(request *Request, now time.Time, lifetime time.Duration
 	signedHeaders := string(appendNames(make([]byte, 0, 256), request.Headers))
 	unsorted := append([]Field{
 		{algorithmParameter, algorithm},
-		{credentialParameter, s.accessKey + "/" + key.scope},
+		{credentialParameter, s.accessKey + "/" + string(key.scope)},
 		{timestampParameter, timestamp},
 		{expiresParameter, strconv.Itoa(int(lifetime.Seconds()))},
 		{signedHeadersParameter, signedHeaders},
@@ -66,7 +65,7 @@ func (s *Signer) Presign(request *Request, now time.Time, lifetime time.Duration
 func (s *Signer) getKey(timestamp string) *signingKey {
 	date := timestamp[:min(dateLength, len(timestamp))]
 	key := s.key.Load()
-	if key == nil || !strings.HasPrefix(key.scope, date) {
+	if key == nil || string(key.scope[:len(date)]) != date {
 		key = deriveSigningKey(s.secret, date, s.region, s.service)
 		s.key.Store(key)
 	}

@@ -52,3 +52,36 @@ could then extend a session, or forge the web identity that the audit log shows.
 Nodes cache opened tokens. The cache of signing keys was a map that each new key copied, and that was emptied at 4,096 entries; it is now the same bounded cache as the others.
 
 `go-oidc` was the plan for web identities. Its key set fetches again for every token that it cannot verify, which any host can send, and keeps a withdrawn key until then. Only the JOSE library under it is used.
+
+## What it costs
+
+`BenchmarkAuthorization` gives 35 ns for a key, 0.5 µs for a cached session with a catalog's policy, and 145 µs for opening a token. An audit line takes 0.65 µs.
+From that, tokens should have cost 0.3% of a request. **That guess was wrong by a factor of twenty**: with 1,000 sessions, none of a session's memory is in the CPU's caches.
+
+Nine nodes on 24 cores, disks in memory, `mixed` at its peak, 2,048 connections, four steps of 5 s in each cluster, in thousands of requests/s. The builds alternated.
+The host withheld 57 to 143 s of CPU in each run, so these are disturbed, and later steps are slower in both builds.
+
+| build | step 1 | step 2 | step 3 | step 4 | steps 2 and 3 over 1 and 4: rate; CPU per request |
+|---|---|---|---|---|---|
+| `df201ea`, before; a key in every step | 87, 133, 108 | 86, 109, 101 | 84, 110, 105 | 93, 102, 101 | 0.95, 0.93, 0.99; 1.03, 1.03, 0.99 |
+| `0f8f076`, with the audit log; `--sessions 1000` in steps 2 and 3 | 126, 119, 116 | 112, 108, 95 | 112, 97, 97 | 93, 100, 92 | 1.03, 0.94, 0.92; 0.97, 1.09, 1.10 |
+
+Without tokens, no loss shows. With them, the runs cannot tell 0 from 6%. No answer was wrong, and none of 1.3 million audit lines was dropped. Shares of a CPU profile vary less
+(nine nodes on a few shared cores, 1,008 connections, one run each):
+
+| share of the servers' CPU | key, before | 1,000 sessions, before | key, after | 1,000 sessions, after |
+|---|---|---|---|---|
+| Parsing the head | 1.5% | 1.5% | 1.1% | 1.7% |
+| Authentication | 3.6% | 8.9% | 4.5% | 6.6% |
+| Authorization | 0.7% | 2.7% | 0.7% | 1.0% |
+| **Tokens add** | | **7.3%** | | **3.0%** |
+
+"After" has three changes, measured together; the first two show in authentication and the third in authorization:
+
+- A signing key had its own pool of HMAC states. It is now 32 bytes and its scope, and the HMAC is two calls of SHA-256 on a shared buffer.
+- A session's ID, secret and token share one allocation.
+- Sessions with the same policy text share the parsed policy. All of the benchmark's sessions do, as a table's workers would. With a different policy in each, expect the earlier 2.7%, and about 4.7% in all.
+
+The audit log is 0.3 to 0.6% of the profile. What remains is two cache lookups and the token's bytes. Remembering the session and the signing key in the connection would remove the lookups.
+
+Creating 10,298 keys through 64 clients took 8 s for the first thousand and 34 s for the tenth, on a loaded machine: each change copies and indexes all keys. The 300 that had expired made room.

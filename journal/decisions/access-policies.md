@@ -82,6 +82,7 @@ Without tokens, no loss shows. With them, the runs cannot tell 0 from 6%. No ans
 - A session's ID, secret and token share one allocation.
 - Sessions with the same policy text share the parsed policy. All of the benchmark's sessions do, as a table's workers would. With a different policy in each, expect the earlier 2.7%, and about 4.7% in all.
 
+With one key and warm caches, `BenchmarkVerify` rose from 1.4 to 1.8 µs (medians of three), for the bounded cache and two more blocks of SHA-256.
 The audit log is 0.3 to 0.6% of the profile. What remains is two cache lookups and the token's bytes. Remembering the session and the signing key in the connection would remove the lookups.
 
 Creating 10,298 keys through 64 clients took 8 s for the first thousand and 34 s for the tenth, on a loaded machine: each change copies and indexes all keys. The 300 that had expired made room.

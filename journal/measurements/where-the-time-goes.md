@@ -116,3 +116,9 @@ No step had an error or a wrong answer, and none was within the limits (43 ms fo
 - **Views give 14% more peak and a worse tail** at low rates, where a slow witness is 48 of the slowest requests' 57 ms. One run does not show the 15% that would pay for their cost in availability, so `quorum` stays the default.
 
 Next to try: fewer shards with reads at followers (`--shard-split-load 20000 --roster-read-rate 2000`), a lookup that can avoid a slow leader, a hedge for witnesses, and a balancer that follows latency.
+
+## After the second changes
+
+The third question for 120 machines: 36 machines had a shorter tail with [more shards](on-36-machines.md), where 120 had suggested fewer. Which holds at the full size, and where is the time
+now that leaders relay popular keys, return blocks and append bodies? And what do clients see when 40 machines are killed at once under load? One machine cannot answer that either:
+there the survivors inherit the cores of the killed nodes.

@@ -122,3 +122,49 @@ Next to try: fewer shards with reads at followers (`--shard-split-load 20000 --r
 The third question for 120 machines: 36 machines had a shorter tail with [more shards](on-36-machines.md), where 120 had suggested fewer. Which holds at the full size, and where is the time
 now that leaders relay popular keys, return blocks and append bodies? And what do clients see when 40 machines are killed at once under load? One machine cannot answer that either:
 there the survivors inherit the cores of the killed nodes.
+
+The build is `b4db6f4`, run once, with ascending rates and steps of 21 s. **The hosts stole 0.81 to 0.89 cores from a server in the first three steps**, against about 0.55 in the run of `b2b8305`, so the latencies of the two
+cannot be compared. The counts can. No step had an error or a wrong answer, and none was within the limits.
+
+| Part of the job | Limit | Measured | Packets per request | Servers' time: Tyto, other kernel work, stolen, idle | Disks busy | With `--shard-split-load 2500` (0.52 to 0.66 cores stolen) |
+|---|---|---|---|---|---|---|
+| Write 3 million objects: half, 90% and all clients finished | 6 s | 32, 33, 35 s | | Not recorded | | Not recorded |
+| 30,000/s: GET p50, p99; PUT p50, p99 in ms | 5; 12 | 18, 79; 36, 124 | 25 (was 33) | 13%, 15%, 22%, 50% | 27% | p99 54; 76, on 164 shards in place of 67 |
+| 60,000/s | The same | 18, 112; 39, 193 | 20 | 16%, 19%, 22%, 43% | 39% | 86; 129 |
+| 120,000/s | The same | 23, 153; 55, 248 | 15 | 20%, 24%, 20%, 36% | 49% | 130; 211 |
+| 250,000/s offered | The same | Served, with a backlog of up to 4 s | 11.6 | 28%, 29%, 16%, 27% | 56% | 234,300/s served |
+| Closed loop, requests/s | 900,000 | **286,600** (was 265,200) | 11.5 | 28%, 32%, 14%, 27% | 57% | 226,700, on 242 shards in place of 101 |
+| `hot-key`, 105,000/s: GET p50, p99 | 5 | 28, 79 (was 50, 168). The overwrites now keep up | 7.6 | 12%, 15%, 14%, 59% | 27% | Not run |
+| Read everything back: half, 90%, all | 7 s | 20, 21, 24 s | | Not recorded | | Not run |
+
+| Stage in the gateway: typical, slowest 1%, in ms | 30,000/s | 120,000/s | Closed loop | `hot-key` |
+|---|---|---|---|---|
+| **GET** | 9.9, 45 | 19, 181 | 34, 183 | 22, 60 |
+| Waiting for the lookup | 8.3, 33 | 17, 148 | 31, 164 | 22, 54 |
+| Waiting for the bytes | 1.3, 11 | 1.8, 23 | 2.4, 14 | 0, 2.7 |
+| **PUT** | 26, 108 | 50, 294 | 87, 278 | 25, 74 |
+| Waiting for a leader that appends and commits | 19, 85 | 15, 12 | 1.5, 12 | |
+| Waiting for the append; for the commit | 3.3, 19; 3.4, 3.4 | 20, 121; 15, 154 | 42, 98; 41, 158 | 8, 41; 16, 29 |
+
+- **More shards are no gain here.** They cost a fifth of the peak. Their shorter tails came with less stolen CPU, so they are not established. The default for 120 servers stays.
+- **The last ones are the machines without CPU.** In the three steps from 30,000/s, the four slowest gateways had a GET p99 of 147 to 468 ms, and all but one had lost over 1.7 cores. At 30,000/s the median gateway had 59 ms.
+- **Lookups no longer share messages at this size:** 0.88 calls per request at every rate, against 0.23 at the peak of 36 machines. A gateway sends each of 100 leaders only about 20 lookups a second.
+  So the packets per request stop falling at 11.5, and a server reaches the 16,000 packets a second at which its round trip rises at about 130,000 requests/s.
+- **At the peak the network is the queue.** The median server handles 30,000 packets a second, and a plain read of an extent takes 11 ms in place of 2 to 3. A lookup is two such round trips and the wait for a round.
+- **Probes for a new leader grow with the overload**, from 0.03 to 0.15 calls per request, although no leader failed.
+
+**What stands in the way of 250,000/s within the limits** is therefore one call and one round for each GET, on machines where a packet costs 51 µs. A read with no message needs a lease. The [lease without a clock](../decisions/views.md)
+gained 14% at the peak and lost in the tail, and was deleted.
+
+### A zone is killed
+
+The same build and machines, 1.5 million objects, 32,400 connections and 120,000 requests/s. After 19 s of a 60 s step, the 40 servers of one zone got SIGKILL within about 2 s.
+
+| | Before | The next 3 s | Until the end |
+|---|---|---|---|
+| Requests/s, by second | 119,100 to 121,800 | 100,600, then 120,700 and more | 118,000 to 122,100 |
+| GET p99 of each second, ms | 179 to 578 | 399 to 958 | 287 to 684 |
+| Errors | 0 | 10,974 lost connections, all to killed servers | 0 |
+
+There was no wrong answer, and all 2,135,194 keys were read back without the zone. The longest gap of the 72 probe keys was 951 ms and the median 453 ms; 29 exceeded the target of 500 ms.
+The step ended before any rebuilding began, so it does not show repair.

@@ -31,4 +31,4 @@ A power loss killed the server and dropped the unsynced writes of its disk. The 
 As a control, a build without fsync and direct I/O lost power once on all machines, and then answered no request in the 40 s that we watched. So the fault does drop data. That control does not show that the generator
 detects a single lost write; the mutants of the promise test do.
 
-Not covered: no extent was encoded before the last power loss (one attempt was interrupted), and no bucket was versioned. The fault never tears a 4 KiB block, and keeps direct writes that were not synced.
+Not covered: no data was erasure-coded yet when the load ended (the logs show one interrupted attempt), and no bucket was versioned. The fault never tears a 4 KiB block, and keeps direct writes that were not synced.

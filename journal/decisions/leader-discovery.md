@@ -77,3 +77,6 @@ Each fault hits the zone of a busy leader, and each figure is of the requests th
 
 Three of the restarts miss the target by up to 25 ms, on cores where a step without a fault reaches 143 ms and the starting processes compete too. 36 nodes on idle cores were not measured.
 The same runs stalled one node that leads little for 20 ms in every 100. The PUT p99 changed by factors of 0.4 to 2.8, with a median of 1.05, so they cannot decide target W1's limit of 1.5.
+
+That change at first counted every read as a failed call, because a read that shares a batch ended its wait with the same function. So any lookup over 40 ms probed two voters: on 120 machines,
+0.03 calls per request at 30,000/s and 0.15 at 250,000/s, without a failover. Only the batch now reports an outcome (`TestLookupsAtASlowLeaderProbeNoVoter`).

@@ -68,6 +68,9 @@ a read costs 25 µs, and the overwrites cost nearly all the rest.
 
 The p99 follows the stolen CPU. The busiest machine, which is presumably the leader, still has about 30,000 packets a second. Lookups are 0.02 calls per request, and commits, appends, Raft and probes are 0.2.
 
+**120 machines,** one run, whose hosts withheld more CPU than before: 100,000 reads and 5,000 overwrites a second were served, with a GET p50 of 28 ms and a p99 of 79, against 50 and 168. The limit of 43 ms is missed.
+The busiest machine has 4.3 times the mean packets. Relays and lookups are 0.15 of the 1.1 calls per request.
+
 ## Deleting the reads by index
 
 With relays, followers answered by index only for a shard between 10,000 requests a second and its split. On 36 nodes that is the range of the main job's target: at 28,000/s,

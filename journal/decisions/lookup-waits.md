@@ -66,9 +66,9 @@ A proof that survives a forced recovery must hear from a majority of the shard's
 | A gateway sends all lookups to one node, which batches them by shard | At 33,000/s and 2 ms: 0.36 + 0.45 calls per read, against 0.9, and one more round trip. |
 | A follower polls a majority by itself when the leader is late | Five more calls for the slowest tenth of the reads, on cores that are already the limit. |
 
-The 3.3 probes per request at 30,000/s on 120 machines came from the order of the steps. The step of 120,000/s ran first and left 72 shards. Shards split by load, so a cluster that grows into its rate
-has a number of busy leaders that follows it. On 36 machines, with rates in ascending order, that gave 0.2 to 0.9 probes per request with 13 shards, but 0.7 to 2.4 with one busy shard for each machine.
-**So no design here makes the probes few at all rates.** At low rates they use idle capacity, and at the peak they are 0.1 to 0.3 per request.
+I guessed that the 3.3 probes per request at 30,000/s on 120 machines came from the order of the steps, since 120,000/s ran first and left 72 shards. That was wrong: in ascending order, the first
+step already had 67 shards, after the initial writes. With the spare probe below it had 2.2 probes per request, then 1.3 at 60,000/s, 0.6 at 120,000/s and 0.2 at the peak. 36 machines had 0.2 to 0.9 with 13 shards.
+**So no design here makes the probes few at all rates.** At low rates they use idle capacity, and at the peak they are 0.1 to 0.5 per request.
 
 ## A spare probe in half as many rounds
 
@@ -95,7 +95,7 @@ It is the default. The spare is sent only while rounds take 1 ms or more, so a q
 | A peak of 145,000/s on 36 nodes | 165 µs per request, against about 240. Probes are 0.09 calls per request there, so no proof can close that gap. | In a step during which shards still split: 69,000/s before, 66,000 with the queue's fix, 72,000 with a longer interval, 60,000 with a shorter one, and 97,000 without rounds. Views, in a cluster of their own: 87,000 and 93,000. |
 | 2.5 times the peak on 120 nodes | A gateway with 20 connections has nothing to batch. | Not measured again. |
 | `hot-key` within 10 ms on 36 nodes | The overwrites use about 14 of the 17 busy cores. | [Relays](lookup-relays.md): p99 18.7 → 16.8 ms. In a disturbed run that served only 80,000/s: relays 72 ms, relays with a shorter interval 86, and the leader alone 78. |
-| 250,000/s on 120 machines within 43 ms | A GET is three or four round trips, and a machine's round trip rises with its packets and its stolen CPU. A gateway that has lost two cores exceeds the limit by itself. | On 36 machines: the spare probe above, relays, and one busy shard for each machine, which held the limits at 36,000/s and had a GET p99 of 56 ms at 72,000/s. |
+| 250,000/s on 120 machines within 43 ms | A GET is three or four round trips, and a machine's round trip rises with its packets and its stolen CPU. A gateway that has lost two cores exceeds the limit by itself. | On 36 machines: the spare probe above, relays, and one busy shard for each machine, which held the limits at 36,000/s and had a GET p99 of 56 ms at 72,000/s. On 120, whose hosts withheld 0.6 to 0.9 cores, no step was within the limits: 79 ms at 30,000/s, and a peak of 287,000/s. |
 
 The estimates of [compaction](garbage-estimation.md) also run rounds, although they need no proof. On 120 machines they were 6,000 to 8,000 reads a second at any client rate, and most of the 31,000 probes a second
 during `hot-key`. They share the rounds of a busy shard, so they cost nothing at the rates that matter, and I left them.

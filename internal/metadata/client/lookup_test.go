@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/keys"
 	"github.com/tyto-store/tyto/internal/metadata/metadatatest"
+	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
@@ -313,5 +315,24 @@ func TestLookupsOfSeveralGatewaysShareOneStorageReadAndNewVersionsNeedNone(t *te
 			require.Equal(f.t, 1, f.getCount("storage_reads"))
 			f.overwrite()
 		}
+	})
+}
+
+func TestLookupsAtASlowLeaderProbeNoVoter(t *testing.T) {
+	runWithManifest(t, coherence.ModeQuorum, func(f *lookupFixture) {
+		leader, _ := f.findLeader()
+		f.readRepeatedly() // The first lookup can go to another voter, and fail.
+		var probeCount atomic.Int64
+		for _, node := range f.Nodes {
+			routing.LocateMethod.HandleInline(node.Transport, func(_ rpc.Peer, _ *routing.LocateRequest, reply func(*routing.Hint, error)) {
+				probeCount.Add(1)
+				reply(nil, rpc.ErrOverloaded)
+			})
+		}
+		f.Network.SetConditions(f.reader.Name, leader.Name, rpc.Conditions{Delay: 100 * time.Millisecond})
+		for range 5 {
+			require.NoError(f.t, f.read(f.reader))
+		}
+		require.Zero(f.t, probeCount.Load())
 	})
 }

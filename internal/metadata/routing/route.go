@@ -147,7 +147,7 @@ func (r *Route) IsRefusingCalls() bool {
 		(stalledIntervals >= int64(outageDelay/probeInterval) || waitingCalls+r.otherStalledCalls.Load() >= maxStalledCalls)
 }
 
-// BeginCall registers a call that waits for the leader. EndCall must follow.
+// BeginCall registers a call that waits for the leader. EndCall or EndSharedCall must follow.
 func (r *Route) BeginCall() {
 	r.waitingCalls.Add(1)
 	r.armTimer()
@@ -163,6 +163,9 @@ func (r *Route) EndCall(isServed bool) {
 	}
 	r.waitingCalls.Add(-1)
 }
+
+// EndSharedCall is EndCall for a caller that has waited for another call, which reports the outcome.
+func (r *Route) EndSharedCall() { r.waitingCalls.Add(-1) }
 
 // armTimer keeps one timer running while calls wait, so that no call needs its own to notice a
 // silent leader, and an idle route costs nothing.

@@ -65,11 +65,11 @@ func (b *lookupBatcher) validate(ctx context.Context, validation recordValidatio
 
 // waitForValidation returns the finished batch that validation has joined, and its element. Both are nil if the read gives up.
 func (b *lookupBatcher) waitForValidation(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*recordBatch, *recordValidation) {
-	// Each read counts against the route's limit in an outage. Only its batch reports success.
+	// Each read counts against the route's limit in an outage. Only its batch reports an outcome.
 	var stalled <-chan struct{}
 	if b.isLeader() {
 		b.leader.Route.BeginCall()
-		defer b.leader.Route.EndCall(false)
+		defer b.leader.Route.EndSharedCall()
 	} else {
 		stalled = b.stalls.getSignal()
 	}

@@ -56,6 +56,9 @@ func (c *call) checkDeletion(entry *deleteRequestEntry) error {
 	if entry.ETag.isPresent && entry.ETag.value == "" {
 		return newEmptyConditionError("ETag")
 	}
+	if entry.VersionID.isPresent {
+		return checkVersionParameter(c.operation, entry.VersionID.value)
+	}
 	return nil
 }
 

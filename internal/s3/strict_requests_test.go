@@ -66,9 +66,11 @@ func TestEmptyOrMalformedConditionIsRefused(t *testing.T) {
 
 	store := &recordingStore{}
 	server := startServer(t, Config{Objects: store})
-	actual := server.send(testRequest{line: "POST /lake?delete", body: "<Delete><Object><Key>a</Key><ETag></ETag></Object></Delete>"})
-	require.Contains(t, actual.body, "<Error><Key>a</Key><Code>InvalidArgument</Code>")
-	require.Empty(t, store.takeCalls())
+	for _, element := range []string{"<ETag></ETag>", "<VersionId></VersionId>"} {
+		actual := server.send(testRequest{line: "POST /lake?delete", body: "<Delete><Object><Key>a</Key>" + element + "</Object></Delete>"})
+		require.Contains(t, actual.body, "<Error><Key>a</Key><Code>InvalidArgument</Code>")
+		require.Empty(t, store.takeCalls())
+	}
 	require.Equal(t, http.StatusOK, server.send(validRequests["GetObject"].withHeaders("if-none-match: ")).status)
 }
 

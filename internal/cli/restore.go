@@ -68,13 +68,16 @@ func parseRestoreTime(text string, now time.Time) (time.Time, error) {
 	return parsed, nil
 }
 
-// changeCounts counts the keys that a restore gives an earlier version, and those that it gives a delete marker.
-type changeCounts struct{ restored, deleted int }
+// changeCounts counts the keys that a restore gives an earlier version, those that it gives a delete marker, and those that it skips.
+type changeCounts struct{ restored, deleted, skipped int }
 
-func (c *changeCounts) add(change restore.Change) {
-	if change.VersionID == "" {
+func (c *changeCounts) add(change restore.Change, err error) {
+	switch {
+	case err != nil:
+		c.skipped++
+	case change.VersionID == "":
 		c.deleted++
-	} else {
+	default:
 		c.restored++
 	}
 }
@@ -87,9 +90,13 @@ func runRestore(ctx context.Context, config restore.Config, isDryRun bool, outpu
 	defer restorer.Close()
 	var planned, applied changeCounts
 	keyCount, err := restorer.VisitChanges(ctx, func(change restore.Change) error {
-		if planned.add(change); isDryRun && change.VersionID == "" {
+		switch planned.add(change, change.Err); {
+		case !isDryRun:
+		case change.Err != nil:
+			fmt.Fprintf(output, "skip    %q: %v\n", change.Key, change.Err)
+		case change.VersionID == "":
 			fmt.Fprintf(output, "delete  %q\n", change.Key)
-		} else if isDryRun {
+		default:
 			fmt.Fprintf(output, "restore %q to version %s, %d bytes\n", change.Key, change.VersionID, change.Size)
 		}
 		return nil
@@ -102,19 +109,17 @@ func runRestore(ctx context.Context, config restore.Config, isDryRun bool, outpu
 		return nil
 	}
 
-	bar, skippedCount := newProgressBar(progressOutput, planned.restored+planned.deleted), 0
+	bar := newProgressBar(progressOutput, planned.restored+planned.deleted+planned.skipped)
 	err = restorer.ApplyChanges(ctx, func(change restore.Change, err error) {
-		if bar.advance(); err == nil {
-			applied.add(change)
-		} else {
-			skippedCount++
+		bar.advance()
+		if applied.add(change, err); err != nil {
 			fmt.Fprintf(output, "skipped %q: %v\n", change.Key, err)
 		}
 	})
 	bar.finish()
 	fmt.Fprintf(output, "Restored %d keys and deleted %d.\n", applied.restored, applied.deleted)
-	if err == nil && skippedCount > 0 {
-		return fmt.Errorf("other clients changed %d keys during the restore; stop them, and run it again with --to %s", skippedCount, config.Time.UTC().Format(time.RFC3339))
+	if err == nil && applied.skipped > 0 {
+		return fmt.Errorf("skipped %d keys; stop other writers, check the keys, and run it again with --to %s", applied.skipped, config.Time.UTC().Format(time.RFC3339))
 	}
 	return err
 }

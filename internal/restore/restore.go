@@ -36,12 +36,21 @@ type Change struct {
 	// VersionID and Size are those of the version that becomes current. An empty VersionID means that the key gets a delete marker.
 	VersionID string
 	Size      int64
+	// Err, if not nil, is why the key must be skipped.
+	Err error
 	// currentETag is empty if the key is deleted now.
 	currentETag string
 }
 
 // ErrKeyChanged means that another client has written the key, or removed the version, since it was listed.
 var ErrKeyChanged = errors.New("another client has changed the key")
+
+// ErrFutureVersion means that a gateway whose clock is ahead has dated the current version. Its successor would get the same
+// time, so no later restore could select it.
+var ErrFutureVersion = errors.New("its current version is dated in the future")
+
+// maxClockLag is how far the local clock may be behind those of the gateways without causing ErrFutureVersion.
+const maxClockLag = 2 * time.Second
 
 // Restorer restores one prefix.
 type Restorer struct{ client *client }
@@ -80,6 +89,7 @@ type listedVersion struct {
 	LastModified time.Time
 	Size         int64
 	UserTags     string
+	OtherHeaders string
 	UserMetadata struct {
 		Content string `xml:",innerxml"`
 	}
@@ -93,8 +103,8 @@ type versionPage struct {
 }
 
 // getState returns what a reader sees of v, which is nothing if v is a delete marker or the zero value.
-func (v *listedVersion) getState() [3]string {
-	return [...]string{v.ETag, v.UserTags, v.UserMetadata.Content}
+func (v *listedVersion) getState() [4]string {
+	return [...]string{v.ETag, v.UserTags, v.UserMetadata.Content, v.OtherHeaders}
 }
 
 // VisitChanges lists the prefix, and calls visit for each key whose bytes, headers or tags differ from those at the time.
@@ -112,6 +122,9 @@ func (r *Restorer) VisitChanges(ctx context.Context, visit func(Change) error) (
 		change := Change{Key: key, currentETag: newest.ETag}
 		if target.ETag != "" {
 			change.VersionID, change.Size = target.VersionID, target.Size
+		}
+		if newest.ETag != "" && time.Until(newest.LastModified) > maxClockLag {
+			change.Err = fmt.Errorf("%w, at %s; check the clocks", ErrFutureVersion, newest.LastModified.Format(time.RFC3339))
 		}
 		if err != nil {
 			return err
@@ -155,16 +168,18 @@ func (r *Restorer) listNextPage(ctx context.Context, previous *versionPage) (pag
 }
 
 // ApplyChanges lists the prefix again, and makes each change. It reports each outcome to one call of report at a time, and
-// ends at the first error other than ErrKeyChanged.
+// ends at the first error other than ErrKeyChanged and Change.Err.
 func (r *Restorer) ApplyChanges(ctx context.Context, report func(Change, error)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(r.client.config.Concurrency)
 	var mutex sync.Mutex
 	_, listErr := r.VisitChanges(ctx, func(change Change) error {
 		group.Go(func() error {
-			err := r.applyChange(ctx, change)
-			if err != nil && !errors.Is(err, ErrKeyChanged) {
-				return fmt.Errorf("restore key %q: %w", change.Key, err)
+			err := change.Err
+			if err == nil {
+				if err = r.applyChange(ctx, change); err != nil && !errors.Is(err, ErrKeyChanged) {
+					return fmt.Errorf("restore key %q: %w", change.Key, err)
+				}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -25,7 +26,7 @@ func TestRestoreRetriesSkipsChangedKeysAndStopsAtARefusal(t *testing.T) {
 		case request.Method == http.MethodGet:
 			fmt.Fprint(response, "<ListVersionsResult><Name>lake</Name>")
 			for _, key := range []string{"busy", "changed", "denied", "later"} {
-				fmt.Fprintf(response, "<Version><Key>%s</Key><ETag>tag</ETag><LastModified>2027-01-10T08:00:01.000Z</LastModified></Version>", key)
+				fmt.Fprintf(response, "<Version><Key>%s</Key><ETag>tag</ETag><LastModified>2020-01-10T08:00:01.000Z</LastModified></Version>", key)
 			}
 			fmt.Fprint(response, "</ListVersionsResult>")
 		default:
@@ -42,7 +43,7 @@ func TestRestoreRetriesSkipsChangedKeysAndStopsAtARefusal(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	config := Config{Endpoints: []string{server.URL}, Bucket: "lake", Time: time.Date(2027, 1, 10, 8, 0, 0, 0, time.UTC), Concurrency: 1}
+	config := Config{Endpoints: []string{server.URL}, Bucket: "lake", Time: time.Date(2020, 1, 10, 8, 0, 0, 0, time.UTC), Concurrency: 1}
 	restorer, err := New(t.Context(), config)
 	require.NoError(t, err)
 	defer restorer.Close()
@@ -57,4 +58,30 @@ func TestRestoreRetriesSkipsChangedKeysAndStopsAtARefusal(t *testing.T) {
 	config.Endpoints = []string{"host:9000"}
 	_, err = New(t.Context(), config)
 	require.ErrorContains(t, err, "expected http://HOST:PORT")
+}
+
+func TestRestoreSkipsAFutureVersionAndComparesEveryHeader(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet {
+			assert.NotEqual(t, "/lake/future", request.URL.Path)
+			return
+		}
+		const older = "<VersionId>1</VersionId><ETag>tag</ETag><LastModified>2019-01-01T00:00:00Z</LastModified>"
+		fmt.Fprint(response, "<Result><Status>Enabled</Status>",
+			"<DeleteMarker><Key>deleted</Key><LastModified>9999-01-01T00:00:00Z</LastModified></DeleteMarker><Version><Key>deleted</Key>", older, "</Version>",
+			"<Version><Key>future</Key><ETag>tag</ETag><LastModified>9999-01-01T00:00:00Z</LastModified></Version>",
+			"<Version><Key>header</Key><ETag>tag</ETag><LastModified>2021-01-01T00:00:00Z</LastModified><OtherHeaders>a=b</OtherHeaders></Version>",
+			"<Version><Key>header</Key>", older, "</Version></Result>")
+	}))
+	defer server.Close()
+	restorer, err := New(t.Context(), Config{Endpoints: []string{server.URL}, Bucket: "lake", Time: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC), Concurrency: 1})
+	require.NoError(t, err)
+	defer restorer.Close()
+
+	actual := make(map[string]error)
+	require.NoError(t, restorer.ApplyChanges(t.Context(), func(change Change, err error) { actual[change.Key] = err }))
+	require.ErrorIs(t, actual["future"], ErrFutureVersion)
+	delete(actual, "future")
+	require.Equal(t, map[string]error{"deleted": nil, "header": nil}, actual)
 }

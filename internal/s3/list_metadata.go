@@ -28,16 +28,22 @@ func checkMetadataParameter(_ *operation, value string) error {
 var elementNamePattern = regexp.MustCompile(`^[\w.-]+$`)
 
 // objectMetadata appends the elements of metadataParameter. The name of each header is that of an element.
+// OtherHeaders has those that XML cannot express exactly, so that a restore sees every difference.
 func (d document) objectMetadata(metadata *object.ListedMetadata) document {
 	d = d.open("UserMetadata")
 	hasContentType := false
+	var otherHeaders []byte
 	for storedName, value := range metadata.Headers.All() {
 		name := ascii.ToLower(string(storedName))
 		if hasContentType = hasContentType || name == "content-type"; strings.HasPrefix(name, metadataPrefix) {
 			name = http.CanonicalHeaderKey(name)
 		}
-		if elementNamePattern.MatchString(name) {
-			d = d.text(name, toXMLText(string(value)))
+		isElementName, text := elementNamePattern.MatchString(name), toXMLText(string(value))
+		if isElementName {
+			d = d.text(name, text)
+		}
+		if !isElementName || text != string(value) {
+			otherHeaders = appendEscapedPair(otherHeaders, string(storedName), string(value))
 		}
 	}
 	if !hasContentType {
@@ -45,10 +51,15 @@ func (d document) objectMetadata(metadata *object.ListedMetadata) document {
 	}
 	var tags []byte
 	for name, value := range metadata.Tags.All() {
-		if len(tags) > 0 {
-			tags = append(tags, '&')
-		}
-		tags = sigv4.AppendEscapedPath(append(sigv4.AppendEscapedPath(tags, string(name)), '='), string(value))
+		tags = appendEscapedPair(tags, string(name), string(value))
 	}
-	return d.close("UserMetadata").optionalText("UserTags", string(tags))
+	return d.close("UserMetadata").optionalText("UserTags", string(tags)).optionalText("OtherHeaders", string(otherHeaders))
+}
+
+// appendEscapedPair extends a query string.
+func appendEscapedPair(query []byte, name, value string) []byte {
+	if len(query) > 0 {
+		query = append(query, '&')
+	}
+	return sigv4.AppendEscapedPath(append(sigv4.AppendEscapedPath(query, name), '='), value)
 }

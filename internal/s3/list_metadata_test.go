@@ -21,7 +21,7 @@ func TestListingWithMetadata(t *testing.T) {
 		body := server.send(testRequest{line: line, key: server.createKey("read:lake/data/")}).body
 		require.Contains(t, body, "<UserMetadata><content-type>binary/octet-stream</content-type></UserMetadata><")
 		require.Contains(t, body, "<UserMetadata><content-type>text/csv</content-type><X-Amz-Meta-Mc-Attrs>&lt;a&amp;b&gt;</X-Amz-Meta-Mc-Attrs></UserMetadata>"+
-			"<UserTags>a%20b=c%2Bd&amp;e=f%26g%3D</UserTags>")
+			"<UserTags>a%20b=c%2Bd&amp;e=f%26g%3D</UserTags><OtherHeaders>x-amz-meta-a%26b=no%20XML%20name</OtherHeaders>")
 		require.True(t, store.takeCalls()[0][0].(object.ListInput).IncludesMetadata)
 
 		require.Equal(t, "AccessDenied", server.send(testRequest{line: line, key: server.createKey("read:lake/data/plain")}).code)

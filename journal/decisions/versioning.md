@@ -52,6 +52,7 @@ With the client and nine nodes on four cores, it deleted 59,047 keys at 4,300 a 
 | LIST of its directory | The same | Median 0.94; 0.80 to 1.15, which is the noise of this machine |
 | Writing those versions to one key | The same | 9,200 a second; 8,200 for the first 50,000 in another run, so the history does not slow it |
 | Reads and writes of rows for a PUT, DELETE, promotion, restore, move or page at 500 versions | `TestWorkOnAKeyDoesNotGrowWithItsVersions` | Under 40 each |
+| The main job without versioning | `tyto bench` on four shared cores, four alternating pairs of runs of 8 s | **Too noisy to show a 3% bound.** CPU per request: 140, 188, 198 and 172 µs before; 165, 178, 184 and 191 µs after. An unversioned PUT reads no further row and adds no byte to its command |
 | Faults | 99 simulation seeds with versioning; one promise round with erasure coding, 57 faults, 65 splits and 36 merges | No wrong answer |
 | Does the simulation see lost versions? | Three mutants on seed 24 | It fails with two. It misses the move that skips a promoted version's copy, which only the model test finds |
 | OpenTofu 1.11.5, provider 6.46.0 | Enabled, Suspended, Enabled, then `force_destroy` with versions and markers | Applied, with an empty plan after each change |

@@ -57,3 +57,24 @@ The lease uses clocks, so the refusal at the commit stays as the proof that no p
 - The ETag of SSE-C is a MAC of the MD5. It is deterministic, which request IDs need.
 - A retried conditional PUT reports the encryption of the attempt that succeeded, which may precede the default.
 - A wrong SSE-C key gets 400, as ceph/s3-tests expects.
+
+## Checks
+
+- OpenTofu 1.11.5 with the AWS provider 6.46.0, a backend with `encrypt = true` and `use_lockfile`, and a bucket default: apply, an empty plan and destroy succeed. A marker in the state and in an object was in no file of the cluster; one in a plain object was in five.
+- A third of the simulation's seeds encrypt two of their three buckets. The default is set before the faults begin, so only the tests of `object` and `node` cover its change.
+
+## Cost
+
+Nine nodes and the client shared four cores of a busy machine, with a new cluster on tmpfs for each run: `tyto bench --objects 10000 --connections 256 --rate max --duration 6s`, in the order plain, encrypted, encrypted, plain, plain, encrypted.
+
+| | requests/s | server CPU, µs per request |
+|---|---|---|
+| plain | 12,043; 13,351; 12,237 | 241; 218; 231 |
+| `--encrypt` | 11,757; 11,535; 13,558 | 248; 252; 216 |
+
+The medians differ by 4% in rate and 7% in CPU, which is less than the spread of the runs. No answer was wrong. An earlier attempt with eight buckets in one cluster showed nothing, because its rate fell by half from the first to the last.
+Sealing and opening together take 7 µs for 1 KiB and 25 µs for 16 KiB on that machine, with both key derivations, and allocate a copy of the bytes.
+
+The extent writer hashes what it stores, in vector lanes beside the transfer. For ciphertext that is the wrong MD5, so an encrypted stream is hashed by scalar code in the goroutine that receives it.
+One run of the workload `large` on the same cores showed no difference (467 and 478 MB/s read, 134 and 156 written). It should show in the speed of a single upload, which was not measured.
+The first sealing reader had its own buffer of 64 KiB, which every stalled upload kept. It now seals in the writer's block, from the last chunk to the first.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/tyto-store/tyto/internal/logqueue"
@@ -17,6 +18,8 @@ const (
 	batchDelay = 200 * time.Millisecond
 	// maxValueSize exceeds a bucket and a key. It bounds the line of a request that is refused for its size.
 	maxValueSize = 1100
+	// maxSourceSize exceeds a bucket and a key of which every byte is percent-encoded, and a version ID.
+	maxSourceSize = 3400
 )
 
 // Event is one line. Its empty fields are omitted.
@@ -107,22 +110,26 @@ func (e *Event) appendMembers(line []byte) []byte {
 		{"version_id", e.VersionID}, {"source", e.Source}, {"issued_id", e.IssuedID}, {"error", e.ErrorCode},
 	} {
 		if member.value != "" {
-			line = appendString(append(append(append(line, `,"`...), member.name...), `":`...), member.value)
+			maxSize := maxValueSize
+			if member.name == "source" {
+				maxSize = maxSourceSize
+			}
+			line = appendString(append(append(append(line, `,"`...), member.name...), `":`...), member.value[:min(len(member.value), maxSize)])
 		}
 	}
 	return strconv.AppendInt(append(line, `,"status":`...), int64(e.Status), 10)
 }
 
-// appendString is json.Marshal without its allocations.
+// appendString appends value as a JSON string, and escapes every character that a reader could take for the end of a line.
 func appendString(line []byte, value string) []byte {
 	const digits = "0123456789abcdef"
 	line = append(line, '"')
-	for _, character := range value[:min(len(value), maxValueSize)] {
+	for _, character := range value {
 		switch {
 		case character == '"' || character == '\\':
 			line = append(line, '\\', byte(character))
-		case character < ' ':
-			line = append(line, '\\', 'u', '0', '0', digits[character>>4], digits[character&15])
+		case unicode.IsControl(character) || character == '\u2028' || character == '\u2029':
+			line = append(line, '\\', 'u', digits[character>>12], digits[character>>8&15], digits[character>>4&15], digits[character&15])
 		default:
 			line = utf8.AppendRune(line, character)
 		}

@@ -24,15 +24,28 @@ func TestNoValueCanForgeALine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output bytes.Buffer
 		log, key := NewLog(&output, false), "a\"}\n{\"key\":\"\\é\x00"
-		log.Record(&Event{Time: time.Unix(1, 5e6), Address: netip.IPv6Loopback(), Key: key + "\xff", Source: strings.Repeat("s", 9999), Status: 200})
+		log.Record(&Event{Time: time.Unix(1, 5e6), Address: netip.IPv6Loopback(), Key: key + "\xff", Bucket: strings.Repeat("b", 9999), Source: strings.Repeat("s", 9999), Status: 200})
 		log.Flush()
 		var actual map[string]any
 		require.NoError(t, json.Unmarshal(output.Bytes(), &actual))
 		require.Equal(t, map[string]any{
-			"time": "1970-01-01T00:00:01.005Z", "address": "::1", "key": key + "\uFFFD", "source": strings.Repeat("s", maxValueSize), "status": 200.0,
+			"time": "1970-01-01T00:00:01.005Z", "address": "::1", "key": key + "\uFFFD", "status": 200.0,
+			"bucket": strings.Repeat("b", maxValueSize), "source": strings.Repeat("s", maxSourceSize),
 		}, actual)
 		require.Equal(t, 1, bytes.Count(output.Bytes(), []byte("\n")))
 	})
+}
+
+func TestLongestCopySourceIsRecordedWithItsVersionID(t *testing.T) {
+	source := "%2F" + strings.Repeat("%62", 63) + "%2F" + strings.Repeat("%6B", 1024) + "?versionId=" + strings.Repeat("0", 32)
+	var actual struct{ Source string }
+	require.NoError(t, json.Unmarshal(append((&Event{Source: source}).appendMembers(nil), '}'), &actual))
+	require.Equal(t, source, actual.Source)
+}
+
+// Python's splitlines ends a line at U+0085, U+2028 and U+2029, and a terminal interprets U+009B.
+func TestControlCharactersAndLineSeparatorsAreEscaped(t *testing.T) {
+	require.Equal(t, `"\u001b\u007f\u0085\u009b\u2028\u2029é"`, string(appendString(nil, "\x1b\x7f\u0085\u009b\u2028\u2029é")))
 }
 
 func TestBlockedOutputDropsRefusalsBeforeChangesAndCountsThem(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/access"
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/control"
+	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/topology"
 )
 
@@ -73,6 +74,7 @@ func TestChangedPermissionsEndAWriteThatWasAllowedAtItsStart(t *testing.T) {
 		cluster.addS3Node(cluster.newGatewayConfig("g1"))
 		cluster.setGrant("old", "read-write:bucket")
 		const allowAllPolicy = `{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "*", "Resource": "*"}}`
+		const enableVersioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
 		for index, test := range []struct {
 			target, body string
 			change       func()
@@ -81,6 +83,11 @@ func TestChangedPermissionsEndAWriteThatWasAllowedAtItsStart(t *testing.T) {
 			{"bucket/other", "content", func() { cluster.setPolicy(allowAllPolicy) }, http.StatusOK},
 			{"bucket/key", "replaced", func() { cluster.setPolicy(denyAllPolicy) }, http.StatusForbidden},
 			{"bucket?policy", allowAllPolicy, func() { cluster.setPolicy(denyAllPolicy) }, http.StatusForbidden},
+			// A change without effect must not confirm the current configuration either.
+			{"bucket?versioning", enableVersioning, func() {
+				require.NoError(t, cluster.getObjects("a1").SetVersioning(t.Context(), "bucket", object.VersioningEnabled))
+				cluster.setPolicy(denyAllPolicy)
+			}, http.StatusForbidden},
 			{"bucket/key", "replaced", func() { cluster.setGrant("old", "read:bucket") }, http.StatusForbidden},
 		} {
 			cluster.setPolicy("")

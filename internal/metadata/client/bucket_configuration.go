@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,8 @@ func (c *Client) UpdateBucketConfiguration(ctx context.Context, name string, upd
 		}
 		configuration, err := update(bucket.Configuration)
 		if err != nil || bytes.Equal(configuration, bucket.Configuration) {
-			return err
+			// This result also describes the row, which can have a newer policy than the caller has checked.
+			return cmp.Or(authorizeClosure(ctx, bucket), err)
 		}
 		if len(configuration) > metadata.MaxBucketConfigurationSize {
 			return fmt.Errorf("%w: %d bytes, expected at most %d", metadata.ErrConfigurationTooLarge, len(configuration), metadata.MaxBucketConfigurationSize)

@@ -34,6 +34,17 @@ of its age, so only a much idler disk serves it. A small read's first attempt ha
 Each is one run, with the timeout, the turn that a transfer keeps, and no read-ahead above 400 ms. Sixteen clients without read-ahead cannot keep ten disks busy, which is most of what the first rows lack.
 Waits over 4.5 s remain where the demand makes them inevitable, so a download now waits as long as its node's fetches succeed, as an upload does.
 
+At first a refused hedge was repeated at once, and a small read on saturated disks cost so many messages that its test took four times the CPU. The next hedge now waits for half of the read's age.
+
+Nine real processes with 18 disks of 5 MB/s, and 48 connections that read objects of 8 MiB for 12 s, one run each:
+
+| | MB/s, of 90 | Failed downloads |
+|---|---|---|
+| `e64e8bd` | 9.8 | 42 |
+| After | 72.0 | 0 |
+
+Reads of fragments have [their own bound](../reviews/erasure-coding.md) on hedges, and no queue timeout.
+
 ## Clients that stall
 
 Stalled downloads and as many stalled uploads, of one access key, on one node with `--memory-limit 256MiB`. Cells are the peak resident memory in MiB without the executable's 27, in one run each.
@@ -49,6 +60,6 @@ Stalled downloads and as many stalled uploads, of one access key, on one node wi
 The check of the live heap could not do this: it sees a burst only after the next collection. Without `TCP_NOTSENT_LOWAT`, each stalled client was first sent 4 MB, and a new GET of 16 MiB waited 20 to 30 s behind them instead of 8.
 
 A stalled download held 128 KiB outside every budget, and the first sixteen held the whole read budget, for up to 16 minutes. Fetched bytes can be fetched again, so a write that makes no progress for a second now
-suspends its body. It keeps one record of 16 KiB and its pins. TLS cannot continue after a timeout, so the layer beneath it keeps the rest of that record.
+suspends its body. It keeps one record of 16 KiB and its pins. My first version unpinned an extent only at the next fetch, which a test of package `node` caught. TLS cannot continue after a timeout, so the layer beneath it keeps the rest of that record.
 
 A reader that takes 4 KiB a second looks exactly like one that reads nothing, until its window reopens. So the 16 minutes stay, but for at most 256 connections. The others get 30 s, as in release 0.3.

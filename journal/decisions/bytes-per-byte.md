@@ -3,7 +3,7 @@
 ## Problem
 
 The target was 1.5 times the release's rate for 1 MiB PUTs, `large`, `full` and `scan`, on nine nodes with disks in memory. All four are limited by CPU.
-**It is missed:** PUTs gain nothing beyond the noise, and the others 1.15 to 1.3 times. Passes that this design cannot remove take three quarters of what is left.
+**It is missed:** [the gains](#against-03-and-the-peers) are 1.1 to 1.3 times, and less for PUTs. Passes that this design cannot remove take three quarters of what is left.
 
 ## Passes over each byte
 
@@ -93,9 +93,59 @@ well-tested handling of keys and sequence numbers, and kernel TLS, which this ke
 A one-time key inside TLS needs no nonce management, and keeps forward secrecy. `crypto/tls` reads ahead, so the socket beneath it stops at the end of each record; if that ever
 failed, authentication would fail and close the connection.
 
+## A second profile
+
+Nine nodes on four cores of a Zen 5, with the generator, at `e64e8bd`. Cells are shares of the servers' CPU time in one `perf record` of 2.5 s. The profile of `large` caught mostly its writes.
+
+| | 1 MiB PUT | `large` | `full` | `scan` |
+|---|---|---|---|---|
+| Writes to tmpfs | 26% | 22% | 11% | 12% |
+| Reads from tmpfs | | 3% | 2% | 10% |
+| TCP send and receive | 21% | 28% | 19% | 27% |
+| AES-GCM | 11% | 15% | 9% | 17% |
+| MD5 | 11% | 9% | 4% | 4% |
+| CRC32C | 0.5% | 2% | 1% | 4% |
+| Copies and page faults in user space | 3% | 3% | 7% | 5% |
+| Requests, the journal, scheduling | 28% | 18% | 47% | 21% |
+
+**A wrong reading:** MD5 first appeared as 19% of a PUT. The generator hashes every body too, and the stack of `md5.block` does not unwind, so half of that was the generator's. The table halves it.
+
+The passes over each byte are those of the first table. Those that this design cannot remove are 69 to 79% of a PUT, `large` and `scan`, so removing all else would gain 1.3 to 1.45 times. `full` is half small requests.
+
+| | Change | Effect by itself | |
+|---|---|---|---|
+| 8 | MD5 of up to 16 uploads in AVX-512 lanes, at 4.8 GB/s against 0.6. A segment waits for others while it is in the append queue | MD5 falls from 10.9 and 11.7% of a PUT to 7.9 and 8.6%. On 24 cores, 1,490 to 1,541 MB/s in one pair | Replaced |
+| 9 | The same, but with six uploads in progress a segment waits until its append ends | 4.1 and 5.7%. A lone upload hashes as before, and another one waits up to 3.5 ms for each MiB of a segment | Kept |
+| 10 | Four append streams instead of two, or one | Four cores: 271 and 287 MB/s against 253, within the noise. On 24 cores the servers already use 21.5 to 22.5, so the most is 10% | Dropped |
+| 11 | Read 1 MiB ahead instead of 3, so that bytes stay in the CPU's cache | `scan`: 3,637, 3,720, 3,243 requests/s against 3,619, 3,348, 3,644 | Dropped |
+| 12 | That, with fetches of 512 KiB | 3,344, 3,519, 3,217 | Dropped |
+| 13 | Without `TCP_NOTSENT_LOWAT` on large responses | 3,954, 3,513, 3,185 | It stays, [for memory](busy-disks.md#clients-that-stall) |
+| 14 | Writes of 1 MiB to the client instead of 256 KiB | 3,134 in one run | Dropped |
+
+Attempt 8 failed because few segments wait in the queue: a batch has 1.5 frames on average. Rows 11 to 14 are from 24 cores, alternating, in steps of 2.5 s, where release 0.3 had 3,464, 2,607 and 3,141.
+The switches are in `43a0366` of the branch `experiment/bytes`. A defect of my script lost the runs of attempt 10 on 24 cores.
+
+## Against 0.3 and the peers
+
+[The manual](../../docs/performance.md#seaweedfs-and-ceph) has the method. Cells are the three runs in order. No run waited for the host for more than 23 s.
+
+| | `5161b16` | 0.3 | Ratio of medians | SeaweedFS 4.53 | Ceph 16.2.15 |
+|---|---|---|---|---|---|
+| `mixed`, requests/s | 135,568; 131,854; 132,386 | 138,372; 137,548; 140,679 | 0.96 | 15,438; 15,968; 17,571 | 8,161; 8,275; 9,085 |
+| `full`, requests/s | 40,367; 39,117; 40,638 | 34,534; 34,544; 34,835 | 1.17 | 12,770; 13,023; 14,256 | 6,833; 6,845; 7,556 |
+| `scan`, requests/s | 3,783; 3,463; 3,912 | 2,939; 2,873; 2,694 | 1.32 | 2,407; 2,481; 2,241 | 2,631; 2,258; 2,636 |
+| `large`, MB/s | 3,212; 3,264; 3,338 | 2,967; 2,738; 3,165 | 1.10 | 1,775; 2,042; 2,047 | 2,088; 2,206; 2,894 |
+| 1 MiB PUT, MB/s | 650; 1,018; 1,324 | 630; 1,373; 1,479 | 0.74 | 877; 905; 823 | 1,000; 1,005; 1,041 |
+
+The PUTs came last on each cluster, and both builds of Tyto doubled from the first run to the third. I infer that they wrote to memory that the virtual machine had not touched yet, which the build that had
+stored more reached sooner. On new clusters, a build without lanes had 1,490, 1,392 and 1,224 MB/s against 1,304, 1,332 and 920 for 0.3. With attempt 9, new clusters on four cores of a busy machine had 259 and 263 MB/s against 208 and 221, alternating. **The final build's PUTs have no clean figure on 24 cores.**
+
+SeaweedFS is 4.53 because the Go module proxy had no later version, and conda-forge has 4.18.
+
 ## What stands in the way
 
-- **AES-GCM runs at 3.4 GB/s a core.** A VAES implementation should be several times faster, for up to a tenth of a PUT or a GET. It would be our own cryptographic assembly.
-- **MD5 runs at 0.7 GB/s.** Hashing several uploads in SIMD lanes needs several at once. A saturated gateway here hashes for a quarter of one core, so uploads would have to wait for one another. Not tried.
+- **AES-GCM runs at 3.4 GB/s a core.** A VAES implementation should be several times faster, for about a tenth of a PUT or a GET. It would be our own cryptographic assembly, so it is not built. MD5 protects no secret.
+- **Writes to tmpfs** allocate, account for and zero each page of 4 KiB. Nothing in Tyto changes that.
+- **`large`** has four connections for each node, too few uploads for lanes.
 - **Payloads of up to 256 KiB** use the shared connection, and still have all the copies of TLS.
 - On separate machines with real disks, the tmpfs writes and the loopback's share do not exist, so the same changes should gain more. That is not measured.

@@ -115,5 +115,39 @@ Every `scan` run, of all builds, reported wrong answers. They came from the gene
 
 A test in network namespaces found a worse case: with an MTU of 60,000 on a link of 2 Gbit/s, single PUTs of 8 MiB took 0.17 to 3.1 s, against 0.18 to 0.20 s without windows.
 
-**Decision: the windows of links are off unless `--schedule-links` is given.** They miss W4 anyway, they cost the rate of a lake's main traffic, and no test of the whole system runs them, since
+**The first decision: the windows of links are off unless `--schedule-links` is given.** They miss W4 anyway, they cost the rate of a lake's main traffic, and no test of the whole system runs them, since
 those tests use loopback. The disk scheduler stays on. To become the default, the windows need that MTU case fixed, a promise test across namespaces, and a lower cost under jitter.
+
+## Priority marks instead of windows
+
+The windows of links are deleted; `e64e8bd` has them. They were never released, missed W4, and each of six attempts had failed on the estimate of the ambient delay. A queue that knows the
+priority of a packet needs no estimate, so connections now carry [a DSCP and `SO_PRIORITY`](../../docs/scheduling.md#links), at no system call for a small request.
+
+Links of 200 Mbit/s, 500 small requests a second, on four cores of a machine with a load of 30 to 80. Cells are the small GETs' p50 / p99 in ms, for each run. Alone, their p99 was 4.5 to 9.9.
+
+| Attempt | Beside large GETs | Beside large PUTs |
+|---|---|---|
+| `e64e8bd`, CUBIC, offload units of 64 KB | 1,057 / 1,303 | 144 / 610 |
+| 7. The same with BBR | 610 / 1,180 | 266 / 709 |
+| `e64e8bd`, CUBIC, offload units of 8 KB, as in all rows below | 47 / 100 | |
+| 8. [No read-ahead under congestion, and `TCP_NOTSENT_LOWAT`](busy-disks.md); FIFO queues | 34 / 69; 37 / 73 | 51 / 125; 39 / 82 |
+| 9. Marks, with `pfifo_fast` at each sender (`PRIORITY=host`) | 7.9 / 26; 8.6 / 30 | 23 / 74; 19 / 69 |
+| 10. Marks, with priority queues in the switch too (`PRIORITY=all`) | 8.8 / 39; 4.7 / 15; 5.2 / 15 | 29 / 107; 34 / 184 |
+
+A node sends 20.5 to 23 MB/s of large GETs in rows 8 to 10, so the marks cost them nothing. Large PUTs lose: a node accepted 4.4 and 4.7 MB/s in row 8, 2.6 and 3.9 in row 9, and 1.9 and 2.2 in row 10.
+I infer that the clients' unmarked uploads outrank the appends that store them, in the switch. Earlier runs with more load from other programs gave 4.7 / 18 and 20 / 68 in row 9, and 14 / 211 and 63 / 270 in row 10.
+
+**A wrong guess:** I first credited the marks with the fall from 1,057 ms. Most of it came from the harness, whose offload units I had made smaller than the token bucket's burst. The first table of this entry has the same flaw.
+
+With `--unthrottled-repair` and row 10, repair received 15 to 16.6 of 24 MB/s from its second second, with small GETs at 4.9 / 20 against 4.5 / 28 before it (one disturbed run). That may be a way to W5.
+
+**W4 stays missed on links**, by 1.5 to 4 times beside GETs and by 7 or more beside PUTs:
+
+- A GET passes 16 queues, and each may be sending an offload unit, which takes 0.3 ms at this rate. Faster links were not measured.
+- A client's upload shares the queue in front of a node with that client's small requests. Only the receive window could bound it, and that needs the link's rate.
+- A FIFO bottleneck ignores the marks. There the windows had reached 14 / 29.
+- `fq_codel` and `fq` were not measured, because the kernel lacks them.
+
+On disks of 5 MB/s beside large GETs, small GETs have 2.2 / 6.5 and small PUTs 76 / 230. A piece of 64 KiB alone takes 13 ms there. Nothing was tried for saturated CPUs: Go's scheduler has no priorities.
+
+**One scheduler is not reached.** `flow.Throttle` stays as the only bound on background work's use of CPUs and of FIFO links; [its attempts](repair-rate.md) are separate. The remaining semaphores enforce shares of memory.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -93,6 +94,21 @@ func restrictKey(key *topology.AccessKey, options KeyOptions) error {
 	return nil
 }
 
+// needsUpgradedCluster reports whether a controller of 0.3 could acknowledge key without its effect. That controller
+// ignores a key whose ID exists, and its nodes take read-put for read.
+func needsUpgradedCluster(key *topology.AccessKey, options KeyOptions) bool {
+	return options.AccessKey != "" || slices.ContainsFunc(key.Grants, (*topology.Grant).GetAllowsPut)
+}
+
+// checkClusterIsUpgraded precedes a change, because the controller may run an earlier version, which lacks the check.
+func (s *server) checkClusterIsUpgraded(request *http.Request, description string) error {
+	reports, err := getReports(request.Context(), s.Backend)
+	if err == nil && !reports.Map.Supports(topology.FeatureAccessPolicies) {
+		return &control.RefusalError{Reason: description + " needs every node to run this version"}
+	}
+	return err
+}
+
 func (s *server) createKey(request *http.Request, options KeyOptions) (Key, error) {
 	key := &topology.AccessKey{
 		Id:                 "TY" + rand.Text()[:18],
@@ -105,6 +121,11 @@ func (s *server) createKey(request *http.Request, options KeyOptions) (Key, erro
 	}
 	if err := cmp.Or(access.CheckCredentials(key.Id, key.Secret), restrictKey(key, options)); err != nil {
 		return Key{}, &control.RefusalError{Reason: err.Error()}
+	}
+	if needsUpgradedCluster(key, options) {
+		if err := s.checkClusterIsUpgraded(request, "an imported key or a read-put grant"); err != nil {
+			return Key{}, err
+		}
 	}
 	auditIssuedKey(request, key.Id)
 	created := describeKey(key)
@@ -128,6 +149,9 @@ func (s *server) setGrants(request *http.Request, grants []string) (struct{}, er
 	key := &topology.AccessKey{Id: request.PathValue("id")}
 	if err := restrictKey(key, KeyOptions{Grants: grants}); err != nil {
 		return struct{}{}, &control.RefusalError{Reason: err.Error()}
+	}
+	if err := s.checkClusterIsUpgraded(request, "a change of grants"); err != nil {
+		return struct{}{}, err
 	}
 	return struct{}{}, s.changeMap(request, &control.ChangeRequest{Change: &control.ChangeRequest_SetGrants{SetGrants: key}})
 }

@@ -31,6 +31,22 @@ func TestNewKeyRefusesGrantsThatCannotMatch(t *testing.T) {
 	require.Equal(t, grants, describeKey(key).Grants)
 }
 
+func TestOnlyImportAndReadPutNeedAnUpgradedCluster(t *testing.T) {
+	for _, test := range []struct {
+		options  KeyOptions
+		expected bool
+	}{
+		{KeyOptions{}, false},
+		{KeyOptions{Grants: []string{"read:lake", "read-write:other"}}, false},
+		{KeyOptions{Grants: []string{"read:lake", "read-put:other"}}, true},
+		{KeyOptions{AccessKey: "IMPORTED", SecretKey: "imported-secret"}, true},
+	} {
+		key := &topology.AccessKey{}
+		require.NoError(t, restrictKey(key, test.options))
+		require.Equal(t, test.expected, needsUpgradedCluster(key, test.options), test.options)
+	}
+}
+
 func TestStoredKeyKeepsAGrantThatCannotMatch(t *testing.T) {
 	key := &topology.AccessKey{Grants: []*topology.Grant{{Bucket: "s3:", Prefix: "/lake/raw"}}}
 	require.Equal(t, []string{"read:s3://lake/raw"}, describeKey(key).Grants)

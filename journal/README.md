@@ -126,6 +126,7 @@ Each entry records what was known when it was written: the problem, the options 
 
 ## Reviews
 
+- [Independent test of policies, tokens, the audit log and encryption](reviews/access-and-encryption.md)
 - [Changed tests, and the reproductions of fixed bugs](reviews/changed-tests-and-old-reproductions.md)
 - [Twenty contradictions in the documents](reviews/contradictions.md)
 - [Independent test of erasure coding](reviews/erasure-coding.md)

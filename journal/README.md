@@ -139,6 +139,7 @@ Each entry records what was known when it was written: the problem, the options 
 - [Review of the read leases](reviews/read-leases-review.md)
 - [Review of read rounds and views](reviews/read-rounds-and-views.md)
 - [Four observations about deleted extents](reviews/reclamation-faults.md)
+- [Independent test of relays, forwarded bodies and default erasure coding](reviews/relays-and-forwarded-bodies.md)
 - [Restoring the strictness of the tests](reviews/restored-test-strictness.md)
 - [Review of the consensus and coherence code](reviews/review-consensus.md)
 - [Review of the data path](reviews/review-data-path.md)

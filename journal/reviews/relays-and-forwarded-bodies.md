@@ -10,16 +10,16 @@ that had been acknowledged or read before it began. Two keys had overlapping rea
 had to be listed exactly once and in order. Further keys were created once with `If-None-Match`, and read at the end.
 
 The checker can fail. With the failpoint `join-sent-relay-request` it reported 35 violations, and with `renumber-forwarded-write` 84; the same faults without a failpoint gave none.
-The second failpoint went unnoticed while the only fault was a pause of the leader for 170 ms. It showed once the journals were slow and every node was paused in turn.
+The second failpoint went unnoticed while the leader paused for only 170 ms, since a gateway waits 300 ms for it. Pauses of 270 to 480 ms gave 11 violations.
 
 ## Trials
 
-Each ran once. Together they had 175,000 acknowledged PUTs and 400,000 checked reads.
+Each ran once. Together they had 185,000 acknowledged PUTs and 427,000 checked reads.
 
 | Trial | Paths that the counters or logs show | Result |
 |---|---|---|
 | 12 nodes. A leader gets slow links, is paused or isolated with a stopped clock, or is killed; two zones stop their clocks and pause in turn; all nodes are killed | 18,000 forwarded bodies, 26,000 relayed reads, 133 MiB encoded | Correct |
-| Journals delayed by 200 ms, and pauses of 170 ms, so that both a leader and a gateway store a body | 6,500 forwarded bodies | No duplicate version, no false 412 |
+| Journals delayed by 200 ms, and in another run a leader paused for 270 to 480 ms, so that both a leader and a gateway store a body | 13,400 forwarded bodies | No duplicate version, no false 412 |
 | Five of nine nodes, with the leader, pause with stopped clocks. `tyto recover --accept-data-loss` runs, writes continue, and the five resume. The writers waited during the recovery | 22,000 forwarded bodies, 19,000 relayed reads | Correct. The five are reported as diverged in one shard of the extent table |
 | Rolling upgrade of 12 nodes from 0.3, with three pauses of a leader, splits and stalled downloads | 3,600 relayed reads, but only 107 forwarded bodies | Correct, and no 5xx |
 | 21 nodes and a new bucket under `tyto bench`, with nine kills and pauses of leaders | 614 steps of shard actions, 401 snapshots, 72 early flushes | Correct; every shard ends with nine voters |
@@ -33,7 +33,7 @@ Each ran once. Together they had 175,000 acknowledged PUTs and 400,000 checked r
 - Compaction takes the unused copy for the source of a move. At worst it copies identical bytes once more.
 - A relay always returns a whole record, so a gateway never takes its reply for a confirmation of its own cached one.
 
-Two limits in the manual were out of date, and are corrected: only 256 connections of a node may wait behind a closed window, and a leader proposes a body within 100 ms.
+The guarantee for slow downloads omitted that only 256 connections of a node may wait behind a closed window. It now says so.
 
 ## Changed tests
 

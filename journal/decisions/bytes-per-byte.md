@@ -123,7 +123,7 @@ The passes over each byte are those of the first table. Those that this design c
 | 14 | Writes of 1 MiB to the client instead of 256 KiB | 3,134 in one run | Dropped |
 
 Attempt 8 failed because few segments wait in the queue: a batch has 1.5 frames on average. Rows 11 to 14 are from 24 cores, alternating, in steps of 2.5 s, where release 0.3 had 3,464, 2,607 and 3,141.
-The switches are in `43a0366` of the branch `experiment/bytes`. A defect of my script lost the runs of attempt 10 on 24 cores.
+The switches are in `43a0366`. A defect of my script lost the runs of attempt 10 on 24 cores.
 
 ## Against 0.3 and the peers
 

@@ -26,7 +26,7 @@ the disks at that 5%. That loss existed before encoding, and the manual now name
 A gateway caches 32,768 rows of 8 million, so nearly every cold read needs a lookup. The earlier figures had the rows cached. The lookup went to the leader, which confirms itself with its majority.
 A location needs no such proof: an offset has one content, and every block is verified. Any voter in the gateway's zone now answers from its applied state, which also spreads the lookups over nine nodes.
 
-Medians in ms, and their ratio to replicas; the middle of three runs on 16 quiet cores. The first reads look up the row for each fetch of 1 MiB, which is the worst case. Commit `c7fca6a` of the branch `experiment/erasure` switches between the variants in one cluster.
+Medians in ms, and their ratio to replicas; the middle of three runs on 16 quiet cores. The first reads look up the row for each fetch of 1 MiB, which is the worst case. Commit `c7fca6a` switches between the variants in one cluster.
 
 | | 256 B | 64 KiB | 1 MiB | 8 MiB |
 |---|---|---|---|---|

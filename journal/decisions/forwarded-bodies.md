@@ -74,7 +74,7 @@ it sends each byte four times, beside the blocks of its GETs. That is an inferen
 
 ## 36 nodes on one machine
 
-24 cores, disks in memory, `62b1488`, steps of 2 to 2.3 s, with variants switched inside one cluster (`scripts/xp.sh` in `8edd114`, which is not on the main branch). **The host withheld 61 to 663 CPU seconds in each of the six runs,** so only the steps
+24 cores, disks in memory, `62b1488`, steps of 2 to 2.3 s, with variants switched inside one cluster (`scripts/xp.sh` in `8edd114`). **The host withheld 61 to 663 CPU seconds in each of the six runs,** so only the steps
 with under 5 stolen seconds are given. Two values are two runs.
 
 | `mixed` | CPU per request, µs | appends, and envelopes, for each write | forwarded |

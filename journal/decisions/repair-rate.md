@@ -74,7 +74,7 @@ misses it.**
 
 ## What pacing alone can reach
 
-`RATE=500 STEP_SECONDS=7 scripts/bench-limits.sh TYTO repair` ran on eight quiet cores, with links of 200 Mbit/s, of which 24 MB/s are idle. The switches are in `c7fca6a` and `9e42555` of the branch `experiment/erasure`.
+`RATE=500 STEP_SECONDS=7 scripts/bench-limits.sh TYTO repair` ran on eight quiet cores, with links of 200 Mbit/s, of which 24 MB/s are idle. The switches are in `c7fca6a` and `9e42555`.
 Before the disks fail, the GET p99 is 4.2 to 5.8 ms, so the target is about 7.5 ms with 17 MB/s. Cells are three runs. The rate is what a node receives in the first 7 s, which includes 0.8 MB/s for clients.
 
 | Attempt | GET p99, ms | MB/s | What it showed |

@@ -73,6 +73,21 @@ func TestUnbuiltFeaturesAreRefusedOnEveryOperation(t *testing.T) {
 	}
 }
 
+func TestVersionIDIsRefusedByOperationsThatWouldIgnoreIt(t *testing.T) {
+	store := &recordingStore{}
+	server := startServer(t, Config{Objects: store})
+	versionedOperations := []string{
+		"GetObject", "HeadObject", "GetObjectAttributes", "DeleteObject", "GetObjectTagging", "PutObjectTagging", "DeleteObjectTagging", "PutObjectAcl",
+	}
+	for name, request := range validRequests {
+		if !slices.Contains(versionedOperations, name) {
+			request.line += "&versionId=null"
+			require.Equal(t, http.StatusNotImplemented, server.send(request).status, name)
+			require.Empty(t, store.takeCalls(), name)
+		}
+	}
+}
+
 func TestInvalidRequestsNameTheCauseAndChangeNothing(t *testing.T) {
 	put, deleteObjects := validRequests["PutObject"], validRequests["DeleteObjects"]
 	store := &recordingStore{}

@@ -29,6 +29,6 @@ A tester (a model) that had not written the code read it, and then used nine rea
 | A rolling upgrade from 0.3 | STS, policies and encryption are refused until the last node |
 
 The log has no line for a request that gets 400 or 501 before it is routed, for a read with a wrong SSE-C key (unless `--audit-reads`), or for a lifecycle deletion.
-The changed tests of this area are as strict as before, and the HMAC of `b361745` follows RFC 2104.
+The changed tests of this area are as strict as before, except that `router_test.go` checked an unsupported `versionId` only on PutObject. A new test covers every operation again. The HMAC of `b361745` follows RFC 2104.
 
 **Not tried:** a forced recovery or a restored backup, partitions and wrong clocks during a change of policy, 10,000 keys, a full audit disk, and the real catalogs.

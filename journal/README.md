@@ -108,6 +108,7 @@ Each entry records what was known when it was written: the problem, the options 
 ## Measurements
 
 - [What the fixes since b42705b cost together](measurements/cost-of-all-fixes.md)
+- [What a bucket pays for features that it does not use](measurements/cost-of-unused-features.md)
 - [The cost of a request outside the read protocol](measurements/cost-per-request.md)
 - [The default path against 0.3](measurements/default-path-against-0.3.md)
 - [The disk as the limit](measurements/disk-limit.md)

@@ -50,25 +50,18 @@ stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_STRICT_ORDER
 stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_SESSION_BOUND
 stopped_clocks expected_version==0 OTHER_ZONE WITHOUT_I14_GATEWAY_CHECK
 quorum_reads - LEADER
-quorum_reads - FOLLOWER
-quorum_reads read_index FOLLOWER EXPECT_NO_SKIP
 quorum_reads expected_version LEADER WITHOUT_Q1_LATER_ROUND
 quorum_reads expected_version LEADER WITHOUT_Q1_MAJORITY
 quorum_reads expected_version LEADER WITHOUT_Q1_WITHDRAWAL
 quorum_reads expected_version LEADER WITHOUT_Q1_OWN_TERM
-quorum_reads expected_version FOLLOWER WITHOUT_Q2_LATER_REQUEST
-quorum_reads expected_version FOLLOWER WITHOUT_Q2_ROUND
-quorum_reads expected_version FOLLOWER WITHOUT_Q2_BATCH_INDEX
-quorum_reads expected_version FOLLOWER WITHOUT_Q2_RECEIPT
-quorum_reads stored_index FOLLOWER WITHOUT_Q3_LEADER_FIRST
-quorum_reads expected_version LEADER WITHOUT_Q4_REMOVAL
-quorum_reads expected_version LEADER WITHOUT_Q4_FILL_CHECK
+quorum_reads expected_version LEADER WITHOUT_Q2_REMOVAL
+quorum_reads expected_version LEADER WITHOUT_Q2_FILL_CHECK
 relays - RELAYS
 relays index== RELAYS EXPECT_NO_OVERTAKING
-relays expected_version RELAYS WITHOUT_Q5_UNSENT_BATCH
-relays expected_version RELAYS WITHOUT_Q5_LATER_REQUEST
-relays expected_version RELAYS WITHOUT_Q5_EARLIER_BATCHES
-relays expected_version RELAYS WITHOUT_Q5_QUORUM
+relays expected_version RELAYS WITHOUT_Q3_UNSENT_BATCH
+relays expected_version RELAYS WITHOUT_Q3_LATER_REQUEST
+relays expected_version RELAYS WITHOUT_Q3_EARLIER_BATCHES
+relays expected_version RELAYS WITHOUT_Q3_QUORUM
 roster - DEFAULT
 roster expected_version==0 EXPECT_NO_HIT
 roster voter_applied WITHOUT_I15_ROUND_ORDER

@@ -1,5 +1,5 @@
 /*
- * Q1 to Q4: reads of one key at the leader and at a follower are linearizable, without any clock. See README.md.
+ * Q1 and Q2: reads of one key at the leader are linearizable, without any clock. See README.md.
  *
  * Entry i writes version i, except OTHER_KEY_INDEX, which writes another key. The successor writes version LAST_INDEX + 1.
  */
@@ -15,7 +15,6 @@
 #endif
 
 #define MAXIMUM(left, right) (left > right -> left : right)
-#define MINIMUM(left, right) (left < right -> left : right)
 #define COUNT(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1) + (set >> 3 & 1))
 #define VERSION(index) (index == OTHER_KEY_INDEX -> index - 1 : index)
 
@@ -33,13 +32,10 @@ byte voted_set, following_set = 15;
 /* The followers that have confirmed a round. */
 byte confirmed_set;
 
-/* The follower that answers reads. */
-byte received_index, follower_index;
-
 /* One read at a time. Other readers appear only in visible_version. */
-mtype = { IDLE, AT_LEADER, AT_FOLLOWER, INDEX_REQUESTED };
+mtype = { IDLE, AT_LEADER };
 mtype read_state = IDLE;
-byte expected_version, result = NONE, read_index = NONE;
+byte expected_version, result = NONE;
 
 #define IS_CONFIRMED (COUNT(confirmed_set) >= REQUIRED_COUNT)
 #define LEADER_VERSION (cached_version != NONE -> cached_version : VERSION(stored_index))
@@ -54,10 +50,7 @@ inline start_round() {
 inline finish_read() {
 	assert(result >= expected_version);
 	visible_version = MAXIMUM(visible_version, result);
-	read_state = IDLE; result = NONE; expected_version = 0;
-#ifndef WITHOUT_Q2_LATER_REQUEST
-	read_index = NONE
-#endif
+	read_state = IDLE; result = NONE; expected_version = 0
 }
 
 #ifdef WITHOUT_Q1_WITHDRAWAL
@@ -83,7 +76,7 @@ active proctype model() {
 	:: d_step { last_index < LAST_INDEX && COUNT(voted_set) < 3 && !has_leader_voted -> last_index++ }
 	:: d_step { applied_index == announced_index && announced_index < last_index ->
 		announced_index++;
-#ifndef WITHOUT_Q4_REMOVAL
+#ifndef WITHOUT_Q2_REMOVAL
 		if
 		:: announced_index != OTHER_KEY_INDEX -> cached_version = NONE
 		:: else
@@ -96,12 +89,11 @@ active proctype model() {
 	/* A listing reads storage, and its round may have been confirmed before any vote. */
 	:: d_step { true -> visible_version = MAXIMUM(visible_version, VERSION(stored_index)) }
 
-#ifdef LEADER
 	:: cached_version = NONE
 	:: d_step { fill_version == NONE -> fill_start_index = applied_index; fill_version = VERSION(stored_index) }
 	:: d_step { fill_version != NONE ->
 		if
-#ifndef WITHOUT_Q4_FILL_CHECK
+#ifndef WITHOUT_Q2_FILL_CHECK
 		:: announced_index != fill_start_index
 #endif
 		:: else -> cached_version = fill_version
@@ -117,42 +109,5 @@ active proctype model() {
 	:: d_step { read_state == AT_LEADER && result == NONE && !has_leader_voted -> result = LEADER_VERSION }
 #endif
 	:: d_step { read_state == AT_LEADER && result != NONE && IS_CONFIRMED -> finish_read() }
-#else
-	:: d_step { received_index < last_index -> received_index++ }
-#ifdef WITHOUT_Q3_LEADER_FIRST
-	:: d_step { follower_index < received_index -> follower_index++ }
-#else
-	:: d_step { follower_index < MINIMUM(received_index, applied_index) -> follower_index++ }
-#endif
-	/* Another read at the follower. A later read at the leader must not be older. */
-	:: d_step { true -> assert(VERSION(stored_index) >= VERSION(follower_index)) }
-
-	:: d_step { read_state == IDLE -> read_state = AT_FOLLOWER; expected_version = visible_version }
-	:: d_step { read_state == AT_FOLLOWER && !has_leader_voted ->
-		read_state = INDEX_REQUESTED; start_round();
-#ifdef WITHOUT_Q2_BATCH_INDEX
-		read_index = MINIMUM(read_index, applied_index)
-#else
-		read_index = MINIMUM(read_index, announced_index)
-#endif
-	}
-	/* Once the entries up to the index are received, only the last one that writes the key matters. */
-#ifdef WITHOUT_Q2_RECEIPT
-#define REQUIRED_INDEX MINIMUM(read_index, VERSION(received_index))
-#else
-#define REQUIRED_INDEX (received_index >= read_index -> MINIMUM(read_index, VERSION(received_index)) : read_index)
-#endif
-#ifdef WITHOUT_Q2_ROUND
-#define HAS_INDEX true
-#else
-#define HAS_INDEX IS_CONFIRMED
-#endif
-	:: d_step { read_state == INDEX_REQUESTED && HAS_INDEX && follower_index >= REQUIRED_INDEX ->
-#ifdef EXPECT_NO_SKIP
-		assert(follower_index >= read_index);
-#endif
-		result = VERSION(follower_index); finish_read()
-	}
-#endif
 	od
 }

@@ -1,5 +1,5 @@
 /*
- * Q5: a read through a relay returns no version older than one that a client had seen when it arrived. See README.md.
+ * Q3: a read through a relay returns no version older than one that a client had seen when it arrived. See README.md.
  *
  * The leader's quorum read is one step (quorum_reads.pml). A gateway sends its batches in turn, to any relays, so any of them can overtake another.
  */
@@ -22,17 +22,17 @@ byte relay_result = NONE;
 
 byte index;
 
-#ifdef WITHOUT_Q5_UNSENT_BATCH
+#ifdef WITHOUT_Q3_UNSENT_BATCH
 #define MAY_JOIN_BATCH(batch) (stage[batch] != DONE)
 #else
 #define MAY_JOIN_BATCH(batch) (sent_count == batch)
 #endif
-#ifdef WITHOUT_Q5_LATER_REQUEST
+#ifdef WITHOUT_Q3_LATER_REQUEST
 #define MAY_JOIN_REQUEST true
 #else
 #define MAY_JOIN_REQUEST (!is_in_flight)
 #endif
-#ifdef WITHOUT_Q5_EARLIER_BATCHES
+#ifdef WITHOUT_Q3_EARLIER_BATCHES
 #define LAST_ANSWERED(batch) (sent_count - 1)
 #else
 #define LAST_ANSWERED(batch) batch
@@ -64,7 +64,7 @@ active proctype model() {
 	:: d_step { visible_version < LAST_VERSION -> visible_version++ }
 	:: d_step { !is_in_flight -> is_in_flight = true }
 	:: d_step { is_in_flight && relay_result == NONE -> relay_result = visible_version }
-#ifdef WITHOUT_Q5_QUORUM
+#ifdef WITHOUT_Q3_QUORUM
 	/* A deposed leader answers under a lease that its stopped clock accepts. */
 	:: d_step { is_in_flight && relay_result == NONE -> relay_result = 0 }
 #endif

@@ -99,7 +99,7 @@ func newServerCommand() *cobra.Command {
 	flags.StringVar(&options.coherence, "coherence", config.Coherence.String(),
 		"how a cached record is proven current: quorum, which needs no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")
 	flags.Float64Var(&config.RosterReadRate, "roster-read-rate", 0,
-		"read requests a second from which all voters of a shard answer reads, and from which a key is read through relays; -1 for never (default: 10000; 200 with --coherence lease or validate; never on 18 nodes or fewer)")
+		"reads a second from which a key is read through relays (default 10000) or, with --coherence lease or validate, all voters of a shard answer (default 200); -1 for never, the default on 18 nodes or fewer")
 	flags.BoolVar(&config.PrefersLocalBlocks, "prefer-local-blocks", false,
 		"take no small object from a shard's leader in another zone; saves cross-zone bytes and costs calls")
 	flags.BoolVar(&config.TrustsClocks, "trust-clocks", false, "serve leased reads without asking another zone for the time; unsafe on virtual machines")

@@ -83,9 +83,9 @@ func (g *group) deferAppend(to topology.StoreID, message, cause *Message) bool {
 		return false
 	}
 	f := l.getFollower(to)
-	// Every write waits for the holders of read leases (I16), a read by index for its follower (Q2), and a handover for its successor.
+	// Every write waits for the holders of read leases (I16), and a handover for its successor.
 	isUrgent := !f.isDeferring || !message.isRaft(raftpb.MsgApp) || cause.GetReject() || l.suspension != nil || g.store.now < f.leaseEnd ||
-		g.store.now < l.roster.indexDemandEnd || slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return !holdsCommands(entry.convertToRaft()) })
+		slices.ContainsFunc(message.Entries, func(entry *Entry) bool { return !holdsCommands(entry.convertToRaft()) })
 	if earlier := f.deferredAppend; isUrgent || earlier != nil && earlier.Index+uint64(len(earlier.Entries)) != message.Index {
 		g.sendDeferredAppend(to, f)
 		return false

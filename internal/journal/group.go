@@ -452,7 +452,7 @@ func (g *group) handleStorageResponse(response *raftpb.Message) {
 	switch {
 	case converted.Reject:
 	case response.GetType() == raftpb.MsgAppResp:
-		g.noteVerified(position{converted.Term, converted.Index})
+		g.recovery.noteVerified(position{converted.Term, converted.Index})
 	case response.GetType() == raftpb.MsgVoteResp:
 		converted.SilenceNanoseconds = int64(g.store.now.Sub(g.election.lastLeaseContact)) // I4
 		fallthrough

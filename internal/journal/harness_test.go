@@ -51,8 +51,6 @@ type keyValueApplication struct {
 	revokeLeases atomic.Pointer[func(context.Context) error]
 	// beforeApply, if set, runs before each command.
 	beforeApply atomic.Pointer[func(*journal.Replica)]
-	// beforeCommitted, if set, runs once storage shows a batch.
-	beforeCommitted atomic.Pointer[func()]
 }
 
 func (a *keyValueApplication) OpenShard(replica *journal.Replica, reader journal.Reader) (journal.StateMachine, error) {
@@ -104,11 +102,7 @@ func (m *keyValueMachine) RevokeLeases(ctx context.Context) error {
 	return nil
 }
 
-func (m *keyValueMachine) Committed() {
-	if hook := m.application.beforeCommitted.Load(); hook != nil {
-		(*hook)()
-	}
-}
+func (m *keyValueMachine) Committed() {}
 
 func (m *keyValueMachine) Close() {}
 

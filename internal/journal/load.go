@@ -22,10 +22,8 @@ type Load struct {
 
 type loadMeter struct {
 	keyCount, scanCount atomic.Uint64
-	// followerKeyCount is not sampled.
-	followerKeyCount atomic.Uint64
-	mutex            sync.Mutex
-	keys             [][]byte
+	mutex               sync.Mutex
+	keys                [][]byte
 }
 
 // noteKey does reservoir sampling. At a high load, few calls take the mutex or run appendKey.
@@ -44,7 +42,7 @@ func (m *loadMeter) noteKey(appendKey func(buffer []byte) []byte) {
 }
 
 func (m *loadMeter) countAccesses() uint64 {
-	return m.keyCount.Load() + m.followerKeyCount.Load() + m.scanCount.Load()
+	return m.keyCount.Load() + m.scanCount.Load()
 }
 
 // RecordKeyAccess adds a read that bypasses the Reader to the Load. appendKey appends its key of table 0 to
@@ -59,7 +57,7 @@ func (r *Replica) TakeLoad() Load {
 	meter := &r.load
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
-	load := Load{KeyCount: meter.keyCount.Swap(0) + meter.followerKeyCount.Swap(0), ScanCount: meter.scanCount.Swap(0), Keys: meter.keys}
+	load := Load{KeyCount: meter.keyCount.Swap(0), ScanCount: meter.scanCount.Swap(0), Keys: meter.keys}
 	meter.keys = nil
 	slices.SortFunc(load.Keys, bytes.Compare)
 	return load

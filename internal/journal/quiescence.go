@@ -53,7 +53,7 @@ func (g *group) mayQuiesce() bool {
 	l, state := g.leadership, g.state
 	return g.id != topology.RootShardID && g.isEstablished() && l.suspension == nil && !l.isChangingVoters && !l.isHandingOver &&
 		!state.isJoint() && len(state.Shard.Learners) == 0 && !state.mayCommitInOneZone() &&
-		len(g.formerVoters) == 0 && len(g.divergence.peers) == 0 && g.store.now >= max(l.roster.demandEnd, l.roster.indexDemandEnd)
+		len(g.formerVoters) == 0 && len(g.divergence.peers) == 0 && g.store.now >= l.roster.demandEnd
 }
 
 // hasChangedSinceTick reports whether the leader has written or needed a round.

@@ -131,7 +131,7 @@ func (r *Replica) TryRead(read func(view ReadView) error) error {
 // maxWait, and then returns *NotLeaderError as it does without a lease.
 func (r *Replica) ReadAsFollower(keyHashes []uint64, maxWait time.Duration, read func(view ReadView) error) error {
 	lease, config := r.readLease.Load(), &r.group.store.config
-	if lease == nil || lease.isIndexOnly {
+	if lease == nil {
 		return r.newNotLeaderError()
 	}
 	// A grant stores its floor before its start, so this order never pairs a start with an older floor.
@@ -139,7 +139,7 @@ func (r *Replica) ReadAsFollower(keyHashes []uint64, maxWait time.Duration, read
 	view.LeaseExpiry = view.LeaseStart.Add(clock.SubtractDriftMargin(config.Timing.LeaseDuration))
 	required := lease.getRequiredIndex(keyHashes)
 	if config.Clock.Now() >= view.LeaseExpiry && !failpoint.IsEnabled("read-after-read-lease") ||
-		required > lease.appliedIndex.Load() && !r.waitForApply(lease, required, 0, maxWait) {
+		required > lease.appliedIndex.Load() && !r.waitForApply(lease, required, maxWait) {
 		return r.newNotLeaderError()
 	}
 	// In a later term, the replica may apply entries that are not released.

@@ -24,18 +24,13 @@ const AllKeys = 0
 // The store's mutex serializes changes, and reads take no lock.
 type readLease struct {
 	term uint64
-	// isIndexOnly means that no grant has started it, so that it only tracks the writes for ReadAtIndex. It then
-	// ends rosterIdleTimeout after lastIndexRequest, which is a clock.Instant.
-	isIndexOnly      bool
-	lastIndexRequest atomic.Int64
 	// start is a clock.Instant, which each renewal raises.
 	start atomic.Int64
 	// Every read waits for floorIndex, and a read of all keys for lastWriteIndex.
 	floorIndex, lastWriteIndex atomic.Uint64
 	// writeIndexes has the last received entry that writes to a key of each slot.
 	writeIndexes [writeSlotCount]atomic.Uint64
-	// The log matches the leader's up to receivedIndex, and the fields above cover those entries.
-	receivedIndex, appliedIndex atomic.Uint64
+	appliedIndex atomic.Uint64
 	// awaitedIndex is the highest index for which a read has waited. The store's mutex guards it.
 	awaitedIndex uint64
 }
@@ -69,13 +64,13 @@ func (g *group) answerGrant(heartbeat, response *Message) {
 	grant := heartbeat.ReadGrant
 	lease := g.getReadLease()
 	if grant.GetNonce() != g.leaseNonce || g.replica == nil || g.needsSnapshot {
-		if lease == nil || !lease.isIndexOnly || g.store.now.Sub(clock.Instant(lease.lastIndexRequest.Load())) > rosterIdleTimeout {
-			g.dropReadLease()
-		}
+		g.dropReadLease()
 		return
 	}
-	if lease == nil || lease.isIndexOnly {
-		lease = g.newReadLease(heartbeat.Term, false)
+	if lease == nil {
+		lease = &readLease{term: heartbeat.Term}
+		lease.appliedIndex.Store(g.state.AppliedIndex)
+		lease.floorIndex.Store(g.log.getLast().index) // writeIndexes lacks the entries up to here.
 	}
 	if !failpoint.IsEnabled("ignore-read-lease-floor") {
 		lease.floorIndex.Store(max(lease.floorIndex.Load(), grant.FloorIndex))
@@ -83,23 +78,6 @@ func (g *group) answerGrant(heartbeat, response *Message) {
 	lease.start.Store(grant.Start)
 	g.replica.readLease.Store(lease)
 	g.replica.setRoster(grant.Roster)
-}
-
-func (g *group) newReadLease(term uint64, isIndexOnly bool) *readLease {
-	lease := &readLease{term: term, isIndexOnly: isIndexOnly}
-	lease.lastIndexRequest.Store(int64(g.store.now))
-	lease.receivedIndex.Store(g.recovery.getVerifiedIndex(term))
-	lease.appliedIndex.Store(g.state.AppliedIndex)
-	lease.floorIndex.Store(g.log.getLast().index) // writeIndexes lacks the entries up to here.
-	return lease
-}
-
-// noteVerified follows noteReceived of the entries up to matched.
-func (g *group) noteVerified(matched position) {
-	g.recovery.noteVerified(matched)
-	if lease := g.getReadLease(); lease != nil {
-		lease.receivedIndex.Store(g.recovery.getVerifiedIndex(lease.term))
-	}
 }
 
 // noteReceived records the keys that entries write, before the replica acknowledges them.
@@ -142,9 +120,8 @@ func (l *readLease) getRequiredIndex(keyHashes []uint64) uint64 {
 	return required
 }
 
-// waitForApply reports whether index is applied, or lease has ended, within timeout. The leader is known to have
-// applied releasedIndex.
-func (r *Replica) waitForApply(lease *readLease, index, releasedIndex uint64, timeout time.Duration) bool {
+// waitForApply reports whether index is applied, or lease has ended, within timeout.
+func (r *Replica) waitForApply(lease *readLease, index uint64, timeout time.Duration) bool {
 	g, timer := r.group, time.NewTimer(timeout)
 	defer timer.Stop()
 	g.store.metrics.waitingReads.Inc()
@@ -154,10 +131,7 @@ func (r *Replica) waitForApply(lease *readLease, index, releasedIndex uint64, ti
 			if g.getReadLease() != lease || g.state.AppliedIndex >= index {
 				return
 			}
-			if min(releasedIndex, lease.receivedIndex.Load()) > g.log.commit {
-				g.handleRelease(g.leader, &Message{Kind: Kind_KIND_RELEASE, Term: lease.term, Commit: releasedIndex})
-			}
-			if index > max(lease.awaitedIndex, g.log.commit, releasedIndex) {
+			if index > max(lease.awaitedIndex, g.log.commit) {
 				g.store.send(g.leader, &Message{ShardId: g.id, Kind: Kind_KIND_RELEASE_REQUEST, Term: lease.term, Index: index})
 			}
 			lease.awaitedIndex, changed = max(lease.awaitedIndex, index), g.getChangeSignal()
@@ -197,10 +171,7 @@ func (s *Store) DeclineReadLeases(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, s.config.Timing.LeaseDuration)
 	defer cancel()
 	s.update(func() { s.declinesReadLeases = true })
-	for slices.ContainsFunc(s.Replicas(), func(replica *Replica) bool {
-		lease := replica.readLease.Load()
-		return lease != nil && !lease.isIndexOnly
-	}) &&
+	for slices.ContainsFunc(s.Replicas(), func(replica *Replica) bool { return replica.readLease.Load() != nil }) &&
 		clock.Sleep(ctx, s.config.Timing.HeartbeatInterval) {
 	}
 }

@@ -21,9 +21,6 @@ const (
 	// batch well enough at the leaders, and a roster then only delays writes (journal/decisions/read-designs.md).
 	defaultRosterReadRate = 200
 	smallClusterNodeCount = 2 * topology.ZoneCount * topology.VotersPerZone
-	// defaultIndexRosterRate is the number of requests a second from which followers answer by read index. Below it, the
-	// calls for the index cost more than the leader saves (journal/decisions/read-rounds.md).
-	defaultIndexRosterRate = 10_000
 	// rosterIdleTimeout is how long a roster outlasts the reads that called for it.
 	rosterIdleTimeout = 10 * time.Second
 	// exclusionPeriod keeps a member that has fallen behind from delaying writes again at once.
@@ -34,10 +31,10 @@ const (
 
 // roster is the part of leadership that concerns read leases.
 type roster struct {
-	// Leases are granted until demandEnd. Until indexDemandEnd there is a roster even without them, which reads by index.
-	demandEnd, indexDemandEnd clock.Instant
-	// meanReadRate is a moving average of the shared reads a second, over all members, and meanQuorumRate that in ReadQuorum mode.
-	meanReadRate, meanQuorumRate float64
+	// Leases are granted until demandEnd.
+	demandEnd clock.Instant
+	// meanReadRate is a moving average of the shared reads a second, over all members.
+	meanReadRate float64
 	// nodes lists the members and the leader, or nothing. It is replaced, and never modified.
 	nodes []topology.NodeID
 }
@@ -78,24 +75,16 @@ func (g *group) tickRoster() {
 	r := &g.leadership.roster
 	readCount := g.replica.sharedReadCount.Swap(0) * uint64(max(1, len(r.nodes)))
 	flow.UpdateMean(&r.meanReadRate, float64(readCount)/g.getTiming().HeartbeatInterval.Seconds(), 4)
-	flow.UpdateMean(&r.meanQuorumRate, float64(g.replica.quorumReadCount.Swap(0))/g.getTiming().HeartbeatInterval.Seconds(), 4)
-	snapshot := g.store.config.View.Snapshot()
-	isReached := func(rate, defaultThreshold float64) bool {
-		threshold := g.store.config.RosterReadRate
-		if threshold == 0 && len(snapshot.Nodes) > smallClusterNodeCount {
-			threshold = defaultThreshold
-		}
-		return threshold > 0 && rate >= threshold
+	threshold := g.store.config.RosterReadRate
+	if threshold == 0 && len(g.store.config.View.Snapshot().Nodes) > smallClusterNodeCount {
+		threshold = defaultRosterReadRate
 	}
-	if isReached(r.meanReadRate, defaultRosterReadRate) {
+	if threshold > 0 && r.meanReadRate >= threshold {
 		r.demandEnd = g.store.now.Add(rosterIdleTimeout)
-	}
-	if isReached(r.meanQuorumRate, defaultIndexRosterRate) && snapshot.Supports(topology.FeatureReadRounds) {
-		r.indexDemandEnd = g.store.now.Add(rosterIdleTimeout)
 	}
 	// A follower reports its round trip to a majority, which hides a slow link to the leader.
 	for _, member := range g.leadership.followers {
-		if g.store.now < max(r.demandEnd, r.indexDemandEnd) && g.isSlow(&StoreLatencies{RoundTripNanoseconds: int64(member.roundTrip)}) && !failpoint.IsEnabled("lease-over-slow-link") {
+		if g.store.now < r.demandEnd && g.isSlow(&StoreLatencies{RoundTripNanoseconds: int64(member.roundTrip)}) && !failpoint.IsEnabled("lease-over-slow-link") {
 			member.slowLinkTicks++
 		} else {
 			member.slowLinkTicks = 0
@@ -107,7 +96,7 @@ func (g *group) tickRoster() {
 func (g *group) grantReadLeases() {
 	l, now := g.leadership, g.store.now
 	var nodes []topology.NodeID
-	if now < max(l.roster.demandEnd, l.roster.indexDemandEnd) && g.isEstablished() && l.suspension == nil {
+	if now < l.roster.demandEnd && g.isEstablished() && l.suspension == nil {
 		for _, status := range g.listFollowers() {
 			f := l.getFollower(status.Store)
 			isSlow := status.IsSlow || f.isStalled || f.slowLinkTicks >= slowTickCount
@@ -115,7 +104,7 @@ func (g *group) grantReadLeases() {
 				if now < f.leaseEnd {
 					f.excludedUntil = now.Add(exclusionPeriod)
 				}
-			} else if now >= f.excludedUntil && (now >= l.roster.demandEnd || g.grantReadLease(&f.rosterMember)) {
+			} else if now >= f.excludedUntil && g.grantReadLease(&f.rosterMember) {
 				nodes = append(nodes, topology.GetStoreNode(status.Store))
 			}
 		}

@@ -59,36 +59,22 @@ func (r *faultRun) readAtEachFollower(key string) {
 				continue
 			}
 			for range 200 {
-				replica.CountSharedRead(journal.ReadLease)
+				replica.CountSharedRead()
 			}
-			// An index may take long, and must not reduce the reads under a lease.
-			hashes := []uint64{xxhash.Sum64String(key)}
-			r.recordFollowerRead(key, func(read func(journal.ReadView) error) error {
-				err := replica.ReadAsFollower(hashes, 20*time.Millisecond, read)
-				if err == nil {
-					r.followerReadCount.Add(1)
-				}
-				return err
-			})
-			if rand.IntN(4) == 0 {
-				r.operators.Go(func() {
-					r.recordFollowerRead(key, func(read func(journal.ReadView) error) error {
-						return replica.ReadAtIndex(requestReadIndex(replica, hashes[0]), hashes, 20*time.Millisecond, read)
-					})
-				})
-			}
+			r.recordFollowerRead(key, replica)
 		}
 	}
 }
 
-func (r *faultRun) recordFollowerRead(key string, prove func(read func(journal.ReadView) error) error) {
+func (r *faultRun) recordFollowerRead(key string, replica *journal.Replica) {
 	operation := porcupine.Operation{Input: request{key: key}, Call: r.sequence.Add(1)}
-	err := prove(func(view journal.ReadView) error {
+	err := replica.ReadAsFollower([]uint64{xxhash.Sum64String(key)}, 20*time.Millisecond, func(view journal.ReadView) error {
 		value, _, err := view.Get(0, []byte(key))
 		operation.Output = string(value)
 		return err
 	})
 	if operation.Return = r.sequence.Add(1); err == nil {
+		r.followerReadCount.Add(1)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.histories[key] = append(r.histories[key], operation)

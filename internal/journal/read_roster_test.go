@@ -34,7 +34,7 @@ func runWithRoster(t *testing.T, body func(*testing.T, *rosterFixture)) {
 
 func (f *rosterFixture) waitForFullRoster() {
 	f.WaitUntil("all voters are in the roster", func() bool {
-		f.getLeaderReplica(1).CountSharedRead(journal.ReadLease)
+		f.getLeaderReplica(1).CountSharedRead()
 		return len(f.getLeaderReplica(1).GetRoster()) == 9 && f.readAtFollower(keyHash) != ""
 	})
 }

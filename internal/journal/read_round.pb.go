@@ -188,154 +188,6 @@ func (x *ReadRoundResponse) GetIsConfirmed() []bool {
 	return nil
 }
 
-// ReadIndexRequest asks a leader what a follower must have applied for the reads that have arrived.
-type ReadIndexRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	ToStore uint64                 `protobuf:"varint,1,opt,name=to_store,json=toStore,proto3" json:"to_store,omitempty"`
-	ShardId uint64                 `protobuf:"varint,2,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Term    uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// The requests that share this one, and their keys and scans. They count as the shard's load.
-	RequestCount  uint32 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	KeyCount      uint32 `protobuf:"varint,5,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	ScanCount     uint32 `protobuf:"varint,6,opt,name=scan_count,json=scanCount,proto3" json:"scan_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadIndexRequest) Reset() {
-	*x = ReadIndexRequest{}
-	mi := &file_internal_journal_read_round_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadIndexRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadIndexRequest) ProtoMessage() {}
-
-func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_read_round_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
-func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_internal_journal_read_round_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ReadIndexRequest) GetToStore() uint64 {
-	if x != nil {
-		return x.ToStore
-	}
-	return 0
-}
-
-func (x *ReadIndexRequest) GetShardId() uint64 {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *ReadIndexRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ReadIndexRequest) GetRequestCount() uint32 {
-	if x != nil {
-		return x.RequestCount
-	}
-	return 0
-}
-
-func (x *ReadIndexRequest) GetKeyCount() uint32 {
-	if x != nil {
-		return x.KeyCount
-	}
-	return 0
-}
-
-func (x *ReadIndexRequest) GetScanCount() uint32 {
-	if x != nil {
-		return x.ScanCount
-	}
-	return 0
-}
-
-type ReadIndexResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// No replica had shown a later entry when the request arrived. It is 0 if the recipient does not serve the term.
-	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// The leader has applied the entries up to here.
-	ReleasedIndex uint64   `protobuf:"varint,2,opt,name=released_index,json=releasedIndex,proto3" json:"released_index,omitempty"`
-	Roster        []uint32 `protobuf:"varint,3,rep,packed,name=roster,proto3" json:"roster,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadIndexResponse) Reset() {
-	*x = ReadIndexResponse{}
-	mi := &file_internal_journal_read_round_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadIndexResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadIndexResponse) ProtoMessage() {}
-
-func (x *ReadIndexResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_read_round_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadIndexResponse.ProtoReflect.Descriptor instead.
-func (*ReadIndexResponse) Descriptor() ([]byte, []int) {
-	return file_internal_journal_read_round_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReadIndexResponse) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *ReadIndexResponse) GetReleasedIndex() uint64 {
-	if x != nil {
-		return x.ReleasedIndex
-	}
-	return 0
-}
-
-func (x *ReadIndexResponse) GetRoster() []uint32 {
-	if x != nil {
-		return x.Roster
-	}
-	return nil
-}
-
 var File_internal_journal_read_round_proto protoreflect.FileDescriptor
 
 const file_internal_journal_read_round_proto_rawDesc = "" +
@@ -351,19 +203,7 @@ const file_internal_journal_read_round_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"6\n" +
 	"\x11ReadRoundResponse\x12!\n" +
-	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmed\"\xbd\x01\n" +
-	"\x10ReadIndexRequest\x12\x19\n" +
-	"\bto_store\x18\x01 \x01(\x04R\atoStore\x12\x19\n" +
-	"\bshard_id\x18\x02 \x01(\x04R\ashardId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12#\n" +
-	"\rrequest_count\x18\x04 \x01(\rR\frequestCount\x12\x1b\n" +
-	"\tkey_count\x18\x05 \x01(\rR\bkeyCount\x12\x1d\n" +
-	"\n" +
-	"scan_count\x18\x06 \x01(\rR\tscanCount\"h\n" +
-	"\x11ReadIndexResponse\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
-	"\x0ereleased_index\x18\x02 \x01(\x04R\rreleasedIndex\x12\x16\n" +
-	"\x06roster\x18\x03 \x03(\rR\x06rosterB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
+	"\fis_confirmed\x18\x01 \x03(\bR\visConfirmedB-Z+github.com/tyto-store/tyto/internal/journalb\x06proto3"
 
 var (
 	file_internal_journal_read_round_proto_rawDescOnce sync.Once
@@ -377,13 +217,11 @@ func file_internal_journal_read_round_proto_rawDescGZIP() []byte {
 	return file_internal_journal_read_round_proto_rawDescData
 }
 
-var file_internal_journal_read_round_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_journal_read_round_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_journal_read_round_proto_goTypes = []any{
 	(*ReadRoundRequest)(nil),  // 0: tyto.journal.ReadRoundRequest
 	(*ReadRoundItem)(nil),     // 1: tyto.journal.ReadRoundItem
 	(*ReadRoundResponse)(nil), // 2: tyto.journal.ReadRoundResponse
-	(*ReadIndexRequest)(nil),  // 3: tyto.journal.ReadIndexRequest
-	(*ReadIndexResponse)(nil), // 4: tyto.journal.ReadIndexResponse
 }
 var file_internal_journal_read_round_proto_depIdxs = []int32{
 	1, // 0: tyto.journal.ReadRoundRequest.items:type_name -> tyto.journal.ReadRoundItem
@@ -405,7 +243,7 @@ func file_internal_journal_read_round_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_read_round_proto_rawDesc), len(file_internal_journal_read_round_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,8 +16,3 @@ func (s *Store) AddFence(shard topology.ShardID) (err error) {
 func (s *Store) NoteSuperseded(shard topology.ShardID) {
 	s.update(func() { s.groups[shard].noteSuperseded(&topology.Shard{}) })
 }
-
-// MakeReadIndex returns what a leader that has applied index would reply.
-func (r *Replica) MakeReadIndex(index uint64) ReadIndex {
-	return ReadIndex{r.readLease.Load(), index, index}
-}

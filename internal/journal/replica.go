@@ -25,12 +25,9 @@ type Replica struct {
 	quorumVoters   []topology.StoreID
 	followedLeader atomic.Pointer[followedLeader]
 	// readLease is nil unless the replica is a follower with one.
-	readLease                        atomic.Pointer[readLease]
-	roster                           atomic.Pointer[[]topology.NodeID]
-	sharedReadCount, quorumReadCount atomic.Uint64
-	indexQueue                       indexQueue
-	// A read may show the writes up to visibleIndex, and shows those up to appliedIndex.
-	visibleIndex, appliedIndex atomic.Uint64
+	readLease       atomic.Pointer[readLease]
+	roster          atomic.Pointer[[]topology.NodeID]
+	sharedReadCount atomic.Uint64
 	// sizeBytes is 0 until the first estimate.
 	sizeBytes atomic.Uint64
 	load      loadMeter
@@ -42,8 +39,6 @@ func newReplica(g *group, shard *topology.Shard) *Replica {
 	r.rebuilds.Store(g.state.listRebuilds())
 	r.lease.Store(&lease{replaced: make(chan struct{})})
 	r.setRoster(nil)
-	r.visibleIndex.Store(g.state.AppliedIndex)
-	r.appliedIndex.Store(g.state.AppliedIndex)
 	return r
 }
 
@@ -66,14 +61,8 @@ func (r *Replica) setRoster(nodes []topology.NodeID) {
 	}
 }
 
-// CountSharedRead records a request on the leader that a follower could have answered in mode.
-func (r *Replica) CountSharedRead(mode ReadMode) {
-	if mode == ReadLease {
-		r.sharedReadCount.Add(1)
-	} else {
-		r.quorumReadCount.Add(1)
-	}
-}
+// CountSharedRead records a request on the leader that a follower could have answered under a read lease.
+func (r *Replica) CountSharedRead() { r.sharedReadCount.Add(1) }
 
 func (g *group) closeReplica() {
 	if g.replica == nil {

@@ -186,7 +186,6 @@ func (s *Store) start() error {
 	readRoundMethod.HandleInline(s.config.Transport, s.handleReadRound)
 	keepaliveMethod.HandleInline(s.config.Transport, s.handleKeepalive)
 	s.config.Transport.SetDisconnectHandler(s.handleDisconnect)
-	readIndexMethod.HandleInline(s.config.Transport, s.handleReadIndex)
 	snapshotMethod.Handle(s.config.Transport, s.snapshots.handleRequest)
 	mergeMethod.Handle(s.config.Transport, s.handleMerge)
 	surveyMethod.Handle(s.config.Transport, s.handleSurvey)

@@ -247,12 +247,10 @@ func (w *worker) applyCommands(entries []*raftpb.Entry) (int, error) {
 	if err := setShardState(batch.batch, state); err != nil {
 		return 0, err
 	}
-	w.replica.visibleIndex.Store(state.AppliedIndex) // Q2
 	if err := batch.batch.Commit(pebble.NoSync); err != nil {
 		return 0, err
 	}
 	machine.Committed()
-	w.replica.appliedIndex.Store(state.AppliedIndex)
 
 	// Pending entries belong to the current leadership, so the applied entry at each index is theirs.
 	var completed []pendingEntry

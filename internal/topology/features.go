@@ -26,7 +26,7 @@ const (
 	FeatureLookupRelays
 	// FeatureOptionalBlocks is LookupItem.is_block_optional.
 	FeatureOptionalBlocks
-	// FeatureReadRounds is the confirmation of reads without heartbeats, and reads at followers by a read index.
+	// FeatureReadRounds is the confirmation of reads without heartbeats.
 	FeatureReadRounds
 	// FeatureErasureCoding is Row.encoding, the files of fragments and their requests.
 	FeatureErasureCoding

@@ -55,3 +55,18 @@ Three details:
 
 I expected a gain there, and it is within 10%. Those disks take no time, so the apply that relays avoid is cheap. The servers use 15.8 cores at 50,000 reads a second and 17.0 at 100,000:
 a read costs 25 µs, and the overwrites cost nearly all the rest.
+
+## Deleting the reads by index
+
+With relays, followers answered by index only for a shard between 10,000 requests a second and its split. On 36 nodes that is the range of the main job's target: at 28,000/s,
+the calls for an index were 0.24 per request. A switch in a running cluster compared them with the leader alone. The host withheld about 300 CPU seconds of each run.
+
+| run | offered | followers: CPU per request; GET p50; p99 | leader alone |
+|---|---|---|---|
+| 1 | 16,000/s | 843 µs; 7.6; 60 ms | 746 µs; 6.9; 47 ms |
+| 1 | 26,000/s | 641 µs; 28; 288 ms | 620 µs; 28; 144 ms |
+| 2 | 16,000/s | 776 µs; 2.5; 21 ms | 752 µs; 2.2; 25 ms |
+| 2 | 26,000/s | 518 µs; 28; 93 ms | 489 µs; 28; 93 ms |
+
+Those runs are weak evidence, but they agree with the [earlier ones](read-rounds.md#followers), in which followers cost 10 to 25% of the peak. No measurement has shown a gain. A read by index also still
+waits for the leader, so it cannot avoid a slow one. It was deleted with its two rules, and commit `e64e8bd` has it. A busy shard now relies on its split, and the listings of a single prefix on its leader.

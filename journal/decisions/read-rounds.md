@@ -8,6 +8,8 @@ the limits. On 120 machines, the heartbeats were 5.9 calls per request at 30,000
 
 ## What was built
 
+The reads at followers were [later deleted](lookup-relays.md#deleting-the-reads-by-index).
+
 | change | why |
 |---|---|
 | A read round is its own call, answered on the connection's reader from one atomic pointer | No mutex of the store, no Raft step, and no wake-up of a quiescent shard. A heartbeat publishes the pointer, so every check of a Raft message still precedes it. |

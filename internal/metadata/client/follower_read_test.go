@@ -33,15 +33,8 @@ func (f *lookupFixture) listKeys() ([]metadata.ListEntry, error) {
 	return page.Entries, nil
 }
 
-// runInFollowerModes runs test with followers that read under leases, and with followers that read by index.
-func runInFollowerModes(t *testing.T, test func(f *lookupFixture)) {
-	for _, mode := range []coherence.Mode{coherence.ModeValidate, coherence.ModeQuorum} {
-		t.Run(mode.String(), func(t *testing.T) { runWithManifest(t, mode, test) })
-	}
-}
-
 func TestFollowerAnswersGetAndListWithEachNewVersion(t *testing.T) {
-	runInFollowerModes(t, func(f *lookupFixture) {
+	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
 		f.waitForRoster()
 		f.Network.Partition([]string{f.reader.Name}, []string{"b3"})
 		for range 10 {
@@ -58,7 +51,7 @@ func TestFollowerAnswersGetAndListWithEachNewVersion(t *testing.T) {
 }
 
 func TestFollowerGivesNoAnswerFromADeletedBucket(t *testing.T) {
-	runInFollowerModes(t, func(f *lookupFixture) {
+	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
 		require.NoError(f.t, f.writer.DeleteObject(f.t.Context(), bucketName, manifestKey, nil))
 		f.waitForRoster()
 		require.NoError(f.t, f.writer.DeleteBucket(f.t.Context(), bucketName))
@@ -67,7 +60,7 @@ func TestFollowerGivesNoAnswerFromADeletedBucket(t *testing.T) {
 }
 
 func TestFollowerWithAStoppedClockGivesNoStaleAnswer(t *testing.T) {
-	runInFollowerModes(t, func(f *lookupFixture) {
+	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
 		f.waitForRoster()
 		f.stopClocks(map[string]*clock.Simulated{"a1": f.Nodes[0].Clock})
 		require.NoError(f.t, f.read(f.reader))
@@ -78,7 +71,7 @@ func TestFollowerWithAStoppedClockGivesNoStaleAnswer(t *testing.T) {
 }
 
 func TestReadsLeaveAPausedFollower(t *testing.T) {
-	runInFollowerModes(t, func(f *lookupFixture) {
+	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
 		f.waitForRoster()
 		f.Network.SetPaused("a1", true)
 		start := time.Now()
@@ -86,5 +79,20 @@ func TestReadsLeaveAPausedFollower(t *testing.T) {
 			require.NoError(f.t, f.read(f.reader))
 		}
 		require.Less(f.t, time.Since(start), 150*time.Millisecond)
+	})
+}
+
+// A follower of release 0.3 would answer such a gateway under its lease.
+func TestGatewayInQuorumModeAsksNoFollower(t *testing.T) {
+	runWithManifest(t, coherence.ModeValidate, func(f *lookupFixture) {
+		f.waitForRoster()
+		f.gatewayMode = coherence.ModeQuorum
+		gateway := f.AddGateway()
+		require.NoError(f.t, f.read(gateway))
+		before := f.getCount("requests")
+		for range 10 {
+			require.NoError(f.t, f.read(gateway))
+		}
+		require.Equal(f.t, 10, f.getCount("requests")-before)
 	})
 }

@@ -136,7 +136,7 @@ func TestPausedRelaysDelayReadsBriefly(t *testing.T) {
 	})
 }
 
-func TestQ5RelayPassesOnTheRevocationFloor(t *testing.T) {
+func TestQ3RelayPassesOnTheRevocationFloor(t *testing.T) {
 	runWithRelays(t, coherence.ModeQuorum, func(f *lookupFixture) {
 		f.makeManifestPopular()
 		f.Network.Partition([]string{f.reader.Name}, []string{"b3"})
@@ -146,7 +146,7 @@ func TestQ5RelayPassesOnTheRevocationFloor(t *testing.T) {
 	})
 }
 
-func TestQ5RelayAnswersOnlyFromTheLeaderThatTheSenderNames(t *testing.T) {
+func TestQ3RelayAnswersOnlyFromTheLeaderThatTheSenderNames(t *testing.T) {
 	runWithRelays(t, coherence.ModeQuorum, func(f *lookupFixture) {
 		leader, _ := f.findLeader()
 		_, err := f.callRelay(leader.ID)
@@ -158,7 +158,7 @@ func TestQ5RelayAnswersOnlyFromTheLeaderThatTheSenderNames(t *testing.T) {
 	})
 }
 
-func TestQ5RelayInLeaseModeUsesNoLease(t *testing.T) {
+func TestQ3RelayInLeaseModeUsesNoLease(t *testing.T) {
 	runWithRelays(t, coherence.ModeLease, func(f *lookupFixture) {
 		leader, _ := f.findLeader()
 		for range 20 {

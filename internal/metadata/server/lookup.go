@@ -149,7 +149,7 @@ func (l *lookup) finishBlocking(read func() error) {
 }
 
 func (l *lookup) serveAsFollower() {
-	if !l.request.AllowsFollower {
+	if !l.request.AllowsFollower || l.mode != journal.ReadLease {
 		l.reply(l.finish(&journal.NotLeaderError{}))
 		return
 	}
@@ -158,15 +158,7 @@ func (l *lookup) serveAsFollower() {
 		hashes[index] = l.validations[index].Hash
 	}
 	l.followerKeyCount.Add(float64(len(hashes)))
-	if l.mode == journal.ReadLease {
-		l.finishBlocking(func() error { return replica.ReadAsFollower(hashes, maxReleaseWait, l.read) })
-		return
-	}
-	replica.RequestReadIndex(hashes, func(index journal.ReadIndex) {
-		l.finishAttempt(replica.ReadAtIndex(index, hashes, 0, l.read), func() error {
-			return replica.ReadAtIndex(index, hashes, maxReleaseWait, l.read)
-		})
-	})
+	l.finishBlocking(func() error { return replica.ReadAsFollower(hashes, maxReleaseWait, l.read) })
 }
 
 func (l *lookup) prepareItems() {

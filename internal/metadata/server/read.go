@@ -8,8 +8,12 @@ import (
 	"github.com/tyto-store/tyto/internal/rpc"
 )
 
-// countSharedRead creates the demand for a roster, with leases only if reads may rely on them.
-func (s *Server) countSharedRead(shard *localShard) { shard.replica.CountSharedRead(s.readMode) }
+// countSharedRead creates the demand for a roster, if reads may rely on its leases.
+func (s *Server) countSharedRead(shard *localShard) {
+	if s.readMode == journal.ReadLease {
+		shard.replica.CountSharedRead()
+	}
+}
 
 func (s *Server) getReadMode(needsQuorum bool) journal.ReadMode {
 	if needsQuorum {
@@ -38,10 +42,11 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.Re
 			}
 			return err
 		}
+		mode := s.getReadMode(request.NeedsQuorum)
 		isShared := request.Query == metadata.Query_QUERY_OBJECT_PAGE
-		if isShared && request.AllowsFollower && shard.replica.LeaderTerm() == 0 {
-			err = scanAsFollower(shard.replica, s.getReadMode(request.NeedsQuorum), read)
-		} else if err = shard.replica.Read(ctx, s.getReadMode(request.NeedsQuorum), read); isShared && err == nil {
+		if isShared && request.AllowsFollower && mode == journal.ReadLease && shard.replica.LeaderTerm() == 0 {
+			err = shard.replica.ReadAsFollower([]uint64{journal.AllKeys}, maxReleaseWait, read)
+		} else if err = shard.replica.Read(ctx, mode, read); isShared && err == nil {
 			s.countSharedRead(shard)
 		}
 	}
@@ -49,14 +54,4 @@ func (s *Server) serveRead(ctx context.Context, _ rpc.Peer, request *metadata.Re
 		return &metadata.ReadResponse{Status: metadata.Status_STATUS_NOT_LEADER, Hint: s.getHint(request.Key)}, nil
 	}
 	return response, err
-}
-
-func scanAsFollower(replica *journal.Replica, mode journal.ReadMode, read func(journal.ReadView) error) error {
-	keyHashes := []uint64{journal.AllKeys}
-	if mode == journal.ReadLease {
-		return replica.ReadAsFollower(keyHashes, maxReleaseWait, read)
-	}
-	indexes := make(chan journal.ReadIndex, 1)
-	replica.RequestReadIndex(keyHashes, func(index journal.ReadIndex) { indexes <- index })
-	return replica.ReadAtIndex(<-indexes, keyHashes, maxReleaseWait, read)
 }

@@ -117,8 +117,6 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 		case response.Hint != nil:
 			b.router.Observe(response.Hint)
 			err = metadata.ErrNotLeader
-		case !b.isLeader() && b.isRefusedLease(response.Proof):
-			err = errLeaseUnverified
 		case len(response.Results) != len(batch.Validations):
 			err = fmt.Errorf("reply has %d results for %d keys", len(response.Results), len(batch.Validations))
 		default:

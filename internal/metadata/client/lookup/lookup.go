@@ -182,9 +182,6 @@ func (r *Reader) GetObject(ctx context.Context, key coherence.Key, byteRange coh
 func (r *Reader) findBatcher(validation *recordValidation, now clock.Instant) *lookupBatcher {
 	targets := r.findKeyTargets(validation.Key)
 	switch {
-	case validation.IsHot(now) && !r.prover.AcceptsLeases():
-		// A follower would add a call for its index, and the wait until it has applied the last write.
-		return targets.leaderBatcher
 	case validation.IsHot(now):
 		// One node in each zone could not answer all gateways, and the leader is busy with the writes.
 		return targets.chooseBatcher(r.gatewayID, now, true)

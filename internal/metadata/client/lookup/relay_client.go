@@ -16,7 +16,7 @@ import (
 )
 
 // A leader cannot answer every gateway of a large cluster every few milliseconds. So the gateways of a zone ask a few
-// relays for a popular key, and only those ask the leader (Q5). journal/decisions/lookup-relays.md has the measurements.
+// relays for a popular key, and only those ask the leader (Q3). journal/decisions/lookup-relays.md has the measurements.
 const (
 	// By default a key has relays from defaultRelayReadRate reads a second, in a cluster of more than smallClusterNodeCount.
 	defaultRelayReadRate  = 10_000

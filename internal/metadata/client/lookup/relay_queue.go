@@ -95,7 +95,7 @@ func (q *relayQueue) recordRoundTrip(roundTrip time.Duration) {
 }
 
 // answerBatch takes the reply to batch. It also answers the earlier batches, whose reads had all arrived when batch
-// was sent (Q5). So a slow relay delays its reads by one interval.
+// was sent (Q3). So a slow relay delays its reads by one interval.
 func (q *relayQueue) answerBatch(batch *relayBatch, answer relayAnswer, now time.Time) {
 	count := slices.Index(q.sent, batch) + 1
 	if count > 0 {

@@ -30,7 +30,7 @@ func sendBatches(t *testing.T, queue *relayQueue, count int) (batches []*relayBa
 	return batches
 }
 
-func TestQ5ReadSharesOnlyAnUnsentRelayRequest(t *testing.T) {
+func TestQ3ReadSharesOnlyAnUnsentRelayRequest(t *testing.T) {
 	var queue relayQueue
 	sent := sendBatches(t, &queue, 1)[0]
 	open := queue.addRead(recordValidation{})
@@ -41,7 +41,7 @@ func TestQ5ReadSharesOnlyAnUnsentRelayRequest(t *testing.T) {
 	require.Equal(t, startTime.Add(coherence.HotKeyInterval), queue.getDeadline())
 }
 
-func TestQ5RelayAnswersEarlierBatchesAndNoLaterOne(t *testing.T) {
+func TestQ3RelayAnswersEarlierBatchesAndNoLaterOne(t *testing.T) {
 	var queue relayQueue
 	batches, answer := sendBatches(t, &queue, 3), relayAnswer{record: &metadata.Object{}}
 	queue.answerBatch(batches[1], answer, startTime.Add(3*time.Millisecond))

@@ -14,7 +14,7 @@ import (
 // maxRelayedRequests bounds the requests of other gateways that wait at a relay.
 const maxRelayedRequests = 256
 
-// serveRelay answers another gateway by a quorum read that it sends after the request has arrived (Q5). It makes one attempt.
+// serveRelay answers another gateway by a quorum read that it sends after the request has arrived (Q3). It makes one attempt.
 func (r *Reader) serveRelay(ctx context.Context, _ rpc.Peer, request *metadata.RelayRequest) (*metadata.LookupResponse, error) {
 	defer r.relayedRequestCount.Add(-1)
 	if r.relayedRequestCount.Add(1) > maxRelayedRequests {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
@@ -59,9 +60,9 @@ func (t *readTargets) getBatcherLocked(node topology.NodeID) *lookupBatcher {
 	return t.batchers[node]
 }
 
-// observeRoster takes the roster in a reply.
+// observeRoster takes the roster in a reply. Followers answer only under leases, so a gateway that accepts none has no roster.
 func (t *readTargets) observeRoster(nodes []topology.NodeID) {
-	if slices.Equal(nodes, t.roster.Load().nodes) {
+	if slices.Equal(nodes, t.roster.Load().nodes) || !t.prover.AcceptsLeases() && !failpoint.IsEnabled("use-roster-in-quorum-mode") {
 		return
 	}
 	t.mutex.Lock()
@@ -96,12 +97,6 @@ func scoreNode(hash uint64, node topology.NodeID) uint64 {
 	return (high ^ low) * 0x9e3779b97f4a7c15
 }
 
-// isRefusedLease reports whether a follower has answered under a lease although the gateway needs a quorum, as those
-// of protocol version 3 do.
-func (t *readTargets) isRefusedLease(proof *metadata.LeaseProof) bool {
-	return !t.prover.AcceptsLeases() && !proof.GetIsQuorum()
-}
-
 // readAtFollower returns nil if the leader must answer request.
 func (t *readTargets) readAtFollower(ctx context.Context, request *metadata.ReadRequest, read *arrival) *metadata.ReadResponse {
 	batcher := t.chooseBatcher(rand.Uint64(), read.time, false)
@@ -111,9 +106,9 @@ func (t *readTargets) readAtFollower(ctx context.Context, request *metadata.Read
 	ctx, cancel := context.WithTimeout(ctx, followerTimeout)
 	defer cancel()
 	t.prepareProof(read, batcher.node)
-	request.NeedsQuorum, request.AllowsFollower = !t.prover.AcceptsLeases(), true
+	request.NeedsQuorum, request.AllowsFollower = false, true
 	response, err := metadata.ReadMethod.Call(ctx, t.transport, t.view.GetAddress(batcher.node), request)
-	if request.AllowsFollower = false; err != nil || response.Status.NeedsOtherLeader() || t.isRefusedLease(response.Proof) {
+	if request.AllowsFollower = false; err != nil || response.Status.NeedsOtherLeader() {
 		t.router.Observe(response.GetHint())
 		batcher.avoid(t.prover.Now())
 		return nil

@@ -2,6 +2,7 @@ package journal
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// maxRoundWaiters bounds the requests that wait for the rounds of one shard, and for heartbeats on one store.
 	maxRoundWaiters = 1 << 13
 )
+
+var usesSpare = os.Getenv("XP_ROUNDS") == "spare"
 
 // roundPeer is the latency of another store, for all shards.
 type roundPeer struct {
@@ -180,6 +183,9 @@ func (s *roundSchedule) getDeadline() time.Time {
 		return time.Time{}
 	case s.newWaiterCount > 0:
 		interval := min(max(s.meanRoundTrip/2, minRoundInterval), maxRoundInterval)
+		if usesSpare {
+			interval = min(max(s.meanRoundTrip, 2*minRoundInterval), maxRoundInterval)
+		}
 		return s.lastSendTime.Add(time.Duration(float64(interval) * min(1, pacingGain*s.overlapShare)))
 	case !s.isHedged:
 		return s.lastSendTime.Add(2*s.meanRoundTrip + hedgeMargin)
@@ -218,6 +224,9 @@ func (s *roundSchedule) advance(now time.Time, actions *roundActions) {
 func (s *roundSchedule) selectVoters(quorum *readQuorum, now time.Time) []*roundVoter {
 	round, missingCount := quorum.waiters[len(quorum.waiters)-1].round, quorum.requiredCount
 	s.candidates = s.candidates[:0]
+	if usesSpare {
+		missingCount++
+	}
 	for index := range quorum.voters {
 		if voter := &quorum.voters[index]; voter.acknowledgedRound >= round {
 			missingCount--

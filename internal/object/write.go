@@ -130,11 +130,9 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	defer stall.stop()
 	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
 	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}
-	// MD5 is the slowest stage and cannot be split, so it runs beside receiving and replication.
-	digest := md5.New()
-	written, err := s.writer.WriteObserved(transferContext, owner, payload.Size, reader, func(chunk []byte) { digest.Write(chunk) })
+	written, digest, err := s.writer.WriteHashed(transferContext, owner, payload.Size, reader)
 	stall.pause()
-	part := &metadata.Part{WriteId: owner.WriteID[:], Size: uint64(reader.size), Md5: digest.Sum(nil)}
+	part := &metadata.Part{WriteId: owner.WriteID[:], Size: uint64(reader.size), Md5: digest}
 	if err == nil {
 		defer written.Release()
 		part.Segments = written.Segments

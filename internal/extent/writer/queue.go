@@ -19,6 +19,8 @@ type appendRequest struct {
 	start  uint64
 	blocks [][]byte // The append stream may still read them after a caller has given up.
 	length int
+	// onDequeue, if not nil, runs when the request leaves the queue, and perhaps again. It must not block.
+	onDequeue func()
 
 	// isComplete is set by whichever comes first: the append stream with a result, or the caller giving up.
 	isComplete atomic.Bool
@@ -33,12 +35,19 @@ func (r *appendRequest) getFrameSize() int { return extent.GetFrameSize(r.length
 
 func (r *appendRequest) isPending() bool { return !r.isComplete.Load() }
 
+func (r *appendRequest) notifyDequeue() {
+	if r.onDequeue != nil {
+		r.onDequeue()
+	}
+}
+
 // completeRequest delivers a result, and reports whether the caller is still waiting for it.
 func (r *appendRequest) completeRequest(segment *extent.Segment, target *openExtent, err error) bool {
 	if r.isComplete.Swap(true) {
 		return false
 	}
 	r.segment, r.extent, r.err = segment, target, err
+	r.notifyDequeue()
 	close(r.done)
 	return true
 }
@@ -82,7 +91,11 @@ type appendQueue struct {
 func newAppendQueue() *appendQueue { return &appendQueue{signal: make(chan struct{}, 1)} }
 
 func (q *appendQueue) submit(owner extent.Owner, start uint64, blocks [][]byte) *appendRequest {
-	request := &appendRequest{owner: owner, start: start, blocks: blocks, length: extent.SumLengths(blocks), done: make(chan struct{})}
+	return q.submitNotifying(owner, start, blocks, nil)
+}
+
+func (q *appendQueue) submitNotifying(owner extent.Owner, start uint64, blocks [][]byte, onDequeue func()) *appendRequest {
+	request := &appendRequest{owner: owner, start: start, blocks: blocks, length: extent.SumLengths(blocks), onDequeue: onDequeue, done: make(chan struct{})}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isClosed {
@@ -134,6 +147,7 @@ func (q *appendQueue) take(batch []*appendRequest, maxBytes int) []*appendReques
 				break
 			}
 			batch = append(batch, request)
+			request.notifyDequeue()
 		}
 		q.queuedBytes -= request.getFrameSize()
 	}

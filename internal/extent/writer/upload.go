@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/md5lanes"
 )
 
 const (
@@ -26,20 +27,25 @@ var blockPool = sync.Pool{New: func() any { return new([extent.BlockSize]byte) }
 // Write stores body, which it reads to the end, in bounded memory. size is a hint, and -1 if it is
 // unknown. An error of body is returned wrapped.
 func (w *Writer) Write(ctx context.Context, owner extent.Owner, size int64, body io.Reader) (*Written, error) {
-	return w.WriteObserved(ctx, owner, size, body, func([]byte) {})
+	return w.writeBody(ctx, owner, size, body, nil)
 }
 
-// WriteObserved is Write, and also passes the body's bytes in order to observe, which must not retain
-// them. observe runs in parallel with reading the body, and never after WriteObserved has returned.
-func (w *Writer) WriteObserved(ctx context.Context, owner extent.Owner, size int64, body io.Reader, observe func(chunk []byte)) (*Written, error) {
+// WriteHashed is Write, and also returns the MD5 of body. That is the slowest stage, so it runs beside receiving and replication.
+func (w *Writer) WriteHashed(ctx context.Context, owner extent.Owner, size int64, body io.Reader) (_ *Written, md5 []byte, _ error) {
+	digest := w.digests.NewDigest()
+	written, err := w.writeBody(ctx, owner, size, body, digest)
+	return written, digest.Sum(), err
+}
+
+func (w *Writer) writeBody(ctx context.Context, owner extent.Owner, size int64, body io.Reader, digest *md5lanes.Digest) (*Written, error) {
 	if err := checkOwner(&owner); err != nil {
 		return nil, err
 	}
 	u := &upload{
-		writer: w, owner: owner, size: size, observe: observe,
-		slots: make(chan struct{}, maxSegmentsInFlight), observed: make(chan struct{}), segmentSize: initialSegmentSize,
+		writer: w, owner: owner, size: size, digest: digest,
+		slots: make(chan struct{}, maxSegmentsInFlight), hashed: make(chan struct{}), segmentSize: initialSegmentSize,
 	}
-	close(u.observed)
+	close(u.hashed)
 	u.ctx, u.cancel = context.WithCancelCause(ctx)
 	defer u.cancel(nil)
 	stopRelocation := u.startRelocation()
@@ -62,10 +68,10 @@ func (w *Writer) WriteObserved(ctx context.Context, owner extent.Owner, size int
 // upload cuts one body into segments. It reserves a segment's memory only when the first block has
 // arrived, and a timer sends a segment that fills slowly, so a stalled client holds no budget.
 type upload struct {
-	writer  *Writer
-	owner   extent.Owner
-	size    int64
-	observe func([]byte)
+	writer *Writer
+	owner  extent.Owner
+	size   int64
+	digest *md5lanes.Digest // It may be nil.
 
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -76,7 +82,7 @@ type upload struct {
 	filling     *pendingSegment
 	start       uint64 // Of the segment that is filling, or else of the next one.
 	segmentSize int
-	observed    chan struct{} // Closed when every earlier segment has been observed.
+	hashed      chan struct{} // Closed when every earlier segment has been hashed.
 	requests    []*appendRequest
 }
 
@@ -205,20 +211,22 @@ func (u *upload) flushLocked() {
 	if u.start == 0 && u.size >= 0 && u.size <= extent.MaxSmallSize {
 		queue = u.writer.smallQueue
 	}
-	request := queue.submit(u.owner, u.start, segment.blocks)
+	// A segment that waits in the queue can wait for others to be hashed with, at no cost in latency.
+	queued, onDequeue := context.WithCancel(u.ctx)
+	request := queue.submitNotifying(u.owner, u.start, segment.blocks, onDequeue)
 	u.requests = append(u.requests, request)
 	u.start += uint64(request.length)
 	// A fast body soon sends full segments, and a slow one reserves about what it sends.
 	u.segmentSize = min(2*len(segment.blocks)*extent.BlockSize, extent.MaxSegmentSize)
-	previous, observed := u.observed, make(chan struct{})
-	u.observed = observed
+	previous, hashed := u.hashed, make(chan struct{})
+	u.hashed = hashed
 	u.segments.Go(func() {
 		defer freeMemory()
 		<-previous
-		for _, block := range segment.blocks {
-			u.observe(block)
+		if u.digest != nil {
+			u.digest.WriteChunks(segment.blocks, queued.Done())
 		}
-		close(observed)
+		close(hashed)
 		if err := request.wait(u.ctx); err != nil {
 			u.cancel(err)
 			return

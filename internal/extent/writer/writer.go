@@ -21,6 +21,7 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/health"
 	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/md5lanes"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -64,6 +65,7 @@ type Writer struct {
 	health    *health.Tracker
 	allocator *allocator
 	metrics   writerMetrics
+	digests   md5lanes.Group
 
 	smallQueue, bulkQueue, backgroundQueue *appendQueue
 	smallBudget, bulkBudget, slowBudget    *semaphore.Weighted

@@ -3,6 +3,7 @@ package writer_test
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"fmt"
 	"io"
 	"slices"
@@ -245,17 +246,36 @@ func TestSuspendedWriterDoesNotUseItsOldExtents(t *testing.T) {
 	})
 }
 
-func TestLargeBodySpansExtentsAndIsObservedInOrder(t *testing.T) {
+func TestLargeBodySpansExtentsAndIsHashedInOrder(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		writer, object := gateway.StartWriter(writer.Config{MaxExtentSize: 2 << 20}), extenttest.NewObject(9<<20+17)
-		var observed []byte
 		body := iotest.DataErrReader(bytes.NewReader(object.Data))
-		written, err := writer.WriteObserved(t.Context(), object.Owner, -1, body, func(chunk []byte) { observed = append(observed, chunk...) })
+		written, actualMD5, err := writer.WriteHashed(t.Context(), object.Owner, -1, body)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(object.Data, observed))
+		require.Equal(t, md5.Sum(object.Data), [md5.Size]byte(actualMD5))
 		object.Segments = written.Segments
 		require.True(t, slices.ContainsFunc(object.Segments, func(segment *extent.Segment) bool { return extent.ID(segment.ExtentId) != object.GetExtent() }))
 		cluster.Nodes[5].RequireReadable(object)
+	})
+}
+
+func TestQueuedBodiesGetTheirOwnDigests(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		writer := gateway.StartWriter(writer.Config{})
+		for _, remote := range cluster.Nodes[3:] {
+			cluster.Network.SetConditions(remote.Name, gateway.Name, rpc.Conditions{Delay: 2 * time.Millisecond})
+		}
+		var uploads sync.WaitGroup
+		for index := range 12 {
+			uploads.Go(func() {
+				time.Sleep(time.Duration(index) * 100 * time.Microsecond)
+				object := extenttest.NewObject(extent.MaxSmallSize + 1 + index*20_000)
+				_, actualMD5, err := writer.WriteHashed(t.Context(), object.Owner, int64(len(object.Data)), bytes.NewReader(object.Data))
+				assert.NoError(t, err)
+				assert.Equal(t, md5.Sum(object.Data), [md5.Size]byte(actualMD5))
+			})
+		}
+		uploads.Wait()
 	})
 }
 

@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"github.com/tyto-store/tyto/internal/knob"
 	"errors"
 	"io"
 	"net"
@@ -17,8 +18,6 @@ import (
 const (
 	// A client makes progress by sending or accepting progressSize bytes.
 	progressSize  = 4 << 10
-	maxWriteSize  = 256 << 10
-	maxUnsentSize = 2 * maxWriteSize
 	// maxSmallResponseSize is the largest body whose packets have the default priority.
 	maxSmallResponseSize = 256 << 10
 	// maxRecordSize is the most that one TLS record holds.
@@ -209,3 +208,7 @@ func (s *socket) writeAll(data []byte) error {
 	}
 	return nil
 }
+
+var maxUnsentSize = knob.Get("K_LOWAT", 524288)
+
+var maxWriteSize = knob.Get("K_WRITE", 262144)

@@ -3,6 +3,7 @@
 package md5lanes
 
 import (
+	"github.com/tyto-store/tyto/internal/knob"
 	"crypto/md5"
 	"encoding"
 	"encoding/binary"
@@ -16,7 +17,6 @@ import (
 const (
 	laneCount = 16
 	// minLaneCount is the number of streams from which lanes cost less than crypto/md5.
-	minLaneCount = 3
 	// The marshaled form of crypto/md5 has a prefix, the state, the buffered bytes and the length. Its integers are big-endian.
 	stateOffset  = 4
 	lengthOffset = stateOffset + md5.Size + md5.BlockSize
@@ -176,3 +176,5 @@ func (d *Digest) importState(marshaled []byte, states *laneStates, lane int) {
 		panic(fmt.Sprintf("md5lanes: crypto/md5 refuses its own state: %v", err))
 	}
 }
+
+var minLaneCount = knob.Get("K_LANES", 3)

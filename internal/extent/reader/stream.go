@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"github.com/tyto-store/tyto/internal/knob"
 	"context"
 	"errors"
 	"fmt"
@@ -13,9 +14,7 @@ import (
 const (
 	// A fetch has bulkFetchBlocks if the read budget allows. Otherwise it has smallFetchBlocks and no
 	// read-ahead, so slow clients that hold the budget block nobody.
-	bulkFetchBlocks  = 16
 	smallFetchBlocks = 2
-	maxReadAhead     = 3
 	// slowStartBytes is what a client that has stalled must accept again before its fetches are large.
 	slowStartBytes = 4 << 20
 	// maxCachedRead is the longest read whose blocks enter the cache. Above extent.MaxSmallSize they do so only at their second miss,
@@ -240,3 +239,7 @@ func (s *Stream) Close() {
 		s.err = io.ErrClosedPipe
 	}
 }
+
+var bulkFetchBlocks = knob.Get("K_FETCH", 16)
+
+var maxReadAhead = knob.Get("K_AHEAD", 3)

@@ -18,7 +18,7 @@ import (
 const (
 	// standbysPerPair lets every foreground append stream fail over at once, and lets the standbys of a pair
 	// avoid each node in turn.
-	standbysPerPair = 1 + bulkStreamCount
+	standbysPerPair = 1 + 4
 	maxStandbys     = 3 * topology.ZoneCount * standbysPerPair
 	// standbyLifetime bounds the time for which an idle writer holds back the oldest active epoch.
 	standbyLifetime = 3 * time.Minute

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"github.com/tyto-store/tyto/internal/knob"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,7 +33,7 @@ var (
 		class: rpc.ClassData, maxBatchBytes: 2 << 20, maxLateDelay: 150 * time.Millisecond, lateMargin: 20 * time.Millisecond, hedgesEarly: true,
 	}
 	bulkProfile = streamProfile{
-		class: rpc.ClassBulk, maxBatchBytes: extent.MaxSegmentSize + extent.BlockSize, maxLateDelay: 400 * time.Millisecond, asyncReplicaTimeout: 500 * time.Millisecond,
+		class: rpc.ClassBulk, maxBatchBytes: knob.Get("K_BATCH", 4096)<<10 + extent.BlockSize, maxLateDelay: 400 * time.Millisecond, asyncReplicaTimeout: 500 * time.Millisecond,
 	}
 	// Compaction does not hedge: its delays come from the throttle, and each piece has a timeout.
 	backgroundProfile = streamProfile{class: rpc.ClassBackground, maxBatchBytes: 1 << 20, maxLateDelay: extentLease, asyncReplicaTimeout: 2 * time.Second}

@@ -2,6 +2,7 @@
 package writer
 
 import (
+	"github.com/tyto-store/tyto/internal/knob"
 	"cmp"
 	"context"
 	"errors"
@@ -35,7 +36,6 @@ const (
 	smallBudgetTimeout = time.Second
 	bulkBudgetTimeout  = 30 * time.Second
 
-	bulkStreamCount = 2
 	closeTimeout    = time.Second
 )
 
@@ -274,3 +274,5 @@ func acquireBudget(ctx context.Context, budget *semaphore.Weighted, byteCount in
 	}
 	return nil
 }
+
+var bulkStreamCount = knob.Get("K_STREAMS", 2)

@@ -8,6 +8,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -93,6 +94,8 @@ type Queue[Record any] struct {
 	isFlushScheduled bool
 	// minRoundTrip is 0 before the first reply.
 	minRoundTrip, meanQueueingDelay time.Duration
+	lastArrival                     clock.Instant
+	meanGap                         time.Duration
 	// sent is the batch in flight that the failpoint join-sent-validation shares.
 	sent *Batch[Record]
 }
@@ -104,6 +107,8 @@ func (q *Queue[Record]) Add(validation Validation[Record], now clock.Instant) (b
 	if q.sent != nil && len(q.sent.Validations) > 0 && q.sent.Validations[0].Key == validation.Key {
 		return q.sent, 0, Action[Record]{}
 	}
+	flow.UpdateMean(&q.meanGap, max(0, min(now.Sub(q.lastArrival), 2*maximumPipelineInterval)), 16)
+	q.lastArrival = now
 	batch = q.openLocked()
 	batch.NeedsQuorum = batch.NeedsQuorum || validation.NeedsQuorum
 	batch.isUrgent = batch.isUrgent || !validation.Cached.IsHot(now)
@@ -186,9 +191,12 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 		interval = HotKeyInterval << max(0, q.inFlightCount-1)
 	case q.inFlightCount > 0:
 		interval = max(pipelineInterval, q.meanQueueingDelay)
+		if xp.Has('Q') && q.meanGap > interval/2 {
+			interval = 0
+		}
 	}
 	if delay := q.lastSendTime.Add(interval).Sub(now); interval > 0 && delay > 0 {
-		if q.inFlightCount > 0 || q.isFlushScheduled {
+		if q.inFlightCount > 0 && !xp.Has('Q') || q.isFlushScheduled {
 			return Action[Record]{}
 		}
 		q.isFlushScheduled = true

@@ -14,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A failed request stays in flight for a backoff before its reads try again. Retries join ordinary
@@ -74,6 +75,7 @@ func (b *lookupBatcher) validate(ctx context.Context, validation recordValidatio
 	case <-ctx.Done():
 		return nil, errLookupFailed
 	}
+	xp.Observe(xp.QueueWait, batch.SendTime.Sub(now))
 	shared := &batch.Validations[index]
 	if !errors.Is(shared.Err, errLookupFailed) && !b.isCurrent(batch.Lease, read) {
 		return nil, errLeaseUnverified
@@ -121,6 +123,7 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 		default:
 			b.applyResponse(batch, request, response, now)
 			b.retryDelay.Store(0)
+			xp.Observe(xp.Call, now.Sub(batch.SendTime))
 			b.queue.RecordRoundTrip(now.Sub(batch.SendTime))
 			if b.isLeader() {
 				route.EndCall(true)
@@ -165,7 +168,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	}
 	// A replica in this zone costs no cross-zone bytes. But a block costs a busy leader more than many records.
 	isRemote := b.node != b.view.SelfID()
-	prefersBlocks := !isInOtherZone(b.view, b.node) && (!b.isLeader() || !b.queue.IsCongested())
+	prefersBlocks := !xp.Has('B') && !isInOtherZone(b.view, b.node) && (!b.isLeader() || !b.queue.IsCongested())
 	items := make([]metadata.LookupItem, len(batch.Validations))
 	for index := range items {
 		item, validation := &items[index], &batch.Validations[index]

@@ -74,7 +74,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&config.Multipart, "multipart", false, "send each PUT as a multipart upload of one part")
 	flags.IntVar(&config.Objects, "objects", 0, "objects written before the measurement (default by workload and number of servers)")
 	flags.IntVar(&config.Connections, "connections", 0, "connections, spread over the endpoints (default by workload)")
-	flags.IntVar(&config.Writers, "writers", 0, "hot-key: additional connections that overwrite the key (default 64)")
+	flags.IntVar(&config.Writers, "writers", 0, "hot-key: additional connections that overwrite the key (default: --write-rate times the PUT limit, from 64 to 4096)")
 	flags.Float64Var(&config.WriteRate, "write-rate", 0, "hot-key: overwrites per second (default 5000)")
 	flags.IntVar(&config.Probes, "probes", 8, "keys whose availability gaps are measured")
 	flags.DurationVar(&config.Timeout, "timeout", workload.DefaultTimeout, "timeout of one request")

@@ -44,6 +44,9 @@ type Entry[Record any] struct {
 	isEncodedOnly bool
 }
 
+// GetEncoding returns the stored form of Record, which must not be modified.
+func (e *Entry[Record]) GetEncoding() []byte { return e.encoded }
+
 // CountRead records one read of the entry.
 func (e *Entry[Record]) CountRead() {
 	if e.readCount.Load() < changedKeyReadCount {

@@ -21,6 +21,9 @@ const (
 	// The queueing delay of recent requests replaces pipelineInterval if it is longer, up to maximumPipelineInterval.
 	// Reads then wait in a batch, which saves messages, instead of in the run queues of overloaded nodes.
 	maximumPipelineInterval = 50 * time.Millisecond
+	// A read waits for an interval only if minArrivalsPerInterval reads are expected in it. Otherwise it would wait for the
+	// request in flight, and then leave alone (journal/decisions/lookup-waits.md).
+	minArrivalsPerInterval = 2
 	// HotKeyInterval is the least time between requests that only hot keys need. It makes the
 	// load from such a key depend on the number of gateways, and not on the number of readers. Each request in
 	// flight after the first doubles it.
@@ -41,11 +44,16 @@ type Validation[Record any] struct {
 	Range Range
 	// NeedsQuorum asks for an answer that relies on no lease.
 	NeedsQuorum bool
+	// IsPopular paces the key like a hot one, although it may never change.
+	IsPopular bool
 
 	// The sender sets the result before it closes Batch.Done: the current entry, or an error.
 	Result *Entry[Record]
 	Err    error
 }
+
+// IsHot reports whether the key's requests are paced by HotKeyInterval.
+func (v *Validation[Record]) IsHot(now clock.Instant) bool { return v.IsPopular || v.Cached.IsHot(now) }
 
 // Batch is the content of one request to a shard leader. An empty batch only renews the session.
 type Batch[Record any] struct {
@@ -56,8 +64,10 @@ type Batch[Record any] struct {
 
 	// NeedsQuorum is set if any validation needs one.
 	NeedsQuorum bool
-	// The sender sets Lease with the results.
-	Lease AnswerLease
+	// The sender sets these with the results. The last two describe the shard that has answered.
+	Lease           AnswerLease
+	RevocationFloor uint64
+	RebuildIDs      []uint64
 
 	// isUrgent is false while the batch holds only hot keys.
 	isUrgent bool
@@ -91,6 +101,9 @@ type Queue[Record any] struct {
 	isFlushScheduled bool
 	// minRoundTrip is 0 before the first reply.
 	minRoundTrip, meanQueueingDelay time.Duration
+	// lastArrival is 0 before the first read. meanArrivalGap is a moving average of the time between two.
+	lastArrival    clock.Instant
+	meanArrivalGap time.Duration
 	// sent is the batch in flight that the failpoint join-sent-validation shares.
 	sent *Batch[Record]
 }
@@ -102,12 +115,16 @@ func (q *Queue[Record]) Add(validation Validation[Record], now clock.Instant) (b
 	if q.sent != nil && len(q.sent.Validations) > 0 && q.sent.Validations[0].Key == validation.Key {
 		return q.sent, 0, Action[Record]{}
 	}
+	if q.lastArrival != 0 {
+		flow.UpdateMean(&q.meanArrivalGap, max(0, min(now.Sub(q.lastArrival), maximumPipelineInterval)), 16)
+	}
+	q.lastArrival = now
 	batch = q.openLocked()
 	batch.NeedsQuorum = batch.NeedsQuorum || validation.NeedsQuorum
-	batch.isUrgent = batch.isUrgent || !validation.Cached.IsHot(now)
+	batch.isUrgent = batch.isUrgent || !validation.IsHot(now)
 	for ; index < len(batch.Validations); index++ {
 		if shared := &batch.Validations[index]; shared.Hash == validation.Hash && shared.Key == validation.Key {
-			shared.Range = cmp.Or(shared.Range, validation.Range)
+			shared.Range, shared.IsPopular = cmp.Or(shared.Range, validation.Range), shared.IsPopular || validation.IsPopular
 			break
 		}
 	}
@@ -183,7 +200,9 @@ func (q *Queue[Record]) decideLocked(now clock.Instant) Action[Record] {
 	case !batch.isUrgent:
 		interval = HotKeyInterval << max(0, q.inFlightCount-1)
 	case q.inFlightCount > 0:
-		interval = max(pipelineInterval, q.meanQueueingDelay)
+		if interval = max(pipelineInterval, q.meanQueueingDelay); interval < minArrivalsPerInterval*q.meanArrivalGap {
+			interval = 0
+		}
 	}
 	if delay := q.lastSendTime.Add(interval).Sub(now); interval > 0 && delay > 0 {
 		if q.inFlightCount > 0 || q.isFlushScheduled {

@@ -388,6 +388,60 @@ func (x *LookupResult) GetBlockIndex() int64 {
 	return 0
 }
 
+// RelayRequest asks another gateway for a quorum read of one key. The reply is a LookupResponse with a whole record.
+type RelayRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that the sender would ask itself.
+	Leader        uint32      `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Item          *LookupItem `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RelayRequest) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetItem() *LookupItem {
+	if x != nil {
+		return x.Item
+	}
+	return nil
+}
+
 type InvalidateRequest struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	ShardId       uint64                   `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -398,7 +452,7 @@ type InvalidateRequest struct {
 
 func (x *InvalidateRequest) Reset() {
 	*x = InvalidateRequest{}
-	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
+	mi := &file_internal_metadata_lookup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +464,7 @@ func (x *InvalidateRequest) String() string {
 func (*InvalidateRequest) ProtoMessage() {}
 
 func (x *InvalidateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_lookup_proto_msgTypes[4]
+	mi := &file_internal_metadata_lookup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +477,7 @@ func (x *InvalidateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InvalidateRequest.ProtoReflect.Descriptor instead.
 func (*InvalidateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_lookup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InvalidateRequest) GetShardId() uint64 {
@@ -483,7 +537,10 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\tis_leased\x18\x03 \x01(\bR\bisLeased\x12\x14\n" +
 	"\x05block\x18\x05 \x01(\fR\x05block\x12\x1f\n" +
 	"\vblock_index\x18\x06 \x01(\x03R\n" +
-	"blockIndexJ\x04\b\x04\x10\x05\"e\n" +
+	"blockIndexJ\x04\b\x04\x10\x05\"U\n" +
+	"\fRelayRequest\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\rR\x06leader\x12-\n" +
+	"\x04item\x18\x02 \x01(\v2\x19.tyto.metadata.LookupItemR\x04item\"e\n" +
 	"\x11InvalidateRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x125\n" +
 	"\x06update\x18\x02 \x01(\v2\x1d.tyto.coherence.SessionUpdateR\x06updateB.Z,github.com/tyto-store/tyto/internal/metadatab\x06proto3"
@@ -500,33 +557,35 @@ func file_internal_metadata_lookup_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_lookup_proto_rawDescData
 }
 
-var file_internal_metadata_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_metadata_lookup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_metadata_lookup_proto_goTypes = []any{
 	(*LookupRequest)(nil),           // 0: tyto.metadata.LookupRequest
 	(*LookupItem)(nil),              // 1: tyto.metadata.LookupItem
 	(*LookupResponse)(nil),          // 2: tyto.metadata.LookupResponse
 	(*LookupResult)(nil),            // 3: tyto.metadata.LookupResult
-	(*InvalidateRequest)(nil),       // 4: tyto.metadata.InvalidateRequest
-	(*coherence.SessionState)(nil),  // 5: tyto.coherence.SessionState
-	(*routing.Hint)(nil),            // 6: tyto.metadata.routing.Hint
-	(*coherence.SessionUpdate)(nil), // 7: tyto.coherence.SessionUpdate
-	(*LeaseProof)(nil),              // 8: tyto.metadata.LeaseProof
-	(Status)(0),                     // 9: tyto.metadata.Status
+	(*RelayRequest)(nil),            // 4: tyto.metadata.RelayRequest
+	(*InvalidateRequest)(nil),       // 5: tyto.metadata.InvalidateRequest
+	(*coherence.SessionState)(nil),  // 6: tyto.coherence.SessionState
+	(*routing.Hint)(nil),            // 7: tyto.metadata.routing.Hint
+	(*coherence.SessionUpdate)(nil), // 8: tyto.coherence.SessionUpdate
+	(*LeaseProof)(nil),              // 9: tyto.metadata.LeaseProof
+	(Status)(0),                     // 10: tyto.metadata.Status
 }
 var file_internal_metadata_lookup_proto_depIdxs = []int32{
-	5, // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
-	1, // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
-	6, // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
-	3, // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
-	7, // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
-	8, // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
-	9, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
-	7, // 7: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6,  // 0: tyto.metadata.LookupRequest.session:type_name -> tyto.coherence.SessionState
+	1,  // 1: tyto.metadata.LookupRequest.items:type_name -> tyto.metadata.LookupItem
+	7,  // 2: tyto.metadata.LookupResponse.hint:type_name -> tyto.metadata.routing.Hint
+	3,  // 3: tyto.metadata.LookupResponse.results:type_name -> tyto.metadata.LookupResult
+	8,  // 4: tyto.metadata.LookupResponse.session:type_name -> tyto.coherence.SessionUpdate
+	9,  // 5: tyto.metadata.LookupResponse.proof:type_name -> tyto.metadata.LeaseProof
+	10, // 6: tyto.metadata.LookupResult.status:type_name -> tyto.metadata.Status
+	1,  // 7: tyto.metadata.RelayRequest.item:type_name -> tyto.metadata.LookupItem
+	8,  // 8: tyto.metadata.InvalidateRequest.update:type_name -> tyto.coherence.SessionUpdate
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_lookup_proto_init() }
@@ -542,7 +601,7 @@ func file_internal_metadata_lookup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_lookup_proto_rawDesc), len(file_internal_metadata_lookup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -62,7 +62,7 @@ type Config struct {
 	Memory     *flow.Memory
 	CacheBytes int64
 	Coherence  coherence.Mode
-	// RosterReadRate is journal.Config.RosterReadRate.
+	// RosterReadRate is journal.Config.RosterReadRate and lookup.Config.RelayReadRate.
 	RosterReadRate   float64
 	TrustsClocks     bool
 	JournalTiming    journal.Timing

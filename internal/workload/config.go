@@ -38,6 +38,8 @@ const (
 	DefaultSearchPrecision = 0.1
 )
 
+const minDefaultWriters, maxDefaultWriters = 64, 4096
+
 // Config describes a run. A zero field selects the workload's default. Connections, Objects and
 // rates are totals over all clients.
 type Config struct {
@@ -167,10 +169,11 @@ func (c *Config) applyDefaults() (*definition, error) {
 	c.Mix = cmp.Or(c.Mix, definition.mix)
 	c.Payload = cmp.Or(c.Payload, PayloadUnsigned)
 	c.Connections = cmp.Or(c.Connections, definition.connections)
-	c.Writers = cmp.Or(c.Writers, 64)
 	c.WriteRate = cmp.Or(c.WriteRate, 5000)
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
 	c.Limits = cmp.Or(c.Limits, DefaultLimits)
+	// With fewer, overwrites that are within their latency limit could not reach their rate.
+	c.Writers = cmp.Or(c.Writers, int(min(max(minDefaultWriters, c.WriteRate*c.Limits.Put.Seconds()), maxDefaultWriters)))
 	c.TrialDuration = cmp.Or(c.TrialDuration, DefaultTrialDuration)
 	c.SearchPrecision = cmp.Or(c.SearchPrecision, DefaultSearchPrecision)
 	if c.Objects == 0 {

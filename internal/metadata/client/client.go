@@ -33,6 +33,8 @@ type Config struct {
 	// because a paused virtual machine then serves stale versions. Turn it on only if every node is a physical
 	// machine. journal/decisions/stopped-clocks.md has the figures.
 	TrustsClocks bool
+	// RelayReadRate is lookup.Config.RelayReadRate.
+	RelayReadRate float64
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
 	RecordCacheBytes uint64
 	// BlockCache receives the bodies of hot objects that arrive with their records. It may be nil.
@@ -80,7 +82,7 @@ func New(config Config) *Client {
 	}
 	client.Extents, client.Root, client.Reclaimer = table.NewExtents(client), table.NewRoot(client), reclaim.New(client, config.View)
 	client.lookups = lookup.New(lookup.Config{
-		Transport: config.Transport, View: config.View, Router: client.router,
+		Transport: config.Transport, View: config.View, Router: client.router, RelayReadRate: config.RelayReadRate,
 		Prover: lookup.NewLeaseProver(lookup.LeaseProverConfig{
 			Transport: config.Transport, View: config.View, Clock: config.Clock,
 			Coherence: config.Coherence, TrustsClocks: config.TrustsClocks, Registerer: config.Registerer,

@@ -50,6 +50,20 @@ func (b *lookupBatcher) avoid(now clock.Instant) {
 }
 
 func (b *lookupBatcher) validate(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*metadata.Object, error) {
+	batch, shared := b.waitForValidation(ctx, validation, read, now)
+	switch {
+	case batch == nil:
+		return nil, errLookupFailed
+	case !errors.Is(shared.Err, errLookupFailed) && !b.isCurrent(batch.Lease, read):
+		return nil, errLeaseUnverified
+	case shared.Err != nil:
+		return nil, shared.Err
+	}
+	return shared.Result.Record, nil
+}
+
+// waitForValidation returns the finished batch that validation has joined, and its element. Both are nil if the read gives up.
+func (b *lookupBatcher) waitForValidation(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*recordBatch, *recordValidation) {
 	// Each read counts against the route's limit in an outage. Only its batch reports success.
 	var stalled <-chan struct{}
 	if b.isLeader() {
@@ -63,22 +77,13 @@ func (b *lookupBatcher) validate(ctx context.Context, validation recordValidatio
 	b.prepareProof(read, b.node)
 	select {
 	case <-batch.Done:
+		return batch, &batch.Validations[index]
 	case <-stalled:
 		b.avoid(b.prover.Now())
-		return nil, errLookupFailed
 	case <-b.leader.Replaced():
-		return nil, errLookupFailed
 	case <-ctx.Done():
-		return nil, errLookupFailed
 	}
-	shared := &batch.Validations[index]
-	if !errors.Is(shared.Err, errLookupFailed) && !b.isCurrent(batch.Lease, read) {
-		return nil, errLeaseUnverified
-	}
-	if shared.Err != nil {
-		return nil, shared.Err
-	}
-	return shared.Result.Record, nil
+	return nil, nil
 }
 
 func (b *lookupBatcher) perform(action coherence.Action[*metadata.Object]) {
@@ -162,53 +167,63 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	prefersBlocks := !isInOtherZone(b.view, b.node) && (!b.isLeader() || !b.queue.IsCongested())
 	items := make([]metadata.LookupItem, len(batch.Validations))
 	for index := range items {
-		item, validation := &items[index], &batch.Validations[index]
-		request.Items[index] = item
-		item.BucketId, item.BucketGeneration, item.Key = validation.Key.BucketID, validation.Key.BucketGeneration, validation.Key.Name
+		validation := &batch.Validations[index]
+		request.Items[index] = &items[index]
 		// Nearly every read of a hot key would wait for the fetch.
-		needsBlocks := b.blocks != nil && isRemote && (prefersBlocks || validation.Cached.IsHot(batch.SendTime))
-		if needsBlocks {
-			item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
-		}
-		if cached := validation.Cached; cached != nil {
-			if needsBlocks && b.hasBlock(item, cached.Record) {
-				item.CachedVersion = metadata.GetVersionHint(cached.Record)
-			}
-			item.StampEpoch, item.StampTime = cached.Stamp.Epoch, uint64(cached.Stamp.Time)
-			item.NeedsLease = b.usesLeases && cached.NeedsLease()
-		}
+		b.fillItem(&items[index], validation, b.blocks != nil && isRemote && (prefersBlocks || validation.IsHot(batch.SendTime)))
 	}
 	return request
+}
+
+func (r *Reader) fillItem(item *metadata.LookupItem, validation *recordValidation, needsBlock bool) {
+	item.BucketId, item.BucketGeneration, item.Key = validation.Key.BucketID, validation.Key.BucketGeneration, validation.Key.Name
+	if needsBlock {
+		item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
+	}
+	if cached := validation.Cached; cached != nil {
+		if needsBlock && r.hasBlock(item, cached.Record) {
+			item.CachedVersion = metadata.GetVersionHint(cached.Record)
+		}
+		item.StampEpoch, item.StampTime = cached.Stamp.Epoch, uint64(cached.Stamp.Time)
+		item.NeedsLease = r.usesLeases && cached.NeedsLease()
+	}
+}
+
+// observeProof must precede every use of the reply that has proof.
+func (r *Reader) observeProof(proof *metadata.LeaseProof) {
+	r.view.ObserveRevocationFloor(proof.GetRevocationFloor())
+	r.observeRebuilds(proof.GetRebuildIds())
+}
+
+// applyResult sets the result of validation, and updates the caches.
+func (r *Reader) applyResult(validation *recordValidation, result *metadata.LookupResult, stamp coherence.Stamp, now clock.Instant) {
+	switch {
+	case result.Status != metadata.Status_STATUS_OK:
+		validation.Err = result.Status.ToError()
+		if validation.Cached != nil {
+			r.records.Remove(validation.Hash)
+		}
+	case len(result.Record) == 0 && validation.Cached != nil:
+		validation.Result = validation.Cached
+	default:
+		validation.Result, validation.Err = r.records.Store(validation, result.Record, stamp, now)
+	}
+	if validation.Err == nil && len(result.Block) > 0 {
+		r.cacheBlock(validation.Result.Record, result)
+	}
 }
 
 func (b *lookupBatcher) applyResponse(batch *recordBatch, request *metadata.LookupRequest, response *metadata.LookupResponse, now clock.Instant) {
 	stamp := coherence.Stamp{Epoch: response.StampEpoch, Time: clock.Instant(response.StampTime)}
 	batch.Lease = b.prover.ConvertProof(response.Proof, batch.SendTime)
 	b.observeRoster(response.Proof.GetRoster())
-	b.view.ObserveRevocationFloor(response.Proof.GetRevocationFloor())
-	b.observeRebuilds(response.Proof.GetRebuildIds())
+	batch.RevocationFloor, batch.RebuildIDs = response.Proof.GetRevocationFloor(), response.Proof.GetRebuildIds()
+	b.observeProof(response.Proof)
 	var granted []*coherence.Lease
 	for index, result := range response.Results {
 		validation := &batch.Validations[index]
-		switch {
-		case result.Status != metadata.Status_STATUS_OK:
-			validation.Err = result.Status.ToError()
-			if validation.Cached != nil {
-				b.records.Remove(validation.Hash)
-			}
-		case len(result.Record) == 0 && validation.Cached != nil:
-			validation.Result = validation.Cached
-		default:
-			validation.Result, validation.Err = b.records.Store(validation, result.Record, stamp, now)
-		}
-		if validation.Err != nil {
-			continue
-		}
-		if result.IsLeased {
+		if b.applyResult(validation, result, stamp, now); validation.Err == nil && result.IsLeased {
 			granted = append(granted, &validation.Result.Lease)
-		}
-		if len(result.Block) > 0 {
-			b.cacheBlock(validation.Result.Record, result)
 		}
 	}
 	if failpoint.IsEnabled("count-lease-from-reply") {

@@ -7,13 +7,18 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 )
 
-// hasBlock reports whether the gateway has cached the block of object that item selects.
-func (r *Reader) hasBlock(item *metadata.LookupItem, object *metadata.Object) bool {
-	offset, _, isFound := metadata.FindBlock(item, object)
-	if isFound {
-		_, isFound = r.blocks.Get(extent.WriteID(object.Parts[0].WriteId), offset/extent.BlockSize)
+// findBlock returns the block of object that item selects, or nil unless the gateway has cached it.
+func (r *Reader) findBlock(item *metadata.LookupItem, object *metadata.Object) (block []byte, index int64) {
+	if offset, _, isFound := metadata.FindBlock(item, object); isFound && r.blocks != nil && item.RangeLength != 0 {
+		index = offset / extent.BlockSize
+		block, _ = r.blocks.Get(extent.WriteID(object.Parts[0].WriteId), index)
 	}
-	return isFound
+	return block, index
+}
+
+func (r *Reader) hasBlock(item *metadata.LookupItem, object *metadata.Object) bool {
+	block, _ := r.findBlock(item, object)
+	return block != nil
 }
 
 // cacheBlock takes a block that the sender has verified (I11).

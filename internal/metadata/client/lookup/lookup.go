@@ -1,5 +1,5 @@
 // Package lookup is the read path of a gateway: its cache of object records, the batches that validate them, the choice
-// between a leader and its followers, and the proof that each answer is current.
+// between a leader, its followers and relays, and the proof that each answer is current.
 package lookup
 
 import (
@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,6 +35,9 @@ type Config struct {
 	Prover    Prover
 	// UsesKeyLeases makes the Reader ask for leases on the keys that it reads often.
 	UsesKeyLeases bool
+	// RelayReadRate is the number of reads a second, over all gateways, from which a key has relays. 0 means 10,000, and
+	// never on 18 nodes or fewer. A negative value means never.
+	RelayReadRate float64
 	// RecordCacheBytes bounds the cache of object records. 0 means 64 MiB.
 	RecordCacheBytes uint64
 	// BlockCache receives the blocks that arrive with their records. It may be nil.
@@ -60,10 +65,15 @@ type Reader struct {
 	holders         sync.Map
 	followerLatency flow.MovingMean
 
-	hitCount, validationCount, bodyCount prometheus.Counter
+	relayReadRate float64
+	popularity    [popularitySlotCount]popularitySlot
+	// relayedRequestCount requests of other gateways are in progress.
+	relayedRequestCount atomic.Int64
+
+	hitCount, validationCount, relayedReadCount, bodyCount prometheus.Counter
 }
 
-// New registers the handler of invalidations on config.Transport.
+// New registers the handlers of invalidations and of relayed lookups on config.Transport.
 func New(config Config) *Reader {
 	r := &Reader{
 		transport:       config.Transport,
@@ -72,26 +82,32 @@ func New(config Config) *Reader {
 		prover:          config.Prover,
 		observeRebuilds: config.ObserveRebuilds,
 		usesLeases:      config.UsesKeyLeases,
+		relayReadRate:   config.RelayReadRate,
 		gatewayID:       rand.Uint64(),
 		records: coherence.NewCache(cmp.Or(config.RecordCacheBytes, defaultRecordCacheBytes), func(encoded []byte) (*metadata.Object, error) {
 			object := &metadata.Object{}
 			return object, metadata.DecodeRecord(encoded, object)
 		}),
-		blocks:          config.BlockCache,
-		hitCount:        metadata.NewCoherenceCounter(config.Registerer, "lease_hits_total", "Reads that this gateway answered under a key lease."),
-		validationCount: metadata.NewCoherenceCounter(config.Registerer, "validated_reads_total", "Reads that waited for a validation."),
-		bodyCount:       metadata.NewCoherenceCounter(config.Registerer, "delivered_bodies_total", "Blocks that arrived with a validation."),
+		blocks:           config.BlockCache,
+		hitCount:         metadata.NewCoherenceCounter(config.Registerer, "lease_hits_total", "Reads that this gateway answered under a key lease."),
+		validationCount:  metadata.NewCoherenceCounter(config.Registerer, "validated_reads_total", "Reads that waited for a validation."),
+		relayedReadCount: metadata.NewCoherenceCounter(config.Registerer, "relayed_reads_total", "Reads that a relay answered for this gateway."),
+		bodyCount:        metadata.NewCoherenceCounter(config.Registerer, "delivered_bodies_total", "Blocks that arrived with a validation."),
 	}
 	metadata.InvalidateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *metadata.InvalidateRequest, reply func(*coherence.SessionState, error)) {
 		holder := r.getHolder(request.ShardId)
 		holder.Invalidate(request.Update)
 		reply(holder.GetState(), nil)
 	})
+	metadata.RelayMethod.Handle(config.Transport, r.serveRelay)
 	return r
 }
 
-// Close removes the handler.
-func (r *Reader) Close() { metadata.InvalidateMethod.RemoveHandler(r.transport) }
+// Close removes the handlers.
+func (r *Reader) Close() {
+	metadata.InvalidateMethod.RemoveHandler(r.transport)
+	metadata.RelayMethod.RemoveHandler(r.transport)
+}
 
 func (r *Reader) getHolder(shard topology.ShardID) *coherence.Holder {
 	holder, isFound := r.holders.Load(shard)
@@ -121,11 +137,25 @@ func (r *Reader) GetObject(ctx context.Context, key coherence.Key, byteRange coh
 		}
 	}
 	validation := recordValidation{Key: key, Hash: hash, Cached: entry, Range: byteRange}
+	var relayed *relayedKey
+	if maxGap := r.getRelayGap(); maxGap > 0 {
+		slot := &r.popularity[hash%popularitySlotCount]
+		relayed = slot.beginRead(key, hash, time.Now(), maxGap)
+		defer slot.endRead()
+	}
+	validation.IsPopular = relayed != nil
 	batcher := r.findBatcher(&validation, now)
 	if batcher.leader.Route.IsRefusingCalls() {
 		return nil, metadata.ErrShardOutage
 	}
 	r.validationCount.Inc()
+	if relayed != nil {
+		if object, err := r.readAtRelay(ctx, relayed, validation); !errors.Is(err, errLookupFailed) {
+			r.relayedReadCount.Inc()
+			return object, err
+		}
+		batcher, now = r.findKeyTargets(key).leaderBatcher, r.prover.Now()
+	}
 	// A second attempt goes to the leader.
 	for ; ; batcher = r.findKeyTargets(key).leaderBatcher {
 		object, err := batcher.validate(ctx, validation, &read, now)
@@ -147,7 +177,10 @@ func (r *Reader) GetObject(ctx context.Context, key coherence.Key, byteRange coh
 func (r *Reader) findBatcher(validation *recordValidation, now clock.Instant) *lookupBatcher {
 	targets := r.findKeyTargets(validation.Key)
 	switch {
-	case validation.Cached.IsHot(now):
+	case validation.IsHot(now) && !r.prover.AcceptsLeases():
+		// A follower would add a call for its index, and the wait until it has applied the last write.
+		return targets.leaderBatcher
+	case validation.IsHot(now):
 		// One node in each zone could not answer all gateways, and the leader is busy with the writes.
 		return targets.chooseBatcher(r.gatewayID, now, true)
 	case r.usesLeases && validation.Cached.NeedsLease():

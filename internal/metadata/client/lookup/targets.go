@@ -83,12 +83,17 @@ func (t *readTargets) chooseBatcher(hash uint64, now clock.Instant, prefersFollo
 		if int64(now) < batcher.avoidedUntil.Load() || prefersFollower && batcher.isLeader() {
 			continue
 		}
-		high, low := bits.Mul64(hash^uint64(batcher.node)*0x9e3779b97f4a7c15, 0xd6e8feb86659fd93)
-		if score := (high ^ low) * 0x9e3779b97f4a7c15; score > bestScore {
+		if score := scoreNode(hash, batcher.node); score > bestScore {
 			best, bestScore = batcher, score
 		}
 	}
 	return best
+}
+
+// scoreNode is the weight of node in rendezvous hashing.
+func scoreNode(hash uint64, node topology.NodeID) uint64 {
+	high, low := bits.Mul64(hash^uint64(node)*0x9e3779b97f4a7c15, 0xd6e8feb86659fd93)
+	return (high ^ low) * 0x9e3779b97f4a7c15
 }
 
 // isRefusedLease reports whether a follower has answered under a lease although the gateway needs a quorum, as those

@@ -63,6 +63,12 @@ quorum_reads expected_version FOLLOWER WITHOUT_Q2_RECEIPT
 quorum_reads stored_index FOLLOWER WITHOUT_Q3_LEADER_FIRST
 quorum_reads expected_version LEADER WITHOUT_Q4_REMOVAL
 quorum_reads expected_version LEADER WITHOUT_Q4_FILL_CHECK
+relays - RELAYS
+relays index== RELAYS EXPECT_NO_OVERTAKING
+relays expected_version RELAYS WITHOUT_Q5_UNSENT_BATCH
+relays expected_version RELAYS WITHOUT_Q5_LATER_REQUEST
+relays expected_version RELAYS WITHOUT_Q5_EARLIER_BATCHES
+relays expected_version RELAYS WITHOUT_Q5_QUORUM
 roster - DEFAULT
 roster expected_version==0 EXPECT_NO_HIT
 roster voter_applied WITHOUT_I15_ROUND_ORDER

@@ -109,3 +109,24 @@ func TestQueueingDelayLengthensBatchesAndDistanceDoesNot(t *testing.T) {
 	require.True(t, queue.IsCongested())
 	require.Equal(t, pipelineInterval, measureInterval(slices.Repeat([]time.Duration{distance}, 30)...))
 }
+
+func TestReadWaitsForABatchOnlyIfOtherReadsWouldJoinIt(t *testing.T) {
+	const queueingDelay = 10 * time.Millisecond
+	isHeld := func(gap time.Duration) bool {
+		var queue Queue[string]
+		for _, roundTrip := range append([]time.Duration{1}, slices.Repeat([]time.Duration{queueingDelay}, 30)...) {
+			queue.RecordRoundTrip(roundTrip)
+		}
+		now := queueStartTime
+		for range 100 {
+			now = now.Add(gap)
+			queue.Add(Validation[string]{}, now)
+			queue.Finish(now)
+		}
+		queue.Add(Validation[string]{}, now.Add(gap))
+		_, _, action := queue.Add(Validation[string]{}, now.Add(gap))
+		return action.Send == nil
+	}
+	require.True(t, isHeld(queueingDelay/4))
+	require.False(t, isHeld(queueingDelay))
+}

@@ -4,7 +4,7 @@ package mutation
 
 import "testing"
 
-// Q1 to Q3
+// Q1 to Q5
 func TestQuorumReadRules(t *testing.T) {
 	checkMutants(t, []mutant{
 		{failpoint: "join-sent-read-round", directory: "internal/journal", run: "Q1ReadRoundNeeds"},
@@ -21,5 +21,10 @@ func TestQuorumReadRules(t *testing.T) {
 		{failpoint: "cache-record-during-write", directory: "internal/metadata/server"},
 		{failpoint: "keep-record-until-committed", directory: "internal/metadata/server"},
 		{failpoint: "cache-overwritten-record", directory: "internal/metadata/server"},
+		{failpoint: "join-sent-relay-request", directory: "internal/metadata/client/lookup", run: "Q5ReadSharesOnly"},
+		{failpoint: "relay-answers-later-batches", directory: "internal/metadata/client/lookup", run: "Q5RelayAnswersEarlier"},
+		{failpoint: "relay-accepts-lease", directory: "internal/metadata/client", run: "Q5RelayInLeaseMode", expected: "stale read"},
+		{failpoint: "relay-asks-other-leader", directory: "internal/metadata/client", run: "Q5RelayAnswersOnlyFrom"},
+		{failpoint: "relay-omits-shard-state", directory: "internal/metadata/client", run: "Q5RelayPassesOn"},
 	})
 }

@@ -39,9 +39,10 @@ type lookupFixture struct {
 	bucket         *metadata.Bucket
 	registries     []*prometheus.Registry
 	blocks         *blockcache.Cache
-	// trustsClocks and gatewayMode apply to the gateways that are added later.
-	trustsClocks bool
-	gatewayMode  coherence.Mode
+	// trustsClocks, gatewayMode and relayReadRate apply to the gateways that are added later.
+	trustsClocks  bool
+	gatewayMode   coherence.Mode
+	relayReadRate float64
 	// visibleVersion is the newest version that was acknowledged or read.
 	visibleVersion atomic.Int64
 }
@@ -63,7 +64,7 @@ func runWithSpareNodes(t *testing.T, mode coherence.Mode, spareNodeCount int, te
 			ConfigureServer: func(_ *journaltest.Node, config *metadataserver.Config) { config.Registerer = addRegistry() },
 			ConfigureClient: func(config *metadataclient.Config) {
 				config.Registerer, config.BlockCache, config.TrustsClocks = addRegistry(), f.blocks, f.trustsClocks
-				config.Coherence = f.gatewayMode
+				config.Coherence, config.RelayReadRate = f.gatewayMode, f.relayReadRate
 			},
 		})
 		f.Network.SetDefaultConditions(rpc.Conditions{Delay: oneWayDelay})

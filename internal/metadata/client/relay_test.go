@@ -33,7 +33,7 @@ func runWithRelays(t *testing.T, mode coherence.Mode, test func(f *lookupFixture
 				require.NoError(f.t, err)
 			}
 		}
-		f.relayReadRate, f.gatewayMode = 100, coherence.ModeQuorum
+		f.relayReadRate, f.gatewayMode = 2000, coherence.ModeQuorum
 		f.reader = f.AddGateway()
 		test(f)
 	})

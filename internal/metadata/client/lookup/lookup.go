@@ -138,9 +138,9 @@ func (r *Reader) GetObject(ctx context.Context, key coherence.Key, byteRange coh
 	}
 	validation := recordValidation{Key: key, Hash: hash, Cached: entry, Range: byteRange}
 	var relayed *relayedKey
-	if maxGap := r.getRelayGap(); maxGap > 0 {
+	if threshold := r.getPopularityThreshold(); threshold.score > 0 {
 		slot := &r.popularity[hash%popularitySlotCount]
-		relayed = slot.beginRead(key, hash, time.Now(), maxGap)
+		relayed = slot.beginRead(key, hash, time.Now(), threshold)
 		defer slot.endRead()
 	}
 	validation.IsPopular = relayed != nil

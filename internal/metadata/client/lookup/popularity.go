@@ -10,8 +10,10 @@ import (
 const (
 	popularitySlotCount = 1 << 10
 	// A read that overlaps another of its key, and follows it closely, adds 1 to the key's score. Any other read of the slot
-	// subtracts 1. The key is popular from popularScore until the score is 0.
-	popularScore = 16
+	// subtracts 1. The key is popular from its threshold's score until the score is 0. That score is the number of reads that
+	// the cluster has in scorePeriod, up to maxPopularScore.
+	scorePeriod     = 10 * time.Millisecond
+	maxPopularScore = 16
 	// medianGapShare is the median time between Poisson arrivals, divided by the mean.
 	medianGapShare = 0.69
 )
@@ -28,18 +30,27 @@ type popularitySlot struct {
 	relayed *relayedKey
 }
 
-// getPopularGap returns the median time between the reads of a key at one of nodeCount gateways, if all of them
-// together read it rate times a second.
-func getPopularGap(nodeCount int, rate float64) time.Duration {
-	return time.Duration(min(medianGapShare*float64(nodeCount)/rate, 1) * float64(time.Second))
+// popularityThreshold describes the reads of a popular key at one gateway. The zero value means that no key is popular.
+type popularityThreshold struct {
+	// maxGap is the median time between them.
+	maxGap time.Duration
+	score  int
+}
+
+// newPopularityThreshold returns the threshold for nodeCount gateways that together read a key rate times a second.
+func newPopularityThreshold(nodeCount int, rate float64) popularityThreshold {
+	return popularityThreshold{
+		maxGap: time.Duration(min(medianGapShare*float64(nodeCount)/rate, 1) * float64(time.Second)),
+		score:  int(min(max(rate*scorePeriod.Seconds(), 1), maxPopularScore)),
+	}
 }
 
 // beginRead returns nil unless key is popular. The reads of a single client never overlap, so they make no key popular.
-func (s *popularitySlot) beginRead(key coherence.Key, hash uint64, now time.Time, maxGap time.Duration) *relayedKey {
+func (s *popularitySlot) beginRead(key coherence.Key, hash uint64, now time.Time, threshold popularityThreshold) *relayedKey {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if hash == s.hash && s.waitingCount > 0 && now.Sub(s.lastArrival) < maxGap {
-		s.score = min(s.score+1, popularScore)
+	if hash == s.hash && s.waitingCount > 0 && now.Sub(s.lastArrival) < threshold.maxGap {
+		s.score = min(s.score+1, threshold.score)
 	} else if s.score = max(s.score-1, 0); s.score == 0 {
 		s.hash, s.relayed = hash, nil
 	}
@@ -47,7 +58,7 @@ func (s *popularitySlot) beginRead(key coherence.Key, hash uint64, now time.Time
 		return nil
 	}
 	// A hash does not cover the bucket's generation, and two keys can have the same one.
-	if s.lastArrival = now; s.score == popularScore && (s.relayed == nil || s.relayed.key != key) {
+	if s.lastArrival = now; s.score == threshold.score && (s.relayed == nil || s.relayed.key != key) {
 		s.relayed = newRelayedKey(key)
 	}
 	if s.relayed == nil || s.relayed.key != key {

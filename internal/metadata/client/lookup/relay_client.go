@@ -47,16 +47,15 @@ func newRelayedKey(key coherence.Key) *relayedKey {
 	return &relayedKey{key: key, sendCount: rand.Uint32()}
 }
 
-// getRelayGap returns the argument of popularitySlot.beginRead, or 0 if no key has relays.
-func (r *Reader) getRelayGap() time.Duration {
+func (r *Reader) getPopularityThreshold() popularityThreshold {
 	snapshot, rate := r.view.Snapshot(), r.relayReadRate
 	if rate == 0 && len(snapshot.Nodes) > smallClusterNodeCount {
 		rate = defaultRelayReadRate
 	}
-	if rate <= 0 || r.prover.AcceptsLeases() || !snapshot.Supports(topology.FeatureLookupRelays) {
-		return 0
+	if !(rate > 0) || r.prover.AcceptsLeases() || !snapshot.Supports(topology.FeatureLookupRelays) {
+		return popularityThreshold{}
 	}
-	return getPopularGap(len(snapshot.Nodes), rate)
+	return newPopularityThreshold(len(snapshot.Nodes), rate)
 }
 
 // selectRelays returns the same nodes on all gateways of a zone. The cluster has about as many relays as each has gateways.

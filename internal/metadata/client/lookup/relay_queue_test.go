@@ -72,19 +72,21 @@ func TestSilentRelaysLengthenTheIntervalAndTheWaitUpToLimits(t *testing.T) {
 }
 
 func TestKeyIsPopularOnlyWhileItsReadsOverlapAndAreFrequent(t *testing.T) {
-	const maxGap = time.Millisecond
+	threshold := newPopularityThreshold(120, defaultRelayReadRate)
+	maxGap, popularScore := threshold.maxGap, threshold.score
+	require.InDelta(t, 8.3, maxGap.Seconds()*1000, 0.1)
 	var slot popularitySlot
 	key, now := coherence.Key{Name: "manifest"}, startTime
 	read := func(key coherence.Key, hash uint64, count int, gap time.Duration) (relayed *relayedKey) {
 		for range count {
 			now = now.Add(gap)
-			relayed = slot.beginRead(key, hash, now, maxGap)
+			relayed = slot.beginRead(key, hash, now, threshold)
 			slot.endRead()
 		}
 		return relayed
 	}
 	require.Nil(t, read(key, 1, 100, 0), "a single client")
-	slot.beginRead(key, 1, now, maxGap)
+	slot.beginRead(key, 1, now, threshold)
 	require.Nil(t, read(key, 1, 100, maxGap), "rare reads")
 	relayed := read(key, 1, popularScore, 0)
 	require.NotNil(t, relayed)

@@ -27,6 +27,7 @@ import (
 	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -227,6 +228,7 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 		go o.certificate.reloadPeriodically(ctx, o.config.Logger)
 	}
 	setTimerSlack(serverTimerSlack)
+	go xp.Run()
 	o.applyMemoryLimit()
 	go paceGarbageCollector(ctx, uint64(budget.Garbage), o.config.Memory.ObserveUsage)
 

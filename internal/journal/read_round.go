@@ -10,6 +10,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A read round shows that no later leader had been elected when a read arrived (Q1). Unlike a round of heartbeats, it
@@ -128,6 +129,7 @@ func (c *readConfirmer) sendProbe(probe *roundProbe) {
 		if store.ctx.Err() != nil || store.config.View.IsSuperseded() {
 			response = nil // As handleEnvelope drops the response to a heartbeat.
 		}
+		xp.Observe(xp.Probe, time.Since(probe.sendTime))
 		var actions roundActions
 		c.mutex.Lock()
 		now := time.Now()

@@ -8,6 +8,7 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A read round asks just enough voters whether they still follow this store, for all shards on which reads wait. This
@@ -180,6 +181,12 @@ func (s *roundSchedule) getDeadline() time.Time {
 		return time.Time{}
 	case s.newWaiterCount > 0:
 		interval := min(max(s.meanRoundTrip/2, minRoundInterval), maxRoundInterval)
+		if xp.Has('Z') {
+			interval /= 3
+		}
+		if xp.Has('W') {
+			interval = max(interval, 2500*time.Microsecond)
+		}
 		return s.lastSendTime.Add(time.Duration(float64(interval) * min(1, pacingGain*s.overlapShare)))
 	case !s.isHedged:
 		return s.lastSendTime.Add(2*s.meanRoundTrip + hedgeMargin)
@@ -218,6 +225,9 @@ func (s *roundSchedule) advance(now time.Time, actions *roundActions) {
 func (s *roundSchedule) selectVoters(quorum *readQuorum, now time.Time) []*roundVoter {
 	round, missingCount := quorum.waiters[len(quorum.waiters)-1].round, quorum.requiredCount
 	s.candidates = s.candidates[:0]
+	if xp.Has('S') {
+		missingCount++
+	}
 	for index := range quorum.voters {
 		if voter := &quorum.voters[index]; voter.acknowledgedRound >= round {
 			missingCount--

@@ -16,6 +16,7 @@ import (
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
 	"github.com/tyto-store/tyto/internal/sigv4"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // maxRetainedScratchSize bounds the buffer that a pooled call keeps. It holds a listing of 1,000 keys.
@@ -113,6 +114,11 @@ func (c *call) dispatch() (err error) {
 func (c *call) finish() {
 	c.permit.release()
 	c.releaseBodyBuffer()
+	if c.operation.name == "GetObject" {
+		xp.Observe(xp.Get, time.Since(c.started))
+	} else {
+		xp.Observe(xp.Other, 0)
+	}
 	c.server.metrics.observe(c, time.Since(c.started))
 	if cap(c.scratch) > maxRetainedScratchSize {
 		c.scratch = nil

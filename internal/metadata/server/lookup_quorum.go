@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/journal"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // serveByQuorum reads the records and their blocks while the leader's round is in flight. Whichever of the two
@@ -15,8 +17,10 @@ import (
 func (l *lookup) serveByQuorum() {
 	replica, term := l.shard.replica, l.term.Term()
 	l.pendingStepCount.Store(2)
+	start := time.Now()
 	replica.ConfirmLeadership(term, func(err error) {
 		l.proofError = err
+		xp.Observe(xp.Round, time.Since(start))
 		l.finishStep()
 	})
 	l.validate()

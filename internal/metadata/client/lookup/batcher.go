@@ -14,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A failed request stays in flight for a backoff before its reads try again. Retries join ordinary
@@ -77,6 +78,7 @@ func (b *lookupBatcher) waitForValidation(ctx context.Context, validation record
 	b.prepareProof(read, b.node)
 	select {
 	case <-batch.Done:
+		xp.Observe(xp.QueueWait, batch.SendTime.Sub(now))
 		return batch, &batch.Validations[index]
 	case <-stalled:
 		b.avoid(b.prover.Now())
@@ -123,6 +125,7 @@ func (b *lookupBatcher) send(batch *recordBatch) {
 		default:
 			b.applyResponse(batch, request, response, now)
 			b.retryDelay.Store(0)
+			xp.Observe(xp.Call, now.Sub(batch.SendTime))
 			b.queue.RecordRoundTrip(now.Sub(batch.SendTime))
 			if b.isLeader() {
 				route.EndCall(true)

@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/coherence"
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A leader cannot answer every gateway of a large cluster every few milliseconds. So the gateways of a zone ask a few
@@ -52,7 +53,7 @@ func (r *Reader) getPopularityThreshold() popularityThreshold {
 	if rate == 0 && len(snapshot.Nodes) > smallClusterNodeCount {
 		rate = defaultRelayReadRate
 	}
-	if !(rate > 0) || r.prover.AcceptsLeases() || !snapshot.Supports(topology.FeatureLookupRelays) {
+	if xp.Has('H') || !(rate > 0) || r.prover.AcceptsLeases() || !snapshot.Supports(topology.FeatureLookupRelays) {
 		return popularityThreshold{}
 	}
 	return newPopularityThreshold(len(snapshot.Nodes), rate)
@@ -66,7 +67,9 @@ func selectRelays(view *topology.View, hash uint64, leader topology.NodeID) (rel
 			relays = append(relays, node.Id)
 		}
 	}
-	slices.SortFunc(relays, func(first, second topology.NodeID) int { return cmp.Compare(scoreNode(hash, first), scoreNode(hash, second)) })
+	slices.SortFunc(relays, func(first, second topology.NodeID) int {
+		return cmp.Compare(scoreNode(hash, first), scoreNode(hash, second))
+	})
 	count := max(minRelaysPerZone, int(math.Ceil(math.Sqrt(float64(len(nodes)))/topology.ZoneCount)))
 	return relays[:min(count, len(relays))]
 }

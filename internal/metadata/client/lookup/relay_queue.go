@@ -9,6 +9,7 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/metadata"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // The time between two requests for one key is half of their mean round trip, from coherence.HotKeyInterval to maxRelayInterval.
@@ -58,6 +59,9 @@ func (q *relayQueue) addRead(validation recordValidation) *relayBatch {
 }
 
 func (q *relayQueue) getSendTime() time.Time {
+	if xp.Has('F') {
+		return q.lastSendTime.Add(min(max(q.meanRoundTrip/5, coherence.HotKeyInterval), maxRelayInterval))
+	}
 	return q.lastSendTime.Add(min(max(q.meanRoundTrip/2, coherence.HotKeyInterval), maxRelayInterval))
 }
 

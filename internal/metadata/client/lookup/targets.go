@@ -13,6 +13,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -78,6 +79,9 @@ func (t *readTargets) observeRoster(nodes []topology.NodeID) {
 // chooseBatcher uses rendezvous hashing, so a key keeps its node, and that node's cache, through splits and
 // changes of other voters.
 func (t *readTargets) chooseBatcher(hash uint64, now clock.Instant, prefersFollower bool) *lookupBatcher {
+	if xp.Has('L') {
+		return t.leaderBatcher
+	}
 	best, bestScore := t.leaderBatcher, uint64(0)
 	for _, batcher := range t.roster.Load().nearest {
 		if int64(now) < batcher.avoidedUntil.Load() || prefersFollower && batcher.isLeader() {

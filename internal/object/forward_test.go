@@ -27,6 +27,7 @@ type forwardingFixture struct {
 	*fixture
 	leader       *journaltest.Node
 	leaderWriter *writer.Writer
+	writerHost   string
 	// registry has the metrics of leaderWriter.
 	registry *prometheus.Registry
 	gateways []*gateway
@@ -38,6 +39,7 @@ func runWithForwarding(t *testing.T, test func(*forwardingFixture)) {
 		f.leader, _ = f.cluster.WaitForKeyLeader(keys.GetObjectSpan().Start)
 		host := f.cluster.AddGateway()
 		f.leaderWriter = writer.New(writer.Config{Transport: host.Transport, View: host.View, Table: host.Client, Clock: host.Clock, Registerer: f.registry})
+		f.writerHost = host.Name
 		t.Cleanup(f.leaderWriter.Close)
 		f.cluster.GetServer(f.leader).ServeBodies(metadataserver.BodyConfig{Writer: f.leaderWriter})
 		for range 4 {
@@ -114,6 +116,32 @@ func TestGatewaysWithSlowWritesStoreTheirBodies(t *testing.T) {
 		earlierFrames := f.getLeaderCounter("written_frames")
 		f.putFromAllGateways("second", 20)
 		require.Equal(f, earlierFrames, f.getLeaderCounter("written_frames"))
+	})
+}
+
+func TestLeaderWithSlowAppendsInvitesNoBodies(t *testing.T) {
+	runWithForwarding(t, func(f *forwardingFixture) {
+		for _, node := range f.cluster.Nodes {
+			f.cluster.Network.SetConditions(f.writerHost, node.Name, rpc.Conditions{Delay: 40 * time.Millisecond})
+		}
+		f.putFromAllGateways("first", 150)
+		earlierFrames := f.getLeaderCounter("written_frames")
+		f.putFromAllGateways("second", 20)
+		require.Equal(f, earlierFrames, f.getLeaderCounter("written_frames"))
+	})
+}
+
+func TestLeaderRefusesBodiesAtOnceBehindAStalledAppend(t *testing.T) {
+	runWithForwarding(t, func(f *forwardingFixture) {
+		f.cluster.Network.SetPaused(f.writerHost, true)
+		defer f.cluster.Network.Heal()
+		var stalled sync.WaitGroup
+		defer stalled.Wait()
+		stalled.Go(func() { assert.NoError(f, f.createKey(background, "stalled")) })
+		time.Sleep(metadata.BodyAppendTimeout / 4)
+		startedAt := time.Now()
+		require.NoError(f, f.createKey(background, "refused"))
+		require.Less(f, time.Since(startedAt), metadata.BodyAppendTimeout/4)
 	})
 }
 

@@ -23,12 +23,17 @@ const (
 	// A node invites bodies while its shards get from minInvitedRate to maxInvitedRate writes a second. Fewer would
 	// not share appends, and with more the gateways' own appends are full enough to spare the leader the bytes.
 	minInvitedRate, maxInvitedRate = 100, 2000
-	// It also stops above maxInvitedByteRate bytes a second, each of which it sends four times.
-	maxInvitedByteRate = 24 << 20
-	maxPendingBodies   = 1024
+	// It also stops above maxInvitedByteRate bytes a second, each of which it sends four times. At twice that
+	// rate, the appends of a leader on a virtual machine fell behind.
+	maxInvitedByteRate = 6 << 20
+	// It pauses its invitations if bodies wait longer than maxMeanAppendLatency for their appends, and refuses new ones
+	// at once while one has waited for maxBacklogAge.
+	maxMeanAppendLatency = 30 * time.Millisecond
+	maxBacklogAge        = 50 * time.Millisecond
+	maxPendingBodies     = 1024
 )
 
-// pauseBackoff is the time without invitations after an append has failed or was late. It grows while that recurs
+// pauseBackoff is the time without invitations after appends have failed or were slow. It grows while that recurs
 // within its maximum after the previous pause.
 var pauseBackoff = flow.Backoff{Min: time.Second, Max: 8 * time.Second}
 
@@ -40,8 +45,10 @@ type bodyAppender struct {
 	writeRate, byteRate flow.RateMeter
 	// pausedUntil may be nil.
 	pausedUntil atomic.Pointer[time.Time]
-	// lastPause belongs to run.
-	lastPause time.Duration
+	// awaitedBody is the oldest body that is not durable, or nil.
+	awaitedBody atomic.Pointer[pendingBody]
+	// lastPause and meanAppendLatency belong to run.
+	lastPause, meanAppendLatency time.Duration
 
 	// mutex guards isClosed and the sends to pending, which is in the order of arrival.
 	mutex    sync.Mutex
@@ -52,12 +59,12 @@ type bodyAppender struct {
 }
 
 type pendingBody struct {
-	commit   *metadata.CommitRequest
-	batch    *metadata.CommandBatch
-	command  metadata.Command
-	write    *writer.SmallWrite
-	deadline time.Time
-	reply    func(*metadata.CommitResponse, error)
+	commit    *metadata.CommitRequest
+	batch     *metadata.CommandBatch
+	command   metadata.Command
+	write     *writer.SmallWrite
+	arrivedAt time.Time
+	reply     func(*metadata.CommitResponse, error)
 	// written is nil until the body is durable.
 	written *writer.Written
 }
@@ -133,7 +140,7 @@ func (a *bodyAppender) serveBodyCommit(_ rpc.Peer, request *metadata.BodyCommitR
 		return
 	}
 	now := time.Now()
-	body.reply, body.deadline = reply, now.Add(metadata.BodyAppendTimeout)
+	body.reply, body.arrivedAt = reply, now
 	a.bodyCount.Inc()
 	a.byteRate.AddEvents(len(request.Data), now)
 	owner := extent.Owner{BucketID: request.BucketId, Key: string(request.Key), WriteID: extent.WriteID(request.WriteId)}
@@ -145,7 +152,7 @@ func (a *bodyAppender) serveBodyCommit(_ rpc.Peer, request *metadata.BodyCommitR
 func (a *bodyAppender) tryStartWrite(body *pendingBody, owner extent.Owner, data []byte) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.isClosed || len(a.pending) == cap(a.pending) {
+	if oldest := a.awaitedBody.Load(); a.isClosed || len(a.pending) == cap(a.pending) || oldest != nil && body.arrivedAt.Sub(oldest.arrivedAt) > maxBacklogAge {
 		return false
 	}
 	if body.write = a.config.Writer.TryStartSmallWrite(owner, data); body.write != nil {
@@ -185,12 +192,16 @@ func (a *bodyAppender) waitForAppend(body *pendingBody) bool {
 	ctx := context.Background()
 	if !body.write.IsDone() && !failpoint.IsEnabled("propose-late-body") {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, body.deadline)
+		ctx, cancel = context.WithDeadline(ctx, body.arrivedAt.Add(metadata.BodyAppendTimeout))
 		defer cancel()
 	}
-	var err error
-	if body.written, err = body.write.Wait(ctx); err != nil {
+	a.awaitedBody.Store(body)
+	written, err := body.write.Wait(ctx)
+	a.awaitedBody.Store(nil)
+	if flow.UpdateMean(&a.meanAppendLatency, time.Since(body.arrivedAt), 64); err != nil || a.meanAppendLatency > maxMeanAppendLatency {
 		a.pauseInvitations()
+	}
+	if body.written = written; err != nil {
 		a.refuseBody(body)
 	}
 	return err == nil
@@ -198,6 +209,7 @@ func (a *bodyAppender) waitForAppend(body *pendingBody) bool {
 
 func (a *bodyAppender) pauseInvitations() {
 	now := time.Now()
+	a.meanAppendLatency = 0
 	switch pausedUntil := a.pausedUntil.Load(); {
 	case pausedUntil == nil || now.Sub(*pausedUntil) > pauseBackoff.Max:
 		a.lastPause = pauseBackoff.Min
@@ -217,7 +229,7 @@ func (a *bodyAppender) proposeBodies(bodies []*pendingBody) {
 		if err := body.command.SetSegments(body.written.Segments); err != nil {
 			body.written.Release()
 			body.reply(nil, err)
-		} else if time.Now().After(body.deadline) && !failpoint.IsEnabled("propose-late-body") {
+		} else if time.Since(body.arrivedAt) > metadata.BodyAppendTimeout && !failpoint.IsEnabled("propose-late-body") {
 			body.written.Release()
 			a.refuseBody(body)
 		} else {

@@ -11,6 +11,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A commit needs four of the eight followers. So a busy leader sends each entry at once only to immediateFollowerCount of
@@ -51,7 +52,7 @@ type deferringFollower struct {
 // tickAppendDeferral follows the update of recentCommit.
 func (g *group) tickAppendDeferral() {
 	l := g.leadership
-	if isBusy := l.recentCommit >= l.earlierCommit+minBusyEntries && l.earlierCommit >= l.firstIndex; isBusy || l.deferral.isActive {
+	if isBusy := l.recentCommit >= l.earlierCommit+uint64(xp.Get("busy", minBusyEntries)) && l.earlierCommit >= l.firstIndex; isBusy || l.deferral.isActive {
 		g.sendDeferredAppends()
 		g.selectDeferringFollowers(isBusy)
 	}
@@ -70,8 +71,8 @@ func (g *group) selectDeferringFollowers(isBusy bool) {
 	slices.SortFunc(candidates, func(first, second topology.StoreID) int {
 		return cmp.Or(cmp.Compare(l.getFollower(first).lastLateTime, l.getFollower(second).lastLateTime), cmp.Compare(g.getRank(first), g.getRank(second)))
 	})
-	l.deferral.isActive = len(candidates) > immediateFollowerCount
-	for _, store := range candidates[min(immediateFollowerCount, len(candidates)):] {
+	l.deferral.isActive = len(candidates) > xp.Get("imm", 5)
+	for _, store := range candidates[min(xp.Get("imm", 5), len(candidates)):] {
 		l.getFollower(store).isDeferring = true
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tyto-store/tyto/internal/clock"
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // MaxCommandBytes is the size of the largest command.
@@ -129,7 +130,7 @@ func (g *group) proposeQueued() {
 			}
 			return
 		}
-		delay := g.getTiming().MaxBatchDelay
+		delay := time.Duration(xp.Get("space", 5)) * time.Millisecond
 		if len(g.listUncommitted()) == 0 {
 			delay = min(delay, time.Duration((queue.meanOverlap-freeOverlap)*float64(delayPerOverlap)))
 		}

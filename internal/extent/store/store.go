@@ -20,6 +20,7 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -218,6 +219,9 @@ func (s *Store) serveAppend(ctx context.Context, target *volume, request *extent
 	s.appendedBytes.Add(float64(len(request.Data)))
 	if request.KeepInMemory {
 		s.config.Throttle.Observe(flow.SignalDiskWrite, time.Since(startedAt))
+		if xp.Get("norecent", 0) == 1 {
+			return nil
+		}
 		s.recent.Add(extent.ID(request.ExtentId), request.Offset, request.Data)
 	}
 	return nil

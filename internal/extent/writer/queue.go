@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/flow"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 var errWriterClosed = fmt.Errorf("writer is closed: %w", extent.ErrUnavailable)
@@ -103,8 +104,8 @@ func (q *appendQueue) submitNotifying(owner extent.Owner, start uint64, blocks [
 		return request
 	}
 	q.requests, q.queuedBytes = append(q.requests, request), q.queuedBytes+request.getFrameSize()
-	now, linger := time.Now(), maxLinger
-	if q.queuedBytes >= lingerBytes || len(q.requests) >= q.concurrency.getBatchTarget() {
+	now, linger := time.Now(), time.Duration(xp.Get("linger", 10))*time.Millisecond
+	if q.queuedBytes >= xp.Get("lkb", 256)<<10 || len(q.requests) >= q.concurrency.getBatchTarget() {
 		linger = 0
 	}
 	if len(q.requests) == 1 || linger == 0 && now.Before(q.dueAt) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A large append crosses to each other zone once: the node of the zone's first disk relays it to the second. Each disk
@@ -30,7 +31,7 @@ const (
 // sendAppend sends request to each of disks, and returns at once. It overwrites request.Disk, and retains neither
 // request nor its data. onResult runs once for each disk, never on the calling goroutine, and must not block.
 func (w *Writer) sendAppend(disks []topology.DiskID, request *extent.AppendRequest, class rpc.Class, onResult func(topology.DiskID, error)) {
-	if class == rpc.ClassBulk && len(request.Data) >= minRelayedBytes {
+	if (class == rpc.ClassBulk || xp.Get("seal", 0) > 0) && len(request.Data) >= 64<<10 {
 		w.sendLargeAppend(disks, request, onResult)
 		return
 	}
@@ -68,7 +69,7 @@ func (w *Writer) sendLargeAppend(disks []topology.DiskID, request *extent.Append
 	a.header, request.Data = request.CloneVT(), data
 	for index := 0; index < len(disks); index++ {
 		request.Disk, request.RelayDisk, request.RelayToken = disks[index], 0, 0
-		if index+1 < len(disks) && w.canRelay(disks[index], disks[index+1], a.startedAt) {
+		if index+1 < len(disks) && xp.Get("seal", 0) != 1 && w.canRelay(disks[index], disks[index+1], a.startedAt) {
 			index++
 			request.RelayDisk, request.RelayToken = disks[index], rand.Uint64()
 			a.requestRelayResultLocked(request)

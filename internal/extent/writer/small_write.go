@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tyto-store/tyto/internal/extent"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // SmallWrite is a body of at most extent.MaxSmallSize on its way to the disks. Wait must be called exactly once.
@@ -44,7 +45,10 @@ func (w *Writer) TryStartSmallWrite(owner extent.Owner, data []byte) *SmallWrite
 func (w *Writer) startSmallWrite(owner extent.Owner, data []byte) *SmallWrite {
 	blocks := make([][]byte, 0, extent.CountBlocks(len(data)))
 	for block := range slices.Chunk(data, extent.BlockSize) {
-		blocks = append(blocks, bytes.Clone(block))
+		if xp.Get("nocache", 0) == 0 {
+			block = bytes.Clone(block)
+		}
+		blocks = append(blocks, block)
 	}
 	w.smallQueue.beginWrite()
 	return &SmallWrite{w, w.smallQueue.submit(owner, 0, blocks)}
@@ -64,6 +68,9 @@ func (s *SmallWrite) Wait(ctx context.Context) (*Written, error) {
 	}
 	written.queue = w.smallQueue
 	for index, block := range request.blocks {
+		if xp.Get("nocache", 0) == 1 {
+			break
+		}
 		w.config.Cache.Put(request.owner.WriteID, int64(index), block)
 	}
 	return written, nil

@@ -112,7 +112,7 @@ func (a *bodyAppender) countWrites(writeCount int) uint32 {
 	}
 	now := time.Now()
 	rate, pausedUntil := a.writeRate.AddEvents(writeCount, now), a.pausedUntil.Load()
-	if rate < minInvitedRate || rate > float64(xp.Get("fwd", maxInvitedRate)) || a.byteRate.AddEvents(0, now) > float64(xp.Get("mb", 24)<<20) || pausedUntil != nil && now.Before(*pausedUntil) {
+	if rate < minInvitedRate || rate > float64(xp.Get("fwd", maxInvitedRate)) || a.byteRate.AddEvents(0, now) > float64(xp.Get("mb", 6)<<20) || pausedUntil != nil && now.Before(*pausedUntil) {
 		return 0
 	}
 	return uint32(rate)

@@ -1,1 +1,1 @@
-scripts/xp.sh '24000:warm 24000:fwd=0 24000:on 24000:linger=20 24000:imm=4 12000:fwd=0 12000:on max:warm max:fwd=0 max:on max:mb=24' 2.3 --objects 100000
+scripts/xp.sh 'max:warm max:on max:seal=1 max:nocache=1+norecent=1 max:lkb=1024+linger=20+space=15 max:on max:seal=1 max:fwd=99999+mb=999' 2 --objects 100000 --mix 0:1:0

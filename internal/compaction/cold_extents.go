@@ -233,6 +233,8 @@ func (s *Service) serveEncode(ctx context.Context, _ rpc.Peer, request *EncodeRe
 		return nil, err
 	}
 	defer s.encoderSlots.Release(1)
+	s.config.Throttle.BeginEncoding()
+	defer s.config.Throttle.EndEncoding()
 	switch err := s.encoder.Encode(ctx, extent.ID(request.ExtentId)); {
 	case err == nil:
 		s.metrics.encodedExtents.Inc()

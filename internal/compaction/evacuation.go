@@ -39,7 +39,10 @@ func (s *Service) runEvacuation(ctx context.Context, request *EvacuateRequest) e
 	}
 	defer s.workerSlots.Release(1)
 	// A sealed extent is evacuated without an estimate of its garbage, and usually during a repair.
-	if request.Row.GetState() == extent.State_STATE_CLOSED && !request.IsMerge {
+	if request.IsMerge {
+		s.config.Throttle.BeginEncoding()
+		defer s.config.Throttle.EndEncoding()
+	} else if request.Row.GetState() == extent.State_STATE_CLOSED {
 		s.config.Throttle.BeginReclamation()
 		defer s.config.Throttle.EndReclamation()
 	}

@@ -52,6 +52,9 @@ const (
 	// Evacuating extents that are 60% dead moves 0.87 bytes out of a node for each byte of client
 	// writes that it stores. The rest of reclaimRateFactor works off a backlog; see journal/measurements/disk-limit.md.
 	reclaimRateFactor = 1.5
+	// A node stores five bytes for each that clients write. Encoding that byte takes 5.5 from the disks and links: two
+	// reads of a replica, the fragments, and their read-back. A merge adds about three, and the work is uneven.
+	encodeRateFactor = 2.5
 	// writeRateWindow is the time constant of the moving average of client writes.
 	writeRateWindow = 5 * time.Second
 
@@ -80,6 +83,8 @@ type Throttle struct {
 	clientBytes atomic.Int64
 	// reclamationCount is the number of calls of BeginReclamation without EndReclamation.
 	reclamationCount atomic.Int64
+	// encodingCount is the same for BeginEncoding.
+	encodingCount atomic.Int64
 
 	mutex      sync.Mutex // Guards the fields below.
 	rate       float64    // What foreground latency allows.
@@ -121,10 +126,14 @@ func (t *Throttle) getRate() float64 {
 }
 
 func (t *Throttle) getRateLocked() float64 {
-	if !t.IsReclaiming() {
+	switch {
+	case t.encodingCount.Load() > 0:
+		return max(t.rate, minBackgroundRate+encodeRateFactor*t.writeRate)
+	case t.reclamationCount.Load() > 0:
+		return max(t.rate, minBackgroundRate+reclaimRateFactor*t.writeRate)
+	default:
 		return t.rate
 	}
-	return max(t.rate, minBackgroundRate+reclaimRateFactor*t.writeRate)
 }
 
 // BeginReclamation keeps the limit in proportion to the rate of client writes until EndReclamation,
@@ -142,7 +151,24 @@ func (t *Throttle) EndReclamation() {
 	}
 }
 
-func (t *Throttle) IsReclaiming() bool { return t != nil && t.reclamationCount.Load() > 0 }
+// BeginEncoding is BeginReclamation for a step of erasure coding, without which the disks fill three times as fast.
+func (t *Throttle) BeginEncoding() {
+	if t != nil {
+		t.encodingCount.Add(1)
+	}
+}
+
+// EndEncoding undoes one call of BeginEncoding.
+func (t *Throttle) EndEncoding() {
+	if t != nil {
+		t.encodingCount.Add(-1)
+	}
+}
+
+// IsReclaiming reports whether the limit follows the rate of client writes.
+func (t *Throttle) IsReclaiming() bool {
+	return t != nil && t.reclamationCount.Load()+t.encodingCount.Load() > 0
+}
 
 // AddClientBytes records a foreground append to a local disk.
 func (t *Throttle) AddClientBytes(byteCount int) {

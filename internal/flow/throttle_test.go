@@ -72,6 +72,9 @@ func TestReclamationKeepsPaceWithClientWrites(t *testing.T) {
 		throttle.BeginReclamation()
 		require.InEpsilon(t, reclaimRateFactor*writeRate, runLink(throttle, time.Minute, writeToSaturatedDisk), 0.1, "during a reclamation")
 		throttle.EndReclamation()
+		throttle.BeginEncoding()
+		require.InEpsilon(t, encodeRateFactor*writeRate, runLink(throttle, time.Minute, writeToSaturatedDisk), 0.1, "during an encoding")
+		throttle.EndEncoding()
 		require.InEpsilon(t, minBackgroundRate, runLink(throttle, time.Minute, writeToSaturatedDisk), 0.2, "after it")
 	})
 }

@@ -44,8 +44,8 @@ func newFragmentServer(store *Store) *fragmentServer {
 		rebuiltBytes:   extent.NewCounter(registerer, "rebuilt_fragment_bytes", "Bytes of the fragments that repair rebuilt on local disks."),
 		crossZoneBytes: extent.NewCounter(registerer, "rebuild_cross_zone_bytes", "Bytes that those rebuilds received from other zones."),
 	}
-	extent.WriteFragmentMethod.Handle(transport, s.serveExclusively(s.serveWrite))
-	extent.FinishFragmentMethod.Handle(transport, s.serveExclusively(s.serveFinish))
+	extent.WriteFragmentMethod.Handle(transport, s.serveForEncoder(s.serveWrite))
+	extent.FinishFragmentMethod.Handle(transport, s.serveForEncoder(s.serveFinish))
 	extent.RestoreFragmentMethod.Handle(transport, s.serveExclusively(s.serveRestore))
 	extent.DeleteFragmentMethod.Handle(transport, s.serveExclusively(s.serveDelete))
 	extent.CombineFragmentsMethod.Handle(transport, s.serveCombine)
@@ -74,10 +74,22 @@ func checkFragmentRequest(request *extent.FragmentRequest) error {
 	return nil
 }
 
+type (
+	fragmentOperation func(context.Context, *volume, *extent.FragmentRequest, *extent.FragmentResponse) error
+	fragmentHandler   = func(context.Context, rpc.Peer, *extent.FragmentRequest) (*extent.FragmentResponse, error)
+)
+
+// serveForEncoder is serveExclusively at the rate of an encoding, which waits for the slowest of its disks.
+func (s *fragmentServer) serveForEncoder(serve fragmentOperation) fragmentHandler {
+	return s.serveExclusively(func(ctx context.Context, target *volume, request *extent.FragmentRequest, response *extent.FragmentResponse) error {
+		s.config.Throttle.BeginEncoding()
+		defer s.config.Throttle.EndEncoding()
+		return serve(ctx, target, request, response)
+	})
+}
+
 // serveExclusively adapts an operation that needs exclusive access to the files of one extent.
-func (s *fragmentServer) serveExclusively(
-	serve func(context.Context, *volume, *extent.FragmentRequest, *extent.FragmentResponse) error,
-) func(context.Context, rpc.Peer, *extent.FragmentRequest) (*extent.FragmentResponse, error) {
+func (s *fragmentServer) serveExclusively(serve fragmentOperation) fragmentHandler {
 	return func(ctx context.Context, _ rpc.Peer, request *extent.FragmentRequest) (*extent.FragmentResponse, error) {
 		if err := checkFragmentRequest(request); err != nil {
 			return nil, err

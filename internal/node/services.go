@@ -100,6 +100,7 @@ func (s *services) startStorage() {
 	n.startLoop(s.repair.Run)
 	s.extentReader = reader.New(reader.Config{
 		Transport: n.transport, View: view, Table: s.metadataClient, Cache: byteCache, Throttle: throttle, Memory: config.Memory,
+		FindRowHint:   s.metadataClient.FindExtentHint,
 		RecentAppends: s.extentStore.GetRecentAppends(), OnCorruption: s.repair.ReportDamage, Logger: logger, Registerer: registerer,
 	})
 	n.startLoop(s.extentReader.RefreshLocations)

@@ -40,6 +40,8 @@ type Cluster struct {
 	Nodes   []*Node
 	// IsDeletionSuspended makes every store refuse deletions.
 	IsDeletionSuspended atomic.Bool
+	// RowHint is the result of every reader.Config.FindRowHint for its extent.
+	RowHint atomic.Pointer[extent.Row]
 
 	t          testing.TB
 	clusterMap *topology.Map
@@ -199,7 +201,7 @@ func (n *Node) Start() {
 		}
 	}
 	n.Client = extent.NewClient(n.Transport, n.View)
-	n.Reader = reader.New(reader.Config{Transport: n.Transport, View: n.View, Table: c.Table, OnCorruption: func(_ extent.ID, id topology.DiskID) {
+	n.Reader = reader.New(reader.Config{Transport: n.Transport, View: n.View, Table: c.Table, FindRowHint: c.findRowHint, OnCorruption: func(_ extent.ID, id topology.DiskID) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.damage = append(n.damage, id)

@@ -1,6 +1,8 @@
 package extenttest
 
 import (
+	"context"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -16,6 +18,13 @@ func (c *Cluster) EnableFeatures() {
 			node.ProtocolVersion = topology.ProtocolVersion
 		}
 	})
+}
+
+func (c *Cluster) findRowHint(_ context.Context, id extent.ID) *extent.Row {
+	if row := c.RowHint.Load(); row.GetId() == uint64(id) {
+		return row
+	}
+	return nil
 }
 
 // NewEncoder returns an encoder that runs on the node. It needs EnableFeatures.

@@ -17,6 +17,8 @@ const (
 	maxCachedEncodings = 32 << 10
 	// decodeDelayFactor postpones a decode beyond the hedge of a replica, because it reads up to twelve fragments.
 	decodeDelayFactor = 2
+	// rowHintTimeout is the wait for one replica of the extent table, after which its leader is asked.
+	rowHintTimeout = 20 * time.Millisecond
 )
 
 // readFragments fills verified from the fragments of an extent. Without isRead, a nil error means that the extent
@@ -76,17 +78,31 @@ func (r *Reader) findEncoding(ctx context.Context, id extent.ID, isNew bool) *ex
 	if disks, _ := r.locations.findDisks(id); len(disks) > 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
-	defer cancel()
-	disks, err := r.lookUpReplicas(ctx, id)
+	row, err := r.readRowHint(ctx, id)
 	if err != nil {
 		r.locations.firstReplicatedEpoch.Store(0) // Replicas can be read without the table.
 		return nil
 	}
-	if encoding, found = r.locations.encodings.GetIfPresent(id); !found {
-		r.locations.setDisks(id, disks)
+	if r.locations.recordEncoding(row); row.IsEncoded() {
+		return row.Encoding
 	}
-	return encoding
+	r.locations.setDisks(id, row.GetLayout().ListReplicas(row.Disks))
+	return nil
+}
+
+// readRowHint may return an outdated row. That costs a failed read and a lookup, and never gives wrong bytes: an offset
+// of an extent has only one content (I10), and every block is verified (I11).
+func (r *Reader) readRowHint(ctx context.Context, id extent.ID) (*extent.Row, error) {
+	if r.config.FindRowHint != nil {
+		hintContext, cancel := context.WithTimeout(ctx, rowHintTimeout)
+		defer cancel()
+		if row := r.config.FindRowHint(hintContext, id); row != nil {
+			return row, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxHedgeDelay)
+	defer cancel()
+	return r.config.Table.GetExtent(ctx, id)
 }
 
 func (r *Reader) recordFragmentResult(id extent.ID, disk topology.DiskID, isLate bool, err error) {

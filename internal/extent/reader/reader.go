@@ -40,6 +40,8 @@ type Config struct {
 	View      *topology.View
 	Table     extent.Table
 	Cache     *blockcache.Cache
+	// FindRowHint returns a possibly outdated row faster than Table does, or nil.
+	FindRowHint func(context.Context, extent.ID) *extent.Row
 	// RecentAppends are those of the node's own store, which are read without an RPC.
 	RecentAppends *blockcache.RecentAppends
 	// OnCorruption reports a replica with a damaged or missing block. It must not block.

@@ -68,6 +68,7 @@ func New(config Config) *Server {
 	server.lookups = newLookupServer(server, config)
 	metadata.CommitMethod.HandleInline(config.Transport, server.serveCommit)
 	metadata.ReadMethod.Handle(config.Transport, server.serveRead)
+	metadata.ExtentHintMethod.Handle(config.Transport, server.serveExtentHint)
 	routing.LocateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *routing.LocateRequest, reply func(*routing.Hint, error)) {
 		if shard := server.findShard(request.Key); shard != nil {
 			shard.replica.CheckLeader()
@@ -93,6 +94,7 @@ func (s *Server) SetStore(store *journal.Store) {
 func (s *Server) Close() {
 	metadata.CommitMethod.RemoveHandler(s.transport)
 	metadata.ReadMethod.RemoveHandler(s.transport)
+	metadata.ExtentHintMethod.RemoveHandler(s.transport)
 	routing.LocateMethod.RemoveHandler(s.transport)
 	s.lookups.close()
 	s.gate.close()

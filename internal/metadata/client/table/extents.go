@@ -40,6 +40,11 @@ func (e *Extents) GetExtent(ctx context.Context, id extent.ID) (*extent.Row, err
 	if err != nil {
 		return nil, err
 	}
+	return DecodeExtent(payload, version)
+}
+
+// DecodeExtent returns the result of GetExtent for a stored row.
+func DecodeExtent(payload []byte, version uint64) (*extent.Row, error) {
 	if version == 0 {
 		return nil, extent.ErrNotFound
 	}

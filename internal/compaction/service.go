@@ -36,7 +36,7 @@ import (
 )
 
 const (
-	defaultInterval = 10 * time.Second
+	defaultInterval = 2 * time.Second
 	// DefaultEncodeAfter and DefaultSnapshotWindow are the server's values of Config.EncodeAfter and Config.Retention.Window.
 	DefaultEncodeAfter    = time.Hour
 	DefaultSnapshotWindow = 30 * time.Minute

@@ -250,6 +250,7 @@ func (c *Client) OpenSources(id ID, disks []topology.DiskID) []*ScanSource {
 		sources = append(sources, &ScanSource{
 			GetWindowSize: c.throttle.GetTransferSize, maxAhead: maxWindowsAhead,
 			Read: func(ctx context.Context, offset uint64, length int) ([]byte, error) {
+				defer c.throttle.Enter()()
 				if err := c.throttle.Wait(ctx, flow.DirectionIn, length); err != nil {
 					return nil, err
 				}

@@ -3,6 +3,8 @@ package flow
 import (
 	"context"
 	"math"
+"os"
+"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -125,7 +127,22 @@ func (t *Throttle) getRate() float64 {
 	return t.getRateLocked()
 }
 
+func envInt(n string) int { v, _ := strconv.Atoi(os.Getenv(n)); return v }
+
+var fixedRate, fixedSize, noProbe, growth, noFloor = envInt("FIXED"), envInt("TSIZE"), envInt("NOPROBE"), envInt("GROWTH"), envInt("NOFLOOR")
+var window = make(chan struct{}, envInt("WINDOW"))
+
+func (t *Throttle) Enter() func() {
+	if cap(window) == 0 {
+		return func() {}
+	}
+	window <- struct{}{}
+	return func() { <-window }
+}
 func (t *Throttle) getRateLocked() float64 {
+	if fixedRate > 0 && time.Since(t.foregroundAt) < probePeriod {
+		return float64(fixedRate) * 1e6
+	}
 	switch {
 	case t.encodingCount.Load() > 0:
 		return max(t.rate, minBackgroundRate+encodeRateFactor*t.writeRate)
@@ -153,14 +170,14 @@ func (t *Throttle) EndReclamation() {
 
 // BeginEncoding is BeginReclamation for a step of erasure coding, without which the disks fill three times as fast.
 func (t *Throttle) BeginEncoding() {
-	if t != nil {
+	if t != nil && noFloor == 0 {
 		t.encodingCount.Add(1)
 	}
 }
 
 // EndEncoding undoes one call of BeginEncoding.
 func (t *Throttle) EndEncoding() {
-	if t != nil {
+	if t != nil && noFloor == 0 {
 		t.encodingCount.Add(-1)
 	}
 }
@@ -182,6 +199,7 @@ func (t *Throttle) GetTransferSize() int {
 	if t == nil {
 		return maxTransferSize
 	}
+	if fixedSize > 0 && t.getRate() < 100e6 { return fixedSize<<10 }
 	return min(max((int(t.getRate()*transferDuration.Seconds())+transferAlignment-1)&^(transferAlignment-1), minTransferSize), maxTransferSize)
 }
 
@@ -228,7 +246,7 @@ func (t *Throttle) reserve(stream Direction, byteCount int) time.Duration {
 	}
 	t.usedBytes[stream] += byteCount
 	delay := max(t.nextStarts[stream].Sub(now), -timerSlack)
-	if phase := t.getProbePhase(max(delay, 0)); phase < probeDuration && now.Sub(t.foregroundAt) < probePeriod {
+	if phase := t.getProbePhase(max(delay, 0)); noProbe == 0 && phase < probeDuration && now.Sub(t.foregroundAt) < probePeriod {
 		delay = max(delay, 0) + probeDuration - phase
 	}
 	t.nextStarts[stream] = now.Add(delay + time.Duration(float64(byteCount)/t.getRateLocked()*float64(time.Second)))
@@ -268,7 +286,7 @@ func (t *Throttle) adjustLocked(now time.Time) {
 	case !hasForeground:
 		t.rate *= 2
 	case now.Sub(t.delayedAt) > fastGrowthDelay:
-		t.rate *= 1.2
+		if growth > 0 { t.rate *= 1+float64(growth)/100 } else { t.rate *= 1.2 }
 	default:
 		// Lower rates grow faster, so nodes that see the same delays converge on the same rate.
 		t.rate *= 1 + max(0.02, 0.07*math.Sqrt(initialBackgroundRate/t.rate))

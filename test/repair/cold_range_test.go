@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+"os"
 	"testing"
 	"time"
 
@@ -59,9 +60,9 @@ func BenchmarkColdRanges(b *testing.B) {
 				require.True(b, bytes.Equal(content[index+offset:][:length], actual), "object %d has wrong bytes at offset %d", index, offset)
 			}
 			slices.Sort(durations)
-			line += fmt.Sprintf("; %d B: p50 %d µs, p90 %d µs", length, durations[len(durations)/2].Microseconds(), durations[len(durations)*9/10].Microseconds())
+			line += fmt.Sprintf(" %d/%d", durations[len(durations)/2].Microseconds(), durations[len(durations)*9/10].Microseconds())
 		}
-		b.Log(line)
+		fmt.Println("COLD", line)
 	}
 	timeRanges("replicas")
 	require.Zero(b, cluster.WaitUntilHealthy().Redundancy.EncodedBytes, "the encoding has started during the measurement of replicas")
@@ -73,6 +74,13 @@ func BenchmarkColdRanges(b *testing.B) {
 	})
 	b.ReportMetric(float64(status.Redundancy.RawBytes)/(objectCount*objectSize), "raw-bytes/byte")
 	timeRanges("fragments")
+	m := os.Getenv("MODES")
+	os.WriteFile(m+"/first", nil, 0o600)
+	timeRanges("first,hint")
+	os.WriteFile(m+"/leader", nil, 0o600)
+	timeRanges("first,leader")
+	os.Remove(m+"/first")
+	os.Remove(m+"/leader")
 	cluster.Apply(cluster.Kill, "b")
 	time.Sleep(3 * time.Second) // The shards elect their leaders.
 	timeRanges("fragments, zone down")

@@ -3,6 +3,7 @@ package reader
 import (
 	"context"
 	"slices"
+"os"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -20,6 +21,9 @@ const (
 	// rowHintTimeout is the wait for one replica of the extent table, after which its leader is asked.
 	rowHintTimeout = 20 * time.Millisecond
 )
+
+var modeDirectory = os.Getenv("MODES")
+func hasMode(n string) bool { if modeDirectory == "" { return false }; _, err := os.Stat(modeDirectory+"/"+n); return err == nil }
 
 // readFragments fills verified from the fragments of an extent. Without isRead, a nil error means that the extent
 // is not known to be encoded.
@@ -72,10 +76,13 @@ func (r *Reader) readFragments(ctx context.Context, blocks blockRange, verified 
 // saves asking two former replicas first.
 func (r *Reader) findEncoding(ctx context.Context, id extent.ID, isNew bool) *extent.Encoding {
 	encoding, found := r.locations.encodings.GetIfPresent(id)
+	if found && hasMode("first") {
+		found = false
+	}
 	if found || isNew || id.Epoch() >= r.locations.firstReplicatedEpoch.Load() {
 		return encoding
 	}
-	if disks, _ := r.locations.findDisks(id); len(disks) > 0 {
+	if disks, _ := r.locations.findDisks(id); len(disks) > 0 && !hasMode("first") {
 		return nil
 	}
 	row, err := r.readRowHint(ctx, id)
@@ -93,7 +100,7 @@ func (r *Reader) findEncoding(ctx context.Context, id extent.ID, isNew bool) *ex
 // readRowHint may return an outdated row. That costs a failed read and a lookup, and never gives wrong bytes: an offset
 // of an extent has only one content (I10), and every block is verified (I11).
 func (r *Reader) readRowHint(ctx context.Context, id extent.ID) (*extent.Row, error) {
-	if r.config.FindRowHint != nil {
+	if r.config.FindRowHint != nil && !hasMode("leader") {
 		hintContext, cancel := context.WithTimeout(ctx, rowHintTimeout)
 		defer cancel()
 		if row := r.config.FindRowHint(hintContext, id); row != nil {

@@ -26,6 +26,7 @@ server_flags=("${@:3}")
 generator=$(realpath "${GENERATOR:-$tyto}")
 link_mbit=${LINK_MBIT:-200} disk_mb=${DISK_MB:-0} rate=${RATE:-1000} step_seconds=${STEP_SECONDS:-8}
 directory=$(mktemp --directory --tmpdir="${DATA_DIRECTORY:-/dev/shm}")
+export LIMITED=$directory/limited
 switch=tyto-$$
 names=({a,b,c}{1,2,3})
 server_pids=()
@@ -61,7 +62,7 @@ create_network() {
 
 # A queue holds 50 ms.
 limit_links() {
-  ((link_mbit > 0)) || return 0
+  touch $LIMITED
   local queue=(root tbf rate "${link_mbit}mbit" burst "$((16 + link_mbit / 16))k" latency 50ms)
   for index in "${!names[@]}"; do
     tc -n "$switch" qdisc replace dev "port$index" "${queue[@]}"

@@ -99,7 +99,7 @@ type Throttle struct {
 	foregroundAt time.Time
 	loadedRate   float64
 	// delayedAt is the last adjustment that found a latency above its limit.
-	delayedAt time.Time
+	delayedAt, reachedAt time.Time
 }
 
 type latencyMean struct{ sum, count atomic.Int64 }
@@ -127,6 +127,9 @@ func (t *Throttle) getRate() float64 {
 	return t.getRateLocked()
 }
 
+var decay = envInt("DECAY")
+var limited atomic.Bool
+func isLimited() bool { if !limited.Load() { _, err := os.Stat(os.Getenv("LIMITED")); limited.Store(err == nil) }; return limited.Load() }
 func envInt(n string) int { v, _ := strconv.Atoi(os.Getenv(n)); return v }
 
 var fixedRate, fixedSize, noProbe, growth, noFloor = envInt("FIXED"), envInt("TSIZE"), envInt("NOPROBE"), envInt("GROWTH"), envInt("NOFLOOR")
@@ -140,7 +143,7 @@ func (t *Throttle) Enter() func() {
 	return func() { <-window }
 }
 func (t *Throttle) getRateLocked() float64 {
-	if fixedRate > 0 && time.Since(t.foregroundAt) < probePeriod {
+	if fixedRate > 0 && isLimited() {
 		return float64(fixedRate) * 1e6
 	}
 	switch {
@@ -199,7 +202,7 @@ func (t *Throttle) GetTransferSize() int {
 	if t == nil {
 		return maxTransferSize
 	}
-	if fixedSize > 0 && t.getRate() < 100e6 { return fixedSize<<10 }
+	if fixedSize > 0 && isLimited() { return fixedSize<<10 }
 	return min(max((int(t.getRate()*transferDuration.Seconds())+transferAlignment-1)&^(transferAlignment-1), minTransferSize), maxTransferSize)
 }
 
@@ -277,6 +280,11 @@ func (t *Throttle) adjustLocked(now time.Time) {
 	if hasForeground {
 		// A rate that was reached without foreground load can be far above what the link carries.
 		t.rate = t.loadedRate
+	}
+	if usedRate >= t.rate/2 {
+		t.reachedAt = now
+	} else if decay > 0 && hasForeground && now.Sub(t.reachedAt) > 10*time.Second {
+		t.rate = min(t.rate, max(initialBackgroundRate, 2*usedRate))
 	}
 	switch {
 	case excess > 1:

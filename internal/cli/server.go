@@ -25,6 +25,7 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -221,6 +222,7 @@ func (o *serverOptions) runServer(ctx context.Context, log *logQueue) error {
 		go o.certificate.reloadPeriodically(ctx, o.config.Logger)
 	}
 	setTimerSlack(serverTimerSlack)
+	xp.Start()
 	o.applyMemoryLimit()
 	go paceGarbageCollector(ctx, uint64(budget.Garbage), o.config.Memory.ObserveUsage)
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tyto-store/tyto/internal/failpoint"
 	"github.com/tyto-store/tyto/internal/socketio"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 func (c *connection) runReader() {
@@ -41,7 +42,9 @@ func (s *socket) runOnInput(consume func() error) (err error) {
 		if !s.polled.isActive {
 			socketio.EnableDrainReports(descriptor)
 		}
-		socketio.DelayAcknowledgments(descriptor)
+		if !xp.On('q') {
+			socketio.DelayAcknowledgments(descriptor)
+		}
 		s.polled = polledInput{descriptor: descriptor, isActive: true}
 		err = consume()
 		return !errors.Is(err, socketio.ErrWouldBlock)

@@ -1,5 +1,7 @@
 package rpc
 
+import "github.com/tyto-store/tyto/internal/xp"
+
 import "sync"
 
 // maxIdleWorkers bounds the goroutines that wait for a task.
@@ -14,7 +16,13 @@ func (f taskFunction) run() { f() }
 
 // RunOnWorker is the go statement for the blocking part of an inline handler. A new goroutine would copy its stack
 // several times on the way to a disk. Close waits for work, unless that starts later.
-func (t *Transport) RunOnWorker(work func()) { t.workers.submit(taskFunction(work)) }
+func (t *Transport) RunOnWorker(work func()) {
+	if xp.On('i') {
+		work()
+		return
+	}
+	t.workers.submit(taskFunction(work))
+}
 
 // workerPool runs blocking handlers on reused goroutines, whose stacks have already grown.
 type workerPool struct {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"github.com/tyto-store/tyto/internal/xp"
 	"slices"
 )
 
@@ -19,7 +20,7 @@ func (c *connection) startWrite(mode writeMode) {
 	if !c.acquireWriteRight() {
 		return
 	}
-	if mode == writeDirectly && c.writeWithoutBlocking() {
+	if (mode == writeDirectly || xp.On('d')) && c.writeWithoutBlocking() {
 		if c.isWriting.Store(false); !c.acquireWriteRight() {
 			return
 		}

@@ -22,6 +22,7 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -301,6 +302,9 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		}
 		switch {
 		case result.err == nil && r.verifyBlocks(blocks, result, verified.blocks):
+			if _, node := r.config.View.Snapshot().FindDisk(disks[0]); node != nil {
+				xp.Record('B', startedAt, uint32(node.Id))
+			}
 			verified.buffer = result.buffer
 			latency := time.Since(startedAt)
 			meanLatency.AddSample(min(latency, hedgeDelay), 16)

@@ -14,6 +14,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A failed request stays in flight for a backoff before its reads try again. Retries join ordinary
@@ -51,6 +52,8 @@ func (b *lookupBatcher) avoid(now clock.Instant) {
 
 func (b *lookupBatcher) validate(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*metadata.Object, error) {
 	// Each read counts against the route's limit in an outage. Only its batch reports success.
+	defer xp.Record('L', time.Now(), uint32(b.node))
+	xp.Self.Store(uint32(b.view.SelfID()))
 	var stalled <-chan struct{}
 	if b.isLeader() {
 		b.leader.Route.BeginCall()

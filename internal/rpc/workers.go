@@ -85,3 +85,5 @@ func (p *workerPool) close() {
 	}
 	p.idle, p.isClosed = nil, true
 }
+
+func (t *Transport) RunOnWorker2(work func()) { t.workers.submit(taskFunction(work)) }

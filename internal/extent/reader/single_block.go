@@ -75,3 +75,5 @@ func (r *Reader) fetchSlice(ctx context.Context, blocks blockRange, sliceIndex i
 	}
 	return shared[0], nil
 }
+
+func (r *Reader) CountMiss(id extent.WriteID, index int64) int { return r.config.Cache.CountMiss(id, index) }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tyto-store/tyto/internal/xp"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
@@ -45,6 +46,14 @@ func (l *lookup) attachCachedBlocks() (fetches []func(context.Context)) {
 		result.BlockIndex = offset / extent.BlockSize
 		if result.Block, isCached = (*source).ReadCached(extent.WriteID(part.WriteId), offset, length); !isCached {
 			age := l.server.gate.clock.Wall().Sub(time.UnixMilli(object.ModifiedTime))
+			if xp.On('l') {
+				if (*source).(interface{ CountMiss(extent.WriteID, int64) int }).CountMiss(extent.WriteID(part.WriteId), result.BlockIndex) >= 2 {
+					l.server.transport.RunOnWorker2(func() {
+						_, _ = (*source).FetchRange(l.ctx, extent.WriteID(part.WriteId), part.Segments, offset, length, age)
+					})
+				}
+				continue
+			}
 			fetches = append(fetches, func(ctx context.Context) {
 				result.Block, _ = (*source).FetchRange(ctx, extent.WriteID(part.WriteId), part.Segments, offset, length, age)
 			})

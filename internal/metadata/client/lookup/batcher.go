@@ -175,7 +175,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 		request.Items[index] = item
 		item.BucketId, item.BucketGeneration, item.Key = validation.Key.BucketID, validation.Key.BucketGeneration, validation.Key.Name
 		// Nearly every read of a hot key would wait for the fetch.
-		needsBlocks := b.blocks != nil && isRemote && (prefersBlocks || validation.Cached.IsHot(batch.SendTime))
+		needsBlocks := b.blocks != nil && isRemote && (prefersBlocks || xp.On('l') || validation.Cached.IsHot(batch.SendTime))
 		if needsBlocks {
 			item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
 		}

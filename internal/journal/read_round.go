@@ -101,11 +101,15 @@ func (c *readConfirmer) advanceAndUnlock(now time.Time, actions *roundActions) {
 		}
 	}
 	c.mutex.Unlock()
-	for _, waiter := range actions.confirmed {
-		waiter.done(true)
-	}
-	for _, probe := range actions.probes {
-		c.sendProbe(probe)
+	if len(actions.confirmed)+len(actions.probes) > 0 {
+		c.store.config.Transport.BatchWrites(func() {
+			for _, waiter := range actions.confirmed {
+				waiter.done(true)
+			}
+			for _, probe := range actions.probes {
+				c.sendProbe(probe)
+			}
+		})
 	}
 	failWaiters(actions.failed)
 }

@@ -70,6 +70,7 @@ type Transport struct {
 	healed  atomic.Pointer[chan struct{}]
 	delays  atomic.Pointer[map[string]time.Duration]
 	workers workerPool
+	batch   writeBatch
 	// waiters belongs to the transport because a channel cannot leave its testing/synctest bubble.
 	waiters sync.Pool
 

@@ -16,10 +16,18 @@ const (
 
 // startWrite has the queued bytes written. It never blocks.
 func (c *connection) startWrite(mode writeMode) {
-	if !c.acquireWriteRight() {
-		return
+	switch {
+	case !c.acquireWriteRight():
+	case mode == writeDirectly:
+		c.writeDirectly()
+	case !c.transport.batch.addConnection(c):
+		c.wakeWriter()
 	}
-	if mode == writeDirectly && c.writeWithoutBlocking() {
+}
+
+// writeDirectly needs the right to write, and gives it up or passes it to the writer. It never blocks.
+func (c *connection) writeDirectly() {
+	if c.writeWithoutBlocking() {
 		if c.isWriting.Store(false); !c.acquireWriteRight() {
 			return
 		}

@@ -89,7 +89,7 @@ func (b *lookupBatcher) waitForValidation(ctx context.Context, validation record
 
 func (b *lookupBatcher) perform(action coherence.Action[*metadata.Object]) {
 	if action.Send != nil {
-		b.send(action.Send)
+		b.transport.BatchWrites(func() { b.send(action.Send) })
 	}
 	if action.FlushDelay > 0 {
 		time.AfterFunc(action.FlushDelay, func() { b.perform(b.queue.Flush(b.prover.Now())) })

@@ -28,6 +28,7 @@ import (
 	"github.com/tyto-store/tyto/internal/logqueue"
 	"github.com/tyto-store/tyto/internal/node"
 	"github.com/tyto-store/tyto/internal/repair"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -233,6 +234,7 @@ func (o *serverOptions) runServer(ctx context.Context, log *logqueue.Queue) erro
 		go o.certificate.reloadPeriodically(ctx, o.config.Logger)
 	}
 	setTimerSlack(serverTimerSlack)
+	xp.Start()
 	o.applyMemoryLimit()
 	go paceGarbageCollector(ctx, uint64(budget.Garbage), o.config.Memory.ObserveUsage)
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/clock"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // journal/decisions/slow-nodes.md has the measurements behind these values.
@@ -57,6 +58,10 @@ func (m *stallMeter) recordDelay(sample latencySample) bool {
 func (s *Store) measureStalls() error {
 	interval := s.config.Timing.HeartbeatInterval / stallProbesPerTick
 	for previous := s.config.Clock.Now(); s.ctx.Err() == nil; {
+		interval := interval
+		if xp.On('m') {
+			interval *= 5
+		}
 		time.Sleep(interval)
 		now := s.config.Clock.Now()
 		if !s.stallMeter.recordDelay(latencySample{now.Sub(previous) - interval, now}) {

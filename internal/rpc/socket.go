@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tyto-store/tyto/internal/socketio"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const initialInputBytes = 8 << 10
@@ -161,6 +162,7 @@ func (s *socket) write(data []byte) error {
 func (s *socket) noteWrite(byteCount int) {
 	s.owner.liveness.hasTraffic.Store(true)
 	s.owner.countWrite(byteCount)
+	xp.Writes.Add(1)
 }
 
 // flushWithoutBlocking returns false if it leaves bytes for flush.

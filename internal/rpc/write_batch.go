@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"github.com/tyto-store/tyto/internal/xp"
 	"sync"
 	"sync/atomic"
 )
@@ -25,6 +26,10 @@ type writeBatch struct {
 //
 // The frames of other goroutines may wait for send too, so it must not block. The caller must hold no mutex.
 func (t *Transport) BatchWrites(send func()) {
+	if xp.On('k') {
+		send()
+		return
+	}
 	t.batch.openCount.Add(1)
 	defer t.batch.end()
 	send()

@@ -9,6 +9,7 @@ import (
 	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 var readParameters = []string{
@@ -31,6 +32,7 @@ func init() {
 
 // getObject serves GetObject and HeadObject.
 func (c *call) getObject() error {
+	defer xp.Record('G', c.started, 0)
 	input := object.GetInput{
 		Bucket: c.bucket, Key: c.key, VersionID: c.getVersionID(),
 		Conditions: c.parseConditions(&targetConditionHeaders),

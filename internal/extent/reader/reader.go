@@ -22,6 +22,7 @@ import (
 	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 const (
@@ -313,6 +314,7 @@ func (r *Reader) readReplicas(ctx context.Context, blocks blockRange, disks []to
 		hasFirstAnswered = hasFirstAnswered || result.disk == disks[0] && !isBusy
 		switch {
 		case result.err == nil && r.verifyBlocks(blocks, result, verified.blocks):
+			xp.Record('B', startedAt, 0)
 			verified.buffer = result.buffer
 			latency := time.Since(startedAt)
 			if isSmall {

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tyto-store/tyto/internal/journal"
+	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/rpc"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // serveByQuorum reads the records and their blocks while the leader's round is in flight. Whichever of the two
@@ -15,7 +18,10 @@ import (
 func (l *lookup) serveByQuorum() {
 	replica, term := l.shard.replica, l.term.Term()
 	l.pendingStepCount.Store(2)
+	arrived, reply := time.Now(), l.reply
+	l.reply = func(r *metadata.LookupResponse, err error) { xp.Record('S', arrived, 0); reply(r, err) }
 	replica.ConfirmLeadership(term, func(err error) {
+		xp.Record('C', arrived, 0)
 		l.proofError = err
 		l.finishStep()
 	})

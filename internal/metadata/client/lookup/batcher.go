@@ -15,6 +15,7 @@ import (
 	"github.com/tyto-store/tyto/internal/metadata"
 	"github.com/tyto-store/tyto/internal/metadata/routing"
 	"github.com/tyto-store/tyto/internal/topology"
+	"github.com/tyto-store/tyto/internal/xp"
 )
 
 // A failed request stays in flight for a backoff before its reads try again. Retries join ordinary
@@ -66,6 +67,8 @@ func (b *lookupBatcher) validate(ctx context.Context, validation recordValidatio
 // waitForValidation returns the finished batch that validation has joined, and its element. Both are nil if the read gives up.
 func (b *lookupBatcher) waitForValidation(ctx context.Context, validation recordValidation, read *arrival, now clock.Instant) (*recordBatch, *recordValidation) {
 	// Each read counts against the route's limit in an outage. Only its batch reports success.
+	defer xp.Record('L', time.Now(), uint32(b.node))
+	xp.Self.Store(uint32(b.view.SelfID()))
 	var stalled <-chan struct{}
 	if b.isLeader() {
 		b.leader.Route.BeginCall()
@@ -172,7 +175,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 		request.Items[index] = &items[index]
 		// Nearly every read of a hot key would wait for the fetch.
 		isHot := validation.IsHot(batch.SendTime)
-		needsBlock := b.blocks != nil && isRemote && (prefersBlocks || isHot)
+		needsBlock := b.blocks != nil && isRemote && (prefersBlocks && !xp.On('n') || isHot)
 		items[index].IsBlockOptional = needsBlock && servesAllZones && !isHot
 		b.fillItem(&items[index], validation, needsBlock)
 	}

@@ -1,0 +1,7 @@
+//go:build overlay
+
+package xp
+
+import "runtime"
+
+func init() { SetRuntime = runtime.XPSet }

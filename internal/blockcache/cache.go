@@ -2,8 +2,6 @@
 package blockcache
 
 import (
-	"sync/atomic"
-
 	"github.com/maypok86/otter/v2"
 
 	"github.com/tyto-store/tyto/internal/extent"
@@ -16,8 +14,8 @@ const cacheEntryOverhead = 160
 // Admission is by frequency (W-TinyLFU), so a scan evicts no hot block; see journal/decisions/block-cache.md.
 // It is safe for concurrent use, and a nil Cache holds nothing.
 type Cache struct {
-	blocks *otter.Cache[blockKey, []byte]
-	misses []atomic.Uint32
+	blocks              *otter.Cache[blockKey, []byte]
+	misses, shortMisses missTable
 }
 
 type blockKey struct {
@@ -27,7 +25,7 @@ type blockKey struct {
 
 // New returns a cache that uses about capacity bytes.
 func New(capacity int64) *Cache {
-	return &Cache{misses: make([]atomic.Uint32, max(capacity/extent.BlockSize, minMissEntries)), blocks: otter.Must(&otter.Options[blockKey, []byte]{
+	return &Cache{misses: newMissTable(capacity / extent.BlockSize), shortMisses: newMissTable(capacity / typicalShortBlockSize), blocks: otter.Must(&otter.Options[blockKey, []byte]{
 		MaximumWeight: uint64(max(capacity, 1)),
 		Weigher:       func(_ blockKey, block []byte) uint32 { return uint32(cap(block) + cacheEntryOverhead) },
 		// Eviction runs on the caller, so the cache owns no goroutine.

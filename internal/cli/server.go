@@ -98,6 +98,8 @@ func newServerCommand() *cobra.Command {
 		"how a cached record is proven current: quorum, which needs no clock; or lease or validate, which are faster but can serve stale data if clocks stop or run slow")
 	flags.Float64Var(&config.RosterReadRate, "roster-read-rate", 0,
 		"read requests a second from which all voters of a shard answer reads; -1 for never (default: 10000; 200 with --coherence lease or validate; never on 18 nodes or fewer)")
+	flags.BoolVar(&config.PrefersLocalBlocks, "prefer-local-blocks", false,
+		"take no small object from a shard's leader in another zone; saves cross-zone bytes and costs calls")
 	flags.BoolVar(&config.TrustsClocks, "trust-clocks", false, "serve leased reads without asking another zone for the time; unsafe on virtual machines")
 	flags.Uint64Var(&config.ShardResizing.SplitBytes, "shard-split-bytes", control.DefaultSplitBytes, "size of a shard's tables above which it splits")
 	flags.Float64Var(&config.ShardResizing.SplitLoad, "shard-split-load", 0,

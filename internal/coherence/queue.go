@@ -137,13 +137,6 @@ func (q *Queue[Record]) RecordRoundTrip(roundTrip time.Duration) {
 	flow.UpdateMean(&q.meanQueueingDelay, delay, 4)
 }
 
-// IsCongested reports whether recent requests have waited in queues on their way.
-func (q *Queue[Record]) IsCongested() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.meanQueueingDelay > 2*pipelineInterval
-}
-
 // Finish records that a sent batch has ended.
 func (q *Queue[Record]) Finish(now clock.Instant) Action[Record] {
 	q.mutex.Lock()

@@ -104,8 +104,6 @@ func TestQueueingDelayLengthensBatchesAndDistanceDoesNot(t *testing.T) {
 	}
 	require.Equal(t, pipelineInterval, measureInterval(distance, distance))
 	require.Equal(t, pipelineInterval, measureInterval(time.Second), "after one stall")
-	require.False(t, queue.IsCongested())
 	require.InEpsilon(t, queueingDelay, measureInterval(slices.Repeat([]time.Duration{distance + queueingDelay}, 30)...), 0.1)
-	require.True(t, queue.IsCongested())
 	require.Equal(t, pipelineInterval, measureInterval(slices.Repeat([]time.Duration{distance}, 30)...))
 }

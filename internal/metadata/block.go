@@ -6,6 +6,9 @@ import (
 	"github.com/tyto-store/tyto/internal/extent"
 )
 
+// maxOptionalBlockSize is the longest block that costs a leader clearly less to send than the call that it saves.
+const maxOptionalBlockSize = 16 << 10
+
 // GetVersionHint identifies the bytes of object well enough to decide whether to send them.
 func GetVersionHint(object *Object) uint64 { return xxhash.Sum64(object.WriteId) }
 
@@ -22,5 +25,8 @@ func FindBlock(item *LookupItem, object *Object) (offset, length int64, isFound 
 	}
 	offset = start - start%extent.BlockSize
 	length = min(extent.BlockSize, size-offset)
+	if item.IsBlockOptional && length > maxOptionalBlockSize {
+		return 0, 0, false
+	}
 	return offset, length, !extent.IsReadAsSlice(min(item.RangeLength, size-start), length)
 }

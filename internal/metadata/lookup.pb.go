@@ -125,8 +125,10 @@ type LookupItem struct {
 	RangeLength int64 `protobuf:"varint,9,opt,name=range_length,json=rangeLength,proto3" json:"range_length,omitempty"`
 	// The version hint of a record whose block the gateway has cached.
 	CachedVersion uint64 `protobuf:"fixed64,10,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The reply has the block only if that is short and in memory, and never waits for it.
+	IsBlockOptional bool `protobuf:"varint,20,opt,name=is_block_optional,json=isBlockOptional,proto3" json:"is_block_optional,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LookupItem) Reset() {
@@ -220,6 +222,13 @@ func (x *LookupItem) GetCachedVersion() uint64 {
 		return x.CachedVersion
 	}
 	return 0
+}
+
+func (x *LookupItem) GetIsBlockOptional() bool {
+	if x != nil {
+		return x.IsBlockOptional
+	}
+	return false
 }
 
 type LookupResponse struct {
@@ -451,7 +460,7 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"\asession\x18\x03 \x01(\v2\x1c.tyto.coherence.SessionStateR\asession\x12/\n" +
 	"\x05items\x18\x04 \x03(\v2\x19.tyto.metadata.LookupItemR\x05items\x12!\n" +
 	"\fneeds_quorum\x18\x05 \x01(\bR\vneedsQuorum\x12'\n" +
-	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollowerJ\x04\b\x0e\x10\x0f\"\xba\x02\n" +
+	"\x0fallows_follower\x18\x06 \x01(\bR\x0eallowsFollowerJ\x04\b\x0e\x10\x0f\"\xe6\x02\n" +
 	"\n" +
 	"LookupItem\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x06R\bbucketId\x12+\n" +
@@ -467,7 +476,8 @@ const file_internal_metadata_lookup_proto_rawDesc = "" +
 	"rangeStart\x12!\n" +
 	"\frange_length\x18\t \x01(\x03R\vrangeLength\x12%\n" +
 	"\x0ecached_version\x18\n" +
-	" \x01(\x06R\rcachedVersionJ\x04\b\a\x10\b\"\xa2\x02\n" +
+	" \x01(\x06R\rcachedVersion\x12*\n" +
+	"\x11is_block_optional\x18\x14 \x01(\bR\x0fisBlockOptionalJ\x04\b\a\x10\b\"\xa2\x02\n" +
 	"\x0eLookupResponse\x12/\n" +
 	"\x04hint\x18\x01 \x01(\v2\x1b.tyto.metadata.routing.HintR\x04hint\x125\n" +
 	"\aresults\x18\x02 \x03(\v2\x1b.tyto.metadata.LookupResultR\aresults\x12\x1f\n" +

@@ -77,6 +77,7 @@ func (m *LookupItem) CloneVT() *LookupItem {
 	r.RangeStart = m.RangeStart
 	r.RangeLength = m.RangeLength
 	r.CachedVersion = m.CachedVersion
+	r.IsBlockOptional = m.IsBlockOptional
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -270,6 +271,9 @@ func (this *LookupItem) EqualVT(that *LookupItem) bool {
 		return false
 	}
 	if this.CachedVersion != that.CachedVersion {
+		return false
+	}
+	if this.IsBlockOptional != that.IsBlockOptional {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -527,6 +531,18 @@ func (m *LookupItem) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBlockOptional {
+		i--
+		if m.IsBlockOptional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.CachedVersion != 0 {
 		i -= 8
@@ -897,6 +913,9 @@ func (m *LookupItem) SizeVT() (n int) {
 	}
 	if m.CachedVersion != 0 {
 		n += 9
+	}
+	if m.IsBlockOptional {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1400,6 +1419,26 @@ func (m *LookupItem) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CachedVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBlockOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBlockOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2345,6 +2384,26 @@ func (m *LookupItem) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CachedVersion = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBlockOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBlockOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -62,6 +62,8 @@ type Config struct {
 	Memory     *flow.Memory
 	CacheBytes int64
 	Coherence  coherence.Mode
+	// PrefersLocalBlocks is lookup.Config.PrefersLocalBlocks.
+	PrefersLocalBlocks bool
 	// RosterReadRate is journal.Config.RosterReadRate.
 	RosterReadRate   float64
 	TrustsClocks     bool

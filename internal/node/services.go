@@ -73,7 +73,7 @@ func (s *services) startStorage() {
 	})
 	s.metadataClient = metadataclient.New(metadataclient.Config{
 		Transport: n.transport, View: view, Clock: s.cappedClock, Coherence: config.Coherence, TrustsClocks: config.TrustsClocks,
-		RecordCacheBytes: uint64(budget.RecordCache), BlockCache: byteCache,
+		RecordCacheBytes: uint64(budget.RecordCache), BlockCache: byteCache, PrefersLocalBlocks: config.PrefersLocalBlocks,
 		Logger: logger, Registerer: registerer,
 	})
 	var throttle *flow.Throttle

@@ -24,6 +24,8 @@ const (
 	FeatureRequestIDs
 	// FeatureLookupRelays is the lookup of a popular key through another gateway.
 	FeatureLookupRelays
+	// FeatureOptionalBlocks is LookupItem.is_block_optional.
+	FeatureOptionalBlocks
 	// FeatureReadRounds is the confirmation of reads without heartbeats, and reads at followers by a read index.
 	FeatureReadRounds
 	// FeatureErasureCoding is Row.encoding, the files of fragments and their requests.
@@ -56,6 +58,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureLongLayouts:         4,
 	FeatureAppendRelay:         4,
 	FeatureRequestIDs:          4,
+	FeatureOptionalBlocks:      4,
 	FeatureReadRounds:          4,
 	FeatureErasureCoding:       4,
 	FeatureQuiescence:          4,

@@ -37,8 +37,10 @@ type Config struct {
 	RecordCacheBytes uint64
 	// BlockCache receives the bodies of hot objects that arrive with their records. It may be nil.
 	BlockCache *blockcache.Cache
-	Logger     *slog.Logger
-	Registerer prometheus.Registerer
+	// PrefersLocalBlocks is lookup.Config.PrefersLocalBlocks.
+	PrefersLocalBlocks bool
+	Logger             *slog.Logger
+	Registerer         prometheus.Registerer
 }
 
 // Client reads and writes metadata on any node. It is safe for concurrent use. Its methods retry
@@ -86,7 +88,8 @@ func New(config Config) *Client {
 			Coherence: config.Coherence, TrustsClocks: config.TrustsClocks, Registerer: config.Registerer,
 		}),
 		UsesKeyLeases: config.Coherence == coherence.ModeLease, RecordCacheBytes: config.RecordCacheBytes, BlockCache: config.BlockCache,
-		ObserveRebuilds: func(ids []uint64) { client.rebuilds.addRebuilds(ids) }, Registerer: config.Registerer,
+		PrefersLocalBlocks: config.PrefersLocalBlocks,
+		ObserveRebuilds:    func(ids []uint64) { client.rebuilds.addRebuilds(ids) }, Registerer: config.Registerer,
 	})
 	return client
 }

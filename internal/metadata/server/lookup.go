@@ -31,6 +31,7 @@ type lookupServer struct {
 	grantsLeases  bool
 	blocks        atomic.Pointer[BlockSource]
 	blockingSlots *semaphore.Weighted
+	fillSlots     *semaphore.Weighted
 	ctx           context.Context
 	cancel        context.CancelFunc
 
@@ -65,6 +66,7 @@ func newLookupServer(server *Server, config Config) *lookupServer {
 		server:           server,
 		grantsLeases:     config.Coherence == coherence.ModeLease,
 		blockingSlots:    semaphore.NewWeighted(maxBlockingLookups),
+		fillSlots:        semaphore.NewWeighted(maxFillCount),
 		requestCount:     metadata.NewCoherenceCounter(config.Registerer, "requests_total", "Validation and renewal messages that this node received."),
 		keyCount:         metadata.NewCoherenceCounter(config.Registerer, "validated_keys_total", "Keys in those messages."),
 		followerKeyCount: metadata.NewCoherenceCounter(config.Registerer, "follower_keys_total", "Keys that this node was asked for as a follower."),

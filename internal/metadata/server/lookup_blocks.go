@@ -10,21 +10,30 @@ import (
 )
 
 // A gateway that lacks a record usually lacks its bytes too. So the node that proves the record also returns
-// the block that the read selects. All gateways of a zone ask the same node about a key, and so share its cache.
+// the block that the read selects. All gateways that ask the same node about a key share its cache
+// (journal/decisions/blocks-from-leaders.md).
 
-// blockFetchTimeout bounds how long a slow disk delays the other keys of a batch. The gateway then fetches the block itself.
-const blockFetchTimeout = 200 * time.Millisecond
+const (
+	// blockFetchTimeout bounds how long a slow disk delays the other keys of a batch. The gateway then fetches the block itself.
+	blockFetchTimeout = 200 * time.Millisecond
+	// An optional block is fetched, for later lookups, from its minFillMisses-th recent miss on. So a scan costs a leader no call.
+	minFillMisses = 2
+	// maxFillCount bounds such fetches in progress.
+	maxFillCount = 16
+)
 
 // BlockSource reads verified blocks. *reader.Reader implements it.
 type BlockSource interface {
 	ReadCached(writeID extent.WriteID, offset, length int64) ([]byte, bool)
+	CountShortMiss(writeID extent.WriteID, blockIndex int64) int
 	FetchRange(ctx context.Context, writeID extent.WriteID, segments []*extent.Segment, offset, length int64, age time.Duration) ([]byte, error)
 }
 
 // SetBlockSource makes the server return blocks with records.
 func (s *Server) SetBlockSource(source BlockSource) { s.lookups.blocks.Store(&source) }
 
-// attachCachedBlocks adds the blocks that are in memory to the results, and returns a fetch for each other one.
+// attachCachedBlocks adds the blocks that are in memory to the results, and returns a fetch for each other one
+// that is not optional.
 func (l *lookup) attachCachedBlocks() (fetches []func(context.Context)) {
 	source := l.blocks.Load()
 	for index, item := range l.request.Items {
@@ -41,16 +50,37 @@ func (l *lookup) attachCachedBlocks() (fetches []func(context.Context)) {
 			continue
 		}
 		var isCached bool
-		part := object.Parts[0]
+		writeID, segments := extent.WriteID(object.Parts[0].WriteId), object.Parts[0].Segments
 		result.BlockIndex = offset / extent.BlockSize
-		if result.Block, isCached = (*source).ReadCached(extent.WriteID(part.WriteId), offset, length); !isCached {
-			age := l.server.gate.clock.Wall().Sub(time.UnixMilli(object.ModifiedTime))
-			fetches = append(fetches, func(ctx context.Context) {
-				result.Block, _ = (*source).FetchRange(ctx, extent.WriteID(part.WriteId), part.Segments, offset, length, age)
-			})
+		if result.Block, isCached = (*source).ReadCached(writeID, offset, length); isCached ||
+			item.IsBlockOptional && (*source).CountShortMiss(writeID, result.BlockIndex) < minFillMisses {
+			continue
+		}
+		age := l.server.gate.clock.Wall().Sub(time.UnixMilli(object.ModifiedTime))
+		fetch := func(ctx context.Context) []byte {
+			block, _ := (*source).FetchRange(ctx, writeID, segments, offset, length, age)
+			return block
+		}
+		if item.IsBlockOptional {
+			l.startFill(fetch)
+		} else {
+			fetches = append(fetches, func(ctx context.Context) { result.Block = fetch(ctx) })
 		}
 	}
 	return fetches
+}
+
+// startFill runs fetch in the background, unless maxFillCount are in progress.
+func (s *lookupServer) startFill(fetch func(context.Context) []byte) {
+	if !s.fillSlots.TryAcquire(1) {
+		return
+	}
+	s.server.transport.RunOnWorker(func() {
+		defer s.fillSlots.Release(1)
+		ctx, cancel := context.WithTimeout(s.ctx, blockFetchTimeout)
+		defer cancel()
+		fetch(ctx)
+	})
 }
 
 func (l *lookup) runFetches(fetches []func(context.Context)) {

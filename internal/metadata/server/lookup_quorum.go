@@ -32,7 +32,7 @@ func (l *lookup) serveByQuorum() {
 		l.readError = rpc.ErrOverloaded
 		l.finishStep()
 	default:
-		go func() {
+		l.server.transport.RunOnWorker(func() {
 			defer l.blockingSlots.Release(1)
 			if l.mayBlock = true; l.readError != nil {
 				if l.readError = l.readUnconfirmed(); l.readError == nil {
@@ -41,7 +41,7 @@ func (l *lookup) serveByQuorum() {
 			}
 			l.runFetches(fetches)
 			l.finishStep()
-		}()
+		})
 	}
 }
 

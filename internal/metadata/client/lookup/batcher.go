@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -157,9 +158,11 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 	if b.usesLeases && b.isLeader() && !b.leader.IsForwarded() {
 		request.Session = b.getHolder(request.ShardId).GetState()
 	}
-	// A replica in this zone costs no cross-zone bytes. But a block costs a busy leader more than many records.
 	isRemote := b.node != b.view.SelfID()
-	prefersBlocks := !isInOtherZone(b.view, b.node) && (!b.isLeader() || !b.queue.IsCongested())
+	prefersBlocks := !isInOtherZone(b.view, b.node) ||
+		b.isLeader() && !b.prefersLocalBlocks && b.view.Snapshot().Supports(topology.FeatureOptionalBlocks)
+	// A fetch would cost a leader that serves all gateways more than many records, and delay the whole batch.
+	servesAllZones := b.isLeader() && !slices.Contains(b.roster.Load().nearest, b)
 	items := make([]metadata.LookupItem, len(batch.Validations))
 	for index := range items {
 		item, validation := &items[index], &batch.Validations[index]
@@ -168,6 +171,7 @@ func (b *lookupBatcher) buildRequest(batch *recordBatch) *metadata.LookupRequest
 		// Nearly every read of a hot key would wait for the fetch.
 		needsBlocks := b.blocks != nil && isRemote && (prefersBlocks || validation.Cached.IsHot(batch.SendTime))
 		if needsBlocks {
+			item.IsBlockOptional = servesAllZones && !validation.Cached.IsHot(batch.SendTime)
 			item.RangeStart, item.RangeLength = validation.Range.Start, validation.Range.Length
 		}
 		if cached := validation.Cached; cached != nil {

@@ -37,6 +37,9 @@ type Config struct {
 	RecordCacheBytes uint64
 	// BlockCache receives the blocks that arrive with their records. It may be nil.
 	BlockCache *blockcache.Cache
+	// PrefersLocalBlocks asks a leader in another zone only for the blocks of hot keys. That saves cross-zone bytes, and is off
+	// because it costs calls. Turn it on where such bytes are billed; see journal/decisions/blocks-from-leaders.md.
+	PrefersLocalBlocks bool
 	// ObserveRebuilds receives the journal.RebuildSet of each reply to a validation, before its reads return.
 	ObserveRebuilds func(ids []uint64)
 	// Registerer may be nil.
@@ -51,10 +54,11 @@ type Reader struct {
 	prover          Prover
 	observeRebuilds func(ids []uint64)
 
-	usesLeases bool
-	gatewayID  uint64
-	records    *coherence.Cache[*metadata.Object]
-	blocks     *blockcache.Cache
+	usesLeases, prefersLocalBlocks bool
+
+	gatewayID uint64
+	records   *coherence.Cache[*metadata.Object]
+	blocks    *blockcache.Cache
 	// holders maps a topology.ShardID to its *coherence.Holder. Entries are never removed, because a
 	// Holder remembers which sessions have ended.
 	holders         sync.Map
@@ -77,10 +81,11 @@ func New(config Config) *Reader {
 			object := &metadata.Object{}
 			return object, metadata.DecodeRecord(encoded, object)
 		}),
-		blocks:          config.BlockCache,
-		hitCount:        metadata.NewCoherenceCounter(config.Registerer, "lease_hits_total", "Reads that this gateway answered under a key lease."),
-		validationCount: metadata.NewCoherenceCounter(config.Registerer, "validated_reads_total", "Reads that waited for a validation."),
-		bodyCount:       metadata.NewCoherenceCounter(config.Registerer, "delivered_bodies_total", "Blocks that arrived with a validation."),
+		prefersLocalBlocks: config.PrefersLocalBlocks,
+		blocks:             config.BlockCache,
+		hitCount:           metadata.NewCoherenceCounter(config.Registerer, "lease_hits_total", "Reads that this gateway answered under a key lease."),
+		validationCount:    metadata.NewCoherenceCounter(config.Registerer, "validated_reads_total", "Reads that waited for a validation."),
+		bodyCount:          metadata.NewCoherenceCounter(config.Registerer, "delivered_bodies_total", "Blocks that arrived with a validation."),
 	}
 	metadata.InvalidateMethod.HandleInline(config.Transport, func(_ rpc.Peer, request *metadata.InvalidateRequest, reply func(*coherence.SessionState, error)) {
 		holder := r.getHolder(request.ShardId)

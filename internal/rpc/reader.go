@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"os"
 	"errors"
 	"fmt"
 	"io"
@@ -41,7 +42,9 @@ func (s *socket) runOnInput(consume func() error) (err error) {
 		if !s.polled.isActive {
 			socketio.EnableDrainReports(descriptor)
 		}
+if quick {
 		socketio.DelayAcknowledgments(descriptor)
+}
 		s.polled = polledInput{descriptor: descriptor, isActive: true}
 		err = consume()
 		return !errors.Is(err, socketio.ErrWouldBlock)
@@ -61,7 +64,7 @@ func (s *socket) readNetwork(destination []byte) (count int, err error) {
 	case s.owner.ctx.Err() != nil:
 		return 0, net.ErrClosed // Conn.Close waits for the end of runOnInput, which continuous input would postpone.
 	}
-	count, s.polled.isDrained, err = socketio.Read(s.polled.descriptor, destination)
+	count, s.polled.isDrained, err = s.stream.Read(s.polled.descriptor, destination)
 	return count, err
 }
 
@@ -127,3 +130,5 @@ func (c *channel) receiveBytes(source *io.LimitedReader, lossy lossyStream) erro
 	}
 	return nil
 }
+
+var quick = os.Getenv("Q") != ""

@@ -24,6 +24,7 @@ type socket struct {
 
 	// Only the reading goroutine uses these fields.
 	polled polledInput
+	stream socketio.StreamReader
 	input  []byte
 	unread []byte
 	// boundary is nil once it is known that the connection carries only TLS records.

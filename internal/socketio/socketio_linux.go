@@ -62,3 +62,31 @@ func sendBytes(descriptor uintptr, head, body []byte) int {
 	}
 	return int(count)
 }
+
+func (r *StreamReader) Read(descriptor uintptr, destination []byte) (count int, isDrained bool, err error) {
+	var control struct {
+		header      unix.Cmsghdr
+		unreadBytes int32
+	}
+	var retained [1]byte
+	skipped := 0
+	if r.hasRetainedByte {
+		skipped = 1
+	}
+	vectors := [...]unix.Iovec{newVector(retained[:skipped]), newVector(destination)}
+	message := unix.Msghdr{Iov: &vectors[0], Iovlen: 2, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	result, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_PEEK)
+	if errno != 0 || int(result) <= skipped {
+		if r.hasRetainedByte {
+			r.hasRetainedByte = false
+			unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, 0, 1, unix.MSG_DONTWAIT|unix.MSG_TRUNC, 0, 0)
+		}
+		return Read(descriptor, destination)
+	}
+	r.hasRetainedByte = true
+	if result > 1 {
+		unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, 0, result-1, unix.MSG_DONTWAIT|unix.MSG_TRUNC, 0, 0)
+	}
+	return int(result) - skipped, control.unreadBytes == int32(result), nil
+}

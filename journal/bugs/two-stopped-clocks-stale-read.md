@@ -26,5 +26,5 @@ gateway every 2 ms, with 500 readers and with 5,000.
 
 Every read waits for a round from the leader to a majority, and all reads of a shard go to its leader.
 Against `b42705b`, the peak of `mixed` fell by 20%, that of `hot-key` by 20%, and the median GET at 20,000/s rose from 0.9 to 2.2 ms on loopback.
-[The manual](../../docs/performance.md#coherence-modes) has the table. The same build (5821b85) in `lease` mode was within the release's range, so the other fixes on the request path, the
+[One machine with leases](../measurements/one-machine-with-leases.md#coherence-modes) has the table. The same build (5821b85) in `lease` mode was within the release's range, so the other fixes on the request path, the
 journal's marker, the key lease and the disks' identity check among them, together cost nothing that three runs can show. They were not measured one by one. Nothing was measured on separate machines.

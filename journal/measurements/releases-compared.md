@@ -1,6 +1,6 @@
 # Releases 0.1, 0.2 and 0.3 side by side
 
-The methods are those of [the manual](../../docs/performance.md).
+The methods are those of [One machine with leases](one-machine-with-leases.md).
 
 ## 120 machines
 

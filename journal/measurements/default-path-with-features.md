@@ -1,0 +1,71 @@
+# The default path with versioning, lifecycle, policies and encryption
+
+Do these features slow the main job, and where does it stand against the release 0.3 (`5292a6e`)?
+
+SUMMARY
+
+## Method
+
+The machine and the commands are those of [the earlier comparison](default-path-against-0.3.md#method). The generator was the newer build's for both. The builds alternated, the older first.
+The audit log of `tyto dev` was off (`TYTO_AUDIT_LOG=`), as it is by default in `tyto server`, except where stated. Up to 48 GB of memory were touched beforehand.
+"Stolen" is the CPU time that the host withheld during the load, beside the load's duration. Every answer was checked, but only the searches read all keys back.
+No step whose row is below had an error, and no run had a wrong answer.
+
+## Buckets that use no new feature
+
+Peaks of 80,000 to 83,000/s on 36 nodes, against an earlier 86,000 to 96,000, suggested a regression. **That guess was wrong**: those runs had not alternated.
+`6871d60` has the features, and `e64e8bd` precedes them. `6871d60` also has faster reads and writes, so this is the net effect, and not the features' own cost.
+Disks are in memory. Steps last 8 s on 36 nodes, and 5 s on nine (`--objects 100000 --connections 2048`). The columns after the rates describe the second step.
+
+| nodes | run | build | stolen, s | first step, /s | second step, /s | CPU, µs | p99 of GET, PUT, LIST, ms | calls | socket writes | shards |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 36 | 1 | `e64e8bd` | 150 in 29, disturbed | 53,313 | 63,900 | 305 | 78, 92, 89 | 0.94 | 1.56 | 12 |
+| 36 | 1 | `6871d60` | 244 in 31, disturbed | 46,581 | 59,964 | 323 | 93, 136, 110 | 0.90 | 1.44 | 13 |
+| 36 | 2 | `e64e8bd` | 147 in 28, disturbed | 56,892 | 61,963 | 302 | 85, 99, 85 | 0.94 | 1.55 | 12 |
+| 36 | 2 | `6871d60` | 166 in 30, disturbed | 58,616 | 71,460 | 276 | 78, 123, 91 | 0.84 | 1.39 | 13 |
+| 36 | 3 | `e64e8bd` | 1 in 26 | 76,423 | 93,348 | 237 | 53, 63, 54 | 0.95 | 1.59 | 14 |
+| 36 | 3 | `6871d60` | 1 in 26 | 87,842 | 101,132 | 225 | 52, 75, 59 | 0.92 | 1.52 | 16 |
+| 9 | 1 | `e64e8bd` | 194 in 17, disturbed | 53,640 | 63,173 | 227 | 75, 94, 74 | 0.39 | 0.50 | 8 |
+| 9 | 1 | `6871d60` | 110 in 15, disturbed | 63,687 | 93,366 | 186 | 64, 99, 68 | 0.37 | 0.48 | 10 |
+| 9 | 2 | `e64e8bd` | 7 in 15 | 127,424 | 131,404 | 159 | 36, 57, 40 | 0.45 | 0.56 | 13 |
+| 9 | 2 | `6871d60` | 9 in 15 | 132,145 | 135,767 | 155 | 34, 58, 39 | 0.37 | 0.51 | 12 |
+| 9 | 3 | `e64e8bd` | 1 in 15 | 148,768 | 151,673 | 146 | 30, 49, 35 | 0.41 | 0.52 | 12 |
+| 9 | 3 | `6871d60` | 0 in 15 | 148,695 | 157,832 | 143 | 30, 56, 34 | 0.38 | 0.53 | 13 |
+
+The PUT p99 at the peak is higher in the newer build in all six pairs.
+
+## Temporary credentials and encryption
+
+Nine nodes of `6871d60` with disks in memory and the audit log on. Each cluster had one discarded step and then six rounds, which were the six orders of plain, `--sessions 1000` and `--encrypt`.
+Each step had a new bucket: `--objects 10000 --connections 2048 --rate max --duration 1500ms --warmup 500ms`. A cell is thousands of requests/s and µs of server CPU per request.
+
+| cluster | variant | round 1 | 2 | 3 | 4 | 5 | 6 | rate over plain |
+|---|---|---|---|---|---|---|---|---|
+| 1, disturbed: 176 s stolen | plain | 91.4, 187 | 90.6, 204 | 132.6, 150 | 111.8, 184 | 105.4, 200 | 73.1, 225 |  |
+| 1 | sessions | 99.4, 186 | 114.2, 178 | 88.6, 214 | 124.1, 150 | 95.8, 224 | 95.2, 228 | 1.03 |
+| 1 | encrypted | 75.8, 235 | 78.8, 230 | 102.9, 177 | 118.3, 160 | 103.8, 197 | 69.1, 278 | 0.91 |
+| 2: 2 s stolen | plain | 136.1, 152 | 137.5, 146 | 111.7, 194 | 116.0, 187 | 106.2, 208 | 104.3, 210 |  |
+| 2 | sessions | 134.9, 151 | 124.3, 170 | 131.9, 153 | 106.0, 206 | 104.3, 209 | 109.1, 196 | 1.00 |
+| 2 | encrypted | 132.6, 150 | 112.1, 186 | 93.3, 235 | 110.3, 190 | 83.7, 270 | 80.6, 278 | 0.85 |
+| 3: 2 s stolen | plain | 154.9, 140 | 132.9, 161 | 123.7, 179 | 123.7, 179 | 120.5, 179 | 101.8, 222 |  |
+| 3 | sessions | 144.8, 151 | 127.8, 171 | 126.6, 172 | 111.9, 198 | 102.6, 222 | 100.0, 224 | 0.94 |
+| 3 | encrypted | 120.7, 184 | 118.0, 187 | 130.3, 163 | 125.8, 169 | 110.0, 199 | 80.1, 282 | 0.90 |
+
+Over the twelve undisturbed rounds, the geometric mean of the ratio to plain is 0.970 for sessions (standard error 0.025) and 0.876 for encryption (0.032). For CPU per request, it is 1.03 and 1.14.
+
+**A cluster slows as the steps go on**: plain fell from 155,000 to 102,000/s in one cluster and from 136,000 to 104,000 in the other, with no stolen time. By then it had 19 buckets and 30 GB of files, all written within 75 s.
+The cause was not investigated. Candidates are more shards and so smaller batches, full caches, and Pebble's compactions. So short peaks on a new cluster overstate what a used one serves.
+
+ENCRYPTION
+
+## Within the limits
+
+`b3cf1f3` against 0.3, with `--rate search:N --duration 60s --settle 8s --trial-duration 3s --warmup 1s`. On the real disk, nine nodes had 100,000 objects and 2,048 connections, and N was 28,000 for 0.3 and 39,000
+for `b3cf1f3`. On 36 nodes with disks in memory, N was 6,500 and 14,000.
+
+| nodes | run | build | stolen, s | result, /s | GET p50, ms | p99 of GET, PUT, LIST, ms | CPU, µs | calls | socket writes | busiest by socket writes, CPU | lowest miss, /s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 9 | 1 | 0.3 | 618 in 167, disturbed | 15,026 | 2.7 | 7.3, 20.2, 6.4 | 863 | 3.80 | 3.74 | 3.8, 2.3 | 18,182 |
+| 9 | 1 | `b3cf1f3` | 549 in 135, disturbed | 15,036 | 2.4 | 9.9, 31.7, 9.2 | 722 | 1.97 | 3.25 | 1.7, 1.4 | 22,014 |
+| 36 | 1 | 0.3 | 126 in 97, disturbed | 5,494 | 2.6 | 9.7, 12.0, 8.9 | 2,585 | 12.06 | 11.92 | 8.2, 3.6 | 5,976 |
+| 36 | 1 | `b3cf1f3` | 46 in 94 | 15,229 | 2.2 | 9.0, 22.3, 10.2 | 820 | 2.17 | 3.86 | 6.2, 3.2 | 16,565 |

@@ -2,7 +2,18 @@
 
 Do these features slow the main job, and where does it stand against the release 0.3 (`5292a6e`)?
 
-SUMMARY
+The host disturbed many runs, and **no comparison below has three undisturbed pairs**.
+
+| figure | result | target | runs behind it |
+|---|---|---|---|
+| Peak on buckets without a new feature, over `e64e8bd` | 1.08 on 36 nodes; 1.03 and 1.04 on nine | At least 0.97: met | One and two undisturbed pairs of three |
+| Peak with 1,000 sessions, over one key | 0.97 | At least 0.95: probably met | Twelve rounds; standard error 0.025 |
+| Peak with encryption, over plain | 0.97 in new clusters; 0.88 in used ones | At least 0.90: undecided | Five disturbed pairs; twelve rounds |
+| Nine nodes on a real disk within the limits, over 0.3 | 1.0 and 1.8 | R3: 2, not reached | Two pairs; only the second run of `b3cf1f3` was undisturbed |
+| 36 nodes within the limits, over 0.3 | 2.8 | R1: 4, missed | One pair, whose run of 0.3 was disturbed |
+| GET p99 of `hot-key` | 6.0 ms on nine nodes; 15.5 ms on 36 | R4: 10 ms, met on nine and missed on 36 | One pair of short steps |
+
+The peaks against 0.3 on 36 and 120 nodes (R2) were not repeated.
 
 ## Method
 
@@ -56,16 +67,38 @@ Over the twelve undisturbed rounds, the geometric mean of the ratio to plain is 
 **A cluster slows as the steps go on**: plain fell from 155,000 to 102,000/s in one cluster and from 136,000 to 104,000 in the other, with no stolen time. By then it had 19 buckets and 30 GB of files, all written within 75 s.
 The cause was not investigated. Candidates are more shards and so smaller batches, full caches, and Pebble's compactions. So short peaks on a new cluster overstate what a used one serves.
 
-ENCRYPTION
+To remove that drift, each further step had its own cluster of `b3cf1f3`, in the order plain, encrypted, encrypted, plain and so on: `--objects 20000 --connections 2048 --rate max --duration 3s --warmup 1s`.
+A cell is thousands of requests/s, µs per request, and stolen seconds.
+
+| series | variant | pair 1 | 2 | 3 | 4 | 5 | rate and CPU over plain |
+|---|---|---|---|---|---|---|---|
+| 1, disturbed | plain | 88.1, 196, 38 | 82.2, 202, 44 | 92.9, 193, 31 | 101.7, 182, 23 | 106.2, 181, 13 | |
+| 1, disturbed | encrypted | 83.4, 208, 32 | 79.2, 213, 37 | 97.0, 191, 25 | 104.8, 190, 10 | 93.7, 200, 26 | 0.97, 1.05 |
 
 ## Within the limits
 
 `b3cf1f3` against 0.3, with `--rate search:N --duration 60s --settle 8s --trial-duration 3s --warmup 1s`. On the real disk, nine nodes had 100,000 objects and 2,048 connections, and N was 28,000 for 0.3 and 39,000
 for `b3cf1f3`. On 36 nodes with disks in memory, N was 6,500 and 14,000.
 
-| nodes | run | build | stolen, s | result, /s | GET p50, ms | p99 of GET, PUT, LIST, ms | CPU, µs | calls | socket writes | busiest by socket writes, CPU | lowest miss, /s |
+| nodes | run | build | stolen, s | result, /s | GET p50, ms | p99 of GET, PUT, LIST, ms | CPU, µs | calls | socket writes | busiest by socket writes, CPU | preceding miss, /s |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | 9 | 1 | 0.3 | 618 in 167, disturbed | 15,026 | 2.7 | 7.3, 20.2, 6.4 | 863 | 3.80 | 3.74 | 3.8, 2.3 | 18,182 |
 | 9 | 1 | `b3cf1f3` | 549 in 135, disturbed | 15,036 | 2.4 | 9.9, 31.7, 9.2 | 722 | 1.97 | 3.25 | 1.7, 1.4 | 22,014 |
+| 9 | 2 | 0.3 | 283 in 123, disturbed | 16,715 | 2.7 | 8.6, 25.0, 7.9 | 821 | 3.46 | 3.45 | 3.6, 2.3 | 18,386 |
+| 9 | 2 | `b3cf1f3` | 47 in 116 | 30,820 | 2.2 | 7.3, 35.8, 7.3 | 490 | 1.65 | 2.63 | 1.5, 1.3 | 41,022 |
 | 36 | 1 | 0.3 | 126 in 97, disturbed | 5,494 | 2.6 | 9.7, 12.0, 8.9 | 2,585 | 12.06 | 11.92 | 8.2, 3.6 | 5,976 |
 | 36 | 1 | `b3cf1f3` | 46 in 94 | 15,229 | 2.2 | 9.0, 22.3, 10.2 | 820 | 2.17 | 3.86 | 6.2, 3.2 | 16,565 |
+
+In its second run on nine nodes, `b3cf1f3` was within the limits for 3 s at 54,600/s. After two trials at 76,440/s, it missed them at that rate and down to 41,022/s, with a PUT p99 above 100 ms.
+That resembles [the disk's slow state](disk-limit.md), but the disk was not observed. The search then fell by a third in one step, so its result is coarse.
+
+## One hot key
+
+`--workload hot-key --rate 100000 --duration 6s --warmup 2s`, with 5,000 readers' connections. Nine nodes are on the real disk, and 36 in memory. Every step kept up with 105,000 requests/s.
+
+| nodes | run | build | stolen in 9 s, s | GET p50, ms | p99 of GET, PUT, ms | CPU, µs | calls | busiest by socket writes, CPU |
+|---|---|---|---|---|---|---|---|---|
+| 9 | 1 | 0.3 | 1 | 3.9 | 10.6, 21.6 | 154 | 0.53 | 3.4, 1.7 |
+| 9 | 1 | `b3cf1f3` | 1 | 3.0 | 6.0, 22.0 | 139 | 0.18 | 3.4, 1.5 |
+| 36 | 1 | 0.3 | 1 | 14.3 | 34.6, 30.7 | 172 | 0.39 | 6.9, 2.3 |
+| 36 | 1 | `b3cf1f3` | 0 | 7.3 | 15.5, 25.7 | 159 | 0.32 | 5.9, 2.0 |

@@ -78,3 +78,6 @@ Sealing and opening together take 7 µs for 1 KiB and 25 µs for 16 KiB on that 
 The extent writer hashes what it stores, in vector lanes beside the transfer. For ciphertext that is the wrong MD5, so an encrypted stream is hashed by scalar code in the goroutine that receives it.
 One run of the workload `large` on the same cores showed no difference (467 and 478 MB/s read, 134 and 156 written). It should show in the speed of a single upload, which was not measured.
 The first sealing reader had its own buffer of 64 KiB, which every stalled upload kept. It now seals in the writer's block, from the last chunk to the first.
+
+On 24 cores of their own, nine nodes [lose 6% of their peak in new clusters and 12% in used ones](../measurements/default-path-with-features.md#temporary-credentials-and-encryption), for 8 and 14% more CPU per request.
+That does not decide the target of 10%.

@@ -8,10 +8,10 @@ The host disturbed many runs, and **no comparison below has three undisturbed pa
 |---|---|---|---|
 | Peak on buckets without a new feature, over `e64e8bd` | 1.08 on 36 nodes; 1.03 and 1.04 on nine | At least 0.97: met | One and two undisturbed pairs of three |
 | Peak with 1,000 sessions, over one key | 0.97 | At least 0.95: probably met | Twelve rounds; standard error 0.025 |
-| Peak with encryption, over plain | 0.97 in new clusters; 0.88 in used ones | At least 0.90: undecided | Five disturbed pairs; twelve rounds |
+| Peak with encryption, over plain | 0.94 in new clusters; 0.88 in used ones | At least 0.90: undecided | Ten disturbed pairs; twelve rounds |
 | Nine nodes on a real disk within the limits, over 0.3 | 1.0 and 1.8 | R3: 2, not reached | Two pairs; only the second run of `b3cf1f3` was undisturbed |
-| 36 nodes within the limits, over 0.3 | 2.8 | R1: 4, missed | One pair, whose run of 0.3 was disturbed |
-| GET p99 of `hot-key` | 6.0 ms on nine nodes; 15.5 ms on 36 | R4: 10 ms, met on nine and missed on 36 | One pair of short steps |
+| 36 nodes within the limits, over 0.3 | 2.8 | R1: 4, missed | Two pairs; only the first run of `b3cf1f3` was undisturbed. Over the earlier undisturbed 6,377/s of 0.3, it is 2.4 |
+| GET p99 of `hot-key` | 6.0 ms on nine nodes; 15.5 ms on 36 | R4: 10 ms, met on nine and missed on 36 | One undisturbed pair of two, in steps of 6 s |
 
 The peaks against 0.3 on 36 and 120 nodes (R2) were not repeated.
 
@@ -19,7 +19,7 @@ The peaks against 0.3 on 36 and 120 nodes (R2) were not repeated.
 
 The machine and the commands are those of [the earlier comparison](default-path-against-0.3.md#method). The generator was the newer build's for both. The builds alternated, the older first.
 The audit log of `tyto dev` was off (`TYTO_AUDIT_LOG=`), as it is by default in `tyto server`, except where stated. Up to 48 GB of memory were touched beforehand.
-"Stolen" is the CPU time that the host withheld during the load, beside the load's duration. Every answer was checked, but only the searches read all keys back.
+"Stolen" is the CPU time that the host withheld during the load, beside the load's duration; above one second per second, a run is disturbed. Every answer was checked, but only the searches read all keys back.
 No step whose row is below had an error, and no run had a wrong answer.
 
 ## Buckets that use no new feature
@@ -74,13 +74,17 @@ A cell is thousands of requests/s, µs per request, and stolen seconds.
 |---|---|---|---|---|---|---|---|
 | 1, disturbed | plain | 88.1, 196, 38 | 82.2, 202, 44 | 92.9, 193, 31 | 101.7, 182, 23 | 106.2, 181, 13 | |
 | 1, disturbed | encrypted | 83.4, 208, 32 | 79.2, 213, 37 | 97.0, 191, 25 | 104.8, 190, 10 | 93.7, 200, 26 | 0.97, 1.05 |
+| 2, disturbed | plain | 112.0, 168, 22 | 114.9, 166, 22 | 112.9, 167, 26 | 142.6, 145, 10 | 127.6, 160, 11 | |
+| 2, disturbed | encrypted | 103.6, 190, 18 | 101.6, 190, 20 | 109.7, 180, 17 | 137.3, 153, 4 | 107.2, 189, 14 | 0.92, 1.12 |
+
+The ten pairs give 0.943 for the rate (standard error 0.021) and 1.08 for CPU. The encrypted steps had less stolen time (203 s against 240), which favours them. With the twelve rounds, the mean is 0.91, too near the target of 0.90 to decide it.
 
 ## Within the limits
 
 `b3cf1f3` against 0.3, with `--rate search:N --duration 60s --settle 8s --trial-duration 3s --warmup 1s`. On the real disk, nine nodes had 100,000 objects and 2,048 connections, and N was 28,000 for 0.3 and 39,000
 for `b3cf1f3`. On 36 nodes with disks in memory, N was 6,500 and 14,000.
 
-| nodes | run | build | stolen, s | result, /s | GET p50, ms | p99 of GET, PUT, LIST, ms | CPU, µs | calls | socket writes | busiest by socket writes, CPU | preceding miss, /s |
+| nodes | run | build | stolen, s | result, /s | GET p50, ms | p99 of GET, PUT, LIST, ms | CPU, µs | calls | socket writes | busiest by socket writes, CPU | last miss, /s |
 |---|---|---|---|---|---|---|---|---|---|---|---|
 | 9 | 1 | 0.3 | 618 in 167, disturbed | 15,026 | 2.7 | 7.3, 20.2, 6.4 | 863 | 3.80 | 3.74 | 3.8, 2.3 | 18,182 |
 | 9 | 1 | `b3cf1f3` | 549 in 135, disturbed | 15,036 | 2.4 | 9.9, 31.7, 9.2 | 722 | 1.97 | 3.25 | 1.7, 1.4 | 22,014 |
@@ -88,13 +92,15 @@ for `b3cf1f3`. On 36 nodes with disks in memory, N was 6,500 and 14,000.
 | 9 | 2 | `b3cf1f3` | 47 in 116 | 30,820 | 2.2 | 7.3, 35.8, 7.3 | 490 | 1.65 | 2.63 | 1.5, 1.3 | 41,022 |
 | 36 | 1 | 0.3 | 126 in 97, disturbed | 5,494 | 2.6 | 9.7, 12.0, 8.9 | 2,585 | 12.06 | 11.92 | 8.2, 3.6 | 5,976 |
 | 36 | 1 | `b3cf1f3` | 46 in 94 | 15,229 | 2.2 | 9.0, 22.3, 10.2 | 820 | 2.17 | 3.86 | 6.2, 3.2 | 16,565 |
+| 36 | 2 | 0.3 | 641 in 70, disturbed | None: missed at 878 | 3.4 | 52.5, 72.7, 54.3 | 9,135 | 20.53 | 21.66 | 9.6, 3.6 | 1,556 |
+| 36 | 2 | `b3cf1f3` | 504 in 119, disturbed | 2,393 | 2.7 | 7.7, 19.2, 7.7 | 1,771 | 3.85 | 6.54 | 13.8, 5.9 | 2,603 |
 
 In its second run on nine nodes, `b3cf1f3` was within the limits for 3 s at 54,600/s. After two trials at 76,440/s, it missed them at that rate and down to 41,022/s, with a PUT p99 above 100 ms.
 That resembles [the disk's slow state](disk-limit.md), but the disk was not observed. The search then fell by a third in one step, so its result is coarse.
 
 ## One hot key
 
-`--workload hot-key --rate 100000 --duration 6s --warmup 2s`, with 5,000 readers' connections. Nine nodes are on the real disk, and 36 in memory. Every step kept up with 105,000 requests/s.
+`--workload hot-key --rate 100000 --duration 6s --warmup 2s`, with 5,000 readers' connections. Nine nodes are on the real disk, and 36 in memory. Every step answered 103,700 to 105,300 requests/s.
 
 | nodes | run | build | stolen in 9 s, s | GET p50, ms | p99 of GET, PUT, ms | CPU, µs | calls | busiest by socket writes, CPU |
 |---|---|---|---|---|---|---|---|---|
@@ -102,3 +108,7 @@ That resembles [the disk's slow state](disk-limit.md), but the disk was not obse
 | 9 | 1 | `b3cf1f3` | 1 | 3.0 | 6.0, 22.0 | 139 | 0.18 | 3.4, 1.5 |
 | 36 | 1 | 0.3 | 1 | 14.3 | 34.6, 30.7 | 172 | 0.39 | 6.9, 2.3 |
 | 36 | 1 | `b3cf1f3` | 0 | 7.3 | 15.5, 25.7 | 159 | 0.32 | 5.9, 2.0 |
+| 9 | 2 | 0.3 | 54, disturbed | 12.9 | 41.7, 77.3 | 129 | 0.26 | 3.3, 1.5 |
+| 9 | 2 | `b3cf1f3` | 41, disturbed | 6.3 | 22.9, 44.0 | 124 | 0.15 | 3.3, 1.4 |
+| 36 | 2 | 0.3 | 47, disturbed | 117.2 | 202.8, 368.6 | 161 | 0.34 | 5.9, 2.2 |
+| 36 | 2 | `b3cf1f3` | 41, disturbed | 16.5 | 39.4, 49.7 | 148 | 0.23 | 5.2, 1.8 |

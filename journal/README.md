@@ -111,10 +111,12 @@ Each entry records what was known when it was written: the problem, the options 
 - [What a bucket pays for features that it does not use](measurements/cost-of-unused-features.md)
 - [The cost of a request outside the read protocol](measurements/cost-per-request.md)
 - [The default path against 0.3](measurements/default-path-against-0.3.md)
+- [The default path with versioning, lifecycle, policies and encryption](measurements/default-path-with-features.md)
 - [The disk as the limit](measurements/disk-limit.md)
 - [Measuring builds against each other](measurements/measurement.md)
 - [The cost of applying and listing](measurements/metadata-costs.md)
 - [The default path on 36 machines](measurements/on-36-machines.md)
+- [One machine with leases](measurements/one-machine-with-leases.md)
 - [503s on 120 nodes without a fault](measurements/planned-changes-at-scale.md)
 - [Power loss on separate machines](measurements/power-loss-on-machines.md)
 - [The speed of the read path](measurements/read-path-speed.md)

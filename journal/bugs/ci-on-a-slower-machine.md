@@ -21,3 +21,7 @@ four promise rounds ran at once. The power-loss round had failed in the same way
 - The request's time grows with the data, so its timeout is now 10 minutes, also in `tyto fault`. A node that hangs still fails the test. No promise's timeout changed.
 - Both 18-node rounds now keep their files in memory, where one needs up to 5.2 GB. The round with nine nodes stays on the disk.
 - The four rounds' recorded CPU use was 16.2 of their 16 cores. The runner now admits real-time jobs up to 80% of those cores.
+
+## Afterwards
+
+`.ci/run` passed three times in fresh clones: in 1,154 s beside other work, in 697 s on the idle machine, and in 735 s while other programs took up to a fifth of each core and wrote to the disk.

@@ -168,3 +168,13 @@ The same build and machines, 1.5 million objects, 32,400 connections and 120,000
 
 There was no wrong answer, and all 2,135,194 keys were read back without the zone. The longest gap of the 72 probe keys was 951 ms and the median 453 ms; 29 exceeded the target of 500 ms.
 The step ended before any rebuilding began, so it does not show repair.
+
+## The final code, beside release 0.3
+
+The last questions for 120 machines, written before the run:
+
+1. Does the final code carry 445,000 requests/s and a hot manifest, and what does it gain over `5292a6e` at the full size? The three runs above had no release beside them, and the hosts' stolen
+   CPU differs so much between clusters that only builds that alternate on the same machines can be compared. One machine cannot answer it: its gain of 2.4 times on 36 nodes mostly did not hold on 36 machines.
+2. What do clients see while the copies of a lost zone are rebuilt? The zone kill above ended before any rebuilding. On one machine, repair and clients share one disk and no link.
+
+Both are about the customer's 120 servers, and lookups stop sharing messages only at that size, so no smaller cluster answers them.

@@ -33,7 +33,9 @@ type ListEntry struct {
 	MD5          [16]byte
 	PartCount    uint32
 	ModifiedTime int64
-	// Upload is set only in a listing of uploads, and has no headers or tags.
+	// StorageClass is empty for STANDARD.
+	StorageClass string
+	// Upload is set only in a listing of uploads. It has no tags, and no header but the storage class.
 	Upload *Upload
 }
 
@@ -73,9 +75,10 @@ func DecodeListEntries(entries []ListEntry, page []byte, query Query) ([]ListEnt
 			entry.Upload = &Upload{}
 			err = DecodeRecord(summary, entry.Upload)
 		default:
-			object.Size, object.Md5, object.PartCount, object.ModifiedTime = 0, nil, 0, 0
+			object.Size, object.Md5, object.PartCount, object.ModifiedTime, object.Headers = 0, nil, 0, 0, nil
 			err = DecodeRecord(summary, &object)
 			entry.Size, entry.PartCount, entry.ModifiedTime = object.Size, object.PartCount, object.ModifiedTime
+			entry.StorageClass = GetStorageClass(object.Headers)
 			copy(entry.MD5[:], object.Md5)
 		}
 		if err != nil {

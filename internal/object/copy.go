@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/coherence"
@@ -18,7 +19,7 @@ var errOtherEncryption = &Error{Code: "OtherEncryption", Message: "The copy cann
 // CopyObject copies the bytes of the source, because each frame has one owner. A copy within one key
 // changes only the record, or adds a version that shares the bytes, unless it asks for a new checksum or other encryption.
 func (s *Service) CopyObject(ctx context.Context, input CopyInput) (output WriteOutput, err error) {
-	if err := validateObject(input.Key, input.Tags); err != nil {
+	if err := s.validateNewObject(input.Key, input.Headers, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
 	openContext, cancel := s.deadlines.limit(ctx)
@@ -94,9 +95,10 @@ func (s *Service) copyVersion(ctx, openContext context.Context, input *CopyInput
 }
 
 func (c *CopyInput) selectAttributes(source *Info) (headers, tags Pairs) {
-	headers, tags = source.Headers, source.Tags
-	if c.ReplaceHeaders {
-		headers = c.Headers
+	if headers, tags = c.Headers, source.Tags; !c.ReplaceHeaders {
+		class, _ := metadata.CutStorageClass(c.Headers)
+		_, inherited := metadata.CutStorageClass(source.Headers)
+		headers = slices.Concat(class, inherited)
 	}
 	if c.ReplaceTags {
 		tags = c.Tags
@@ -106,8 +108,8 @@ func (c *CopyInput) selectAttributes(source *Info) (headers, tags Pairs) {
 
 // replaceAttributes is how clients change the metadata of an object, or restore a version. It keeps the bytes and the ETag.
 func (s *Service) replaceAttributes(ctx context.Context, input *CopyInput, conditions *metadata.Conditions) (output WriteOutput, err error) {
-	if !input.ReplaceHeaders && !input.ReplaceTags && input.Source.VersionID == "" && !input.mentionsEncryption() {
-		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, checksum or encryption.")
+	if !input.ReplaceHeaders && !input.ReplaceTags && !input.HasStorageClass && input.Source.VersionID == "" && !input.mentionsEncryption() {
+		return output, ErrInvalidRequest.withMessage("A copy of an object to itself must change its metadata, tags, storage class, checksum or encryption.")
 	}
 	versionID, err := parseVersionID(input.Source.VersionID)
 	if err != nil {

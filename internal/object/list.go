@@ -39,6 +39,7 @@ func (s *Service) ListObjects(ctx context.Context, input ListInput) (ListOutput,
 			Size:             int64(entry.Size),
 			ETag:             ETag{MD5: entry.MD5, PartCount: int(entry.PartCount)},
 			ModificationTime: toTime(entry.ModifiedTime),
+			StorageClass:     entry.StorageClass,
 		})
 	}
 	if page.IsTruncated {

@@ -34,7 +34,7 @@ func (s *Service) listWithMetadata(ctx context.Context, input ListInput) (ListOu
 			head, err := s.HeadObject(ctx, GetInput{Bucket: input.Bucket, Key: strings.Clone(entry.Key)})
 			if err == nil {
 				entry.Size, entry.ETag, entry.ModificationTime = head.Size, head.ETag, head.ModificationTime
-				entry.Metadata = &ListedMetadata{Headers: head.Headers, Tags: head.Tags}
+				entry.StorageClass, entry.Metadata = GetStorageClass(head.Headers), &ListedMetadata{Headers: head.Headers, Tags: head.Tags}
 			} else if errors.Is(err, ErrNoSuchKey) {
 				return nil
 			}

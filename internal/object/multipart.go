@@ -8,7 +8,7 @@ import (
 
 // CreateUpload starts a multipart upload.
 func (s *Service) CreateUpload(ctx context.Context, input CreateUploadInput) (Upload, error) {
-	if err := validateObject(input.Key, input.Tags); err != nil {
+	if err := s.validateNewObject(input.Key, input.Headers, input.Tags); err != nil {
 		return Upload{}, err
 	}
 	checksumType, err := resolveChecksumType(input.ChecksumAlgorithm, input.ChecksumType)
@@ -133,5 +133,6 @@ func toUpload(key string, record *metadata.Upload) Upload {
 		ChecksumAlgorithm: id.getAlgorithm(),
 		ChecksumType:      id.getChecksumType(),
 		Encryption:        getEncryptionMode(record.Encryption),
+		StorageClass:      GetStorageClass(record.Headers),
 	}
 }

@@ -45,7 +45,7 @@ type Info struct {
 	IsNoncurrent bool
 	Checksum     Checksum
 	Encryption   EncryptionMode
-	// Headers holds the content headers and the user metadata, under the names that the writer chose.
+	// Headers holds any storage class, the content headers and the user metadata, under the names that the writer chose.
 	Headers Pairs
 	Tags    Pairs
 }
@@ -184,7 +184,10 @@ type CopyInput struct {
 	Conditions  Conditions
 	// ReplaceHeaders and ReplaceTags select Headers and Tags instead of those of the source.
 	ReplaceHeaders, ReplaceTags bool
-	Headers, Tags               Pairs
+	// The storage class is always that of Headers, as in S3.
+	Headers, Tags Pairs
+	// HasStorageClass is set if the request names one, even STANDARD.
+	HasStorageClass bool
 	// ChecksumAlgorithm defaults to that of the source.
 	ChecksumAlgorithm ChecksumAlgorithm
 	// Encryption is not inherited from the source, except by a copy onto itself of a version under a master key.
@@ -228,7 +231,9 @@ type ListEntry struct {
 	Size             int64
 	ETag             ETag
 	ModificationTime time.Time
-	Metadata         *ListedMetadata
+	// StorageClass is empty for STANDARD.
+	StorageClass string
+	Metadata     *ListedMetadata
 }
 
 // ListOutput is one page, in byte order.
@@ -256,6 +261,8 @@ type Upload struct {
 	ChecksumAlgorithm ChecksumAlgorithm
 	ChecksumType      ChecksumType
 	Encryption        EncryptionMode
+	// StorageClass is empty for STANDARD.
+	StorageClass string
 }
 
 // UploadName names a multipart upload in a request.

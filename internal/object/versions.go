@@ -200,6 +200,7 @@ func toListedVersion(entry metadata.VersionEntry, includesMetadata bool) ListedV
 		ListEntry: ListEntry{Key: entry.Key, Size: int64(version.Size), ETag: toETag(version.Md5, version.PartCount), ModificationTime: toTime(version.ModifiedTime)},
 		VersionID: formatVersionID(version.GetVersionID()), IsLatest: version.IsLatest(), IsDeleteMarker: version.IsDeleteMarker,
 	}
+	listed.StorageClass = GetStorageClass(version.Headers)
 	// Before the cluster is upgraded, a listed version has neither a write ID nor metadata.
 	if includesMetadata && len(version.WriteId) > 0 {
 		listed.Metadata = &ListedMetadata{Headers: version.Headers, Tags: version.Tags}

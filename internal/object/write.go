@@ -44,7 +44,7 @@ type destination struct {
 
 // PutObject stores a new version of a key.
 func (s *Service) PutObject(ctx context.Context, input PutInput) (WriteOutput, error) {
-	if err := validateObject(input.Key, input.Tags); err != nil {
+	if err := s.validateNewObject(input.Key, input.Headers, input.Tags); err != nil {
 		return WriteOutput{}, err
 	}
 	return s.writePayload(ctx, &input.Payload, &destination{

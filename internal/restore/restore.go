@@ -40,6 +40,8 @@ type Change struct {
 	Err error
 	// currentETag is empty if the key is deleted now.
 	currentETag string
+	// storageClass is that of the version to restore.
+	storageClass string
 }
 
 // ErrKeyChanged means that another client has written the key, or removed the version, since it was listed.
@@ -88,6 +90,7 @@ type listedVersion struct {
 	VersionID    string `xml:"VersionId"`
 	LastModified time.Time
 	Size         int64
+	StorageClass string
 	UserTags     string
 	OtherHeaders string
 	UserMetadata struct {
@@ -121,7 +124,7 @@ func (r *Restorer) VisitChanges(ctx context.Context, visit func(Change) error) (
 		key, err := url.PathUnescape(newest.Key)
 		change := Change{Key: key, currentETag: newest.ETag}
 		if target.ETag != "" {
-			change.VersionID, change.Size = target.VersionID, target.Size
+			change.VersionID, change.Size, change.storageClass = target.VersionID, target.Size, target.StorageClass
 		}
 		if newest.ETag != "" && time.Until(newest.LastModified) > maxClockLag {
 			change.Err = fmt.Errorf("%w, at %s; check the clocks", ErrFutureVersion, newest.LastModified.Format(time.RFC3339))
@@ -202,6 +205,9 @@ func (r *Restorer) applyChange(ctx context.Context, change Change) error {
 	if change.VersionID != "" {
 		source := escapePath(r.client.config.Bucket+"/"+change.Key) + "?versionId=" + change.VersionID
 		method, headers = http.MethodPut, append(headers, sigv4.Field{Name: "x-amz-copy-source", Value: source})
+		if change.storageClass != "" { // A copy does not inherit it.
+			headers = append(headers, sigv4.Field{Name: "x-amz-storage-class", Value: change.storageClass})
+		}
 	}
 	_, err := r.client.send(ctx, method, change.Key, nil, headers...)
 	if failure, isResponse := errors.AsType[*responseError](err); isResponse &&

@@ -29,6 +29,7 @@ func hasCopySource(o *operation) bool { return o.isCopy }
 
 func (c *call) copyObject() (err error) {
 	input := object.CopyInput{Bucket: c.bucket, Key: c.key, Conditions: c.parseConditions(&targetConditionHeaders), Attempt: c.parseAttempt()}
+	input.HasStorageClass = c.getHeader(object.StorageClassHeader) != ""
 	if input.Source, err = c.parseCopySource(); err != nil {
 		return err
 	}

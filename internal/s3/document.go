@@ -11,16 +11,14 @@ import (
 const (
 	xmlDeclaration = `<?xml version="1.0" encoding="UTF-8"?>` + "\n"
 	xmlContentType = "application/xml"
-	storageClass   = "STANDARD"
 	// maxUncountedResultSize is within the memory that the documentation allows each connection.
 	maxUncountedResultSize = 64 << 10
 
 	// Every bucket and object has the same owner.
-	ownerID             = "tyto"
-	ownerFields         = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
-	ownerElement        = "<Owner>" + ownerFields + "</Owner>"
-	initiatorElement    = "<Initiator>" + ownerFields + "</Initiator>"
-	storageClassElement = "<StorageClass>" + storageClass + "</StorageClass>"
+	ownerID          = "tyto"
+	ownerFields      = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
+	ownerElement     = "<Owner>" + ownerFields + "</Owner>"
+	initiatorElement = "<Initiator>" + ownerFields + "</Initiator>"
 )
 
 // document is an XML response under construction. Like append, each method returns the extended

@@ -172,7 +172,7 @@ func (c *call) getObjectAttributes() error {
 		result = result.partList(page, output.PartList, false).close("ObjectParts")
 	}
 	if requested["StorageClass"] {
-		result = result.raw(storageClassElement)
+		result = result.storageClass(object.GetStorageClass(output.Headers))
 	}
 	if requested["ObjectSize"] {
 		result = result.integer("ObjectSize", output.Size)

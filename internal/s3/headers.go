@@ -41,8 +41,11 @@ func init() {
 	})
 }
 
-// parseStoredHeaders returns the content headers and the user metadata of a request.
+// parseStoredHeaders returns the storage class, the content headers and the user metadata of a request.
 func (c *call) parseStoredHeaders() (stored object.Pairs, err error) {
+	if stored, err = c.parseStorageClass(); err != nil {
+		return nil, err
+	}
 	metadataSize := 0
 	for index, header := range c.request.Headers {
 		name, isContentHeader := contentHeaders[header.Name]

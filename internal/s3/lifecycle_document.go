@@ -121,7 +121,7 @@ func (e *lifecycleElement) toConfiguration() (*lifecycle.Configuration, error) {
 
 func (e *ruleElement) toRule(number int) (*lifecycle.Rule, error) {
 	if len(e.Transition)+len(e.NoncurrentVersionTransition) > 0 {
-		return nil, newError("InvalidStorageClass", "Rule %d has a transition, but %s is the only storage class. Remove the transition.", number, storageClass)
+		return nil, newError("InvalidStorageClass", "Rule %d has a transition, but every storage class is stored alike. Remove the transition.", number)
 	}
 	if e.Status.value != "Enabled" && e.Status.value != "Disabled" {
 		return nil, newError("MalformedXML", "The Status of rule %d is %.64q; expected Enabled or Disabled.", number, e.Status.value)

@@ -121,7 +121,7 @@ func (l *listing) appendEntry(d document, entry *object.ListEntry, versionID str
 	d = l.appendEncoded(d.raw("<Key>"), entry.Key).raw("</Key>")
 	d = d.timestamp("LastModified", entry.ModificationTime).etag(entry.ETag)
 	d = strconv.AppendInt(d.raw("<Size>"), entry.Size, 10)
-	d = d.raw("</Size>" + storageClassElement)
+	d = d.raw("</Size>").storageClass(entry.StorageClass)
 	if entry.Metadata != nil && l.call.mayListMetadata(entry.Key, versionID) {
 		d = d.objectMetadata(entry.Metadata)
 	}

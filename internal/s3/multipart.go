@@ -228,7 +228,7 @@ func (c *call) listParts() error {
 }
 
 func (d document) uploadDetails(upload *object.Upload) document {
-	d = d.text("UploadId", upload.UploadID).raw(initiatorElement + ownerElement + storageClassElement)
+	d = d.text("UploadId", upload.UploadID).raw(initiatorElement + ownerElement).storageClass(upload.StorageClass)
 	return d.optionalText("ChecksumAlgorithm", upload.ChecksumAlgorithm.String()).optionalText("ChecksumType", upload.ChecksumType.String())
 }
 

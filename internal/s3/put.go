@@ -12,7 +12,6 @@ func init() {
 			{name: "PutObject", action: "s3:PutObject", resource: resourceObject, method: "PUT", handle: (*call).putObject},
 		},
 		headers: []headerRule{
-			{names: []string{"x-amz-storage-class"}, values: []string{storageClass}},
 			{names: []string{"content-range"}, isAllowed: (*operation).isRead},
 		},
 	})

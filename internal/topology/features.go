@@ -46,6 +46,8 @@ const (
 	FeatureLifecycle
 	// FeatureEncryption is the parts whose stored bytes are ciphertext.
 	FeatureEncryption
+	// FeatureStorageClasses is the storage class in the headers of a record, and in listings.
+	FeatureStorageClasses
 	featureCount
 )
 
@@ -67,6 +69,7 @@ var featureVersions = [featureCount]uint32{
 	FeatureLifecycle:           4,
 	FeatureVersioning:          4,
 	FeatureEncryption:          4,
+	FeatureStorageClasses:      4,
 }
 
 // GetVersion returns the first protocol version that has the feature.

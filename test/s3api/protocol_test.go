@@ -47,6 +47,7 @@ func TestProtocol(t *testing.T) {
 		"presigned URLs work":                       checkPresignedURLs,
 		"responses name their versions":             checkVersionHeaders,
 		"a restore returns a prefix to a time":      checkRestore,
+		"storage classes are stored and returned":   checkStorageClasses,
 		"errors have the fields of S3":              checkErrorFields,
 		"signature errors have the fields of S3":    checkSignatureErrorFields,
 	} {

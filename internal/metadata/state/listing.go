@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -13,11 +14,13 @@ import (
 )
 
 // A page crosses the network as a sequence of length-prefixed (key, summary) pairs. A summary is
-// the leading fields of the stored record, so neither side decodes the rest. It is empty for a
-// common prefix.
+// the leading fields of the stored record and any storage class, so neither side decodes the rest. It is
+// empty for a common prefix.
 const (
 	objectSummaryFields = 4
 	uploadSummaryFields = 2
+	objectHeadersField  = 7
+	uploadHeadersField  = 3
 )
 
 // typicalEntrySize sizes the buffer of a page.
@@ -65,16 +68,16 @@ func readListPage(reader journal.Reader, request *metadata.ReadRequest, table jo
 		response.Value = make([]byte, 0, min(request.Limit, 128)*typicalEntrySize)
 	}
 	for isValid {
-		objectKey, summaryFields := iterator.Key(), objectSummaryFields
+		objectKey, summaryFields, headersField := iterator.Key(), objectSummaryFields, protowire.Number(objectHeadersField)
 		if table == metadata.UploadTable {
-			objectKey, summaryFields = keys.TrimSuffix(objectKey), uploadSummaryFields
+			objectKey, summaryFields, headersField = keys.TrimSuffix(objectKey), uploadSummaryFields, uploadHeadersField
 		}
 		key := keys.DecodeObject(objectKey)
 		prefix := metadata.FindCommonPrefix(key, int(request.PrefixSize), request.Delimiter)
 		if prefix != nil {
 			response.Value = appendListEntry(response.Value, prefix, nil)
 		} else {
-			summary, err := getSummary(iterator, summaryFields)
+			summary, err := getSummary(iterator, summaryFields, headersField)
 			if err != nil {
 				return nil, err
 			}
@@ -94,12 +97,38 @@ func readListPage(reader journal.Reader, request *metadata.ReadRequest, table jo
 	return response, nil
 }
 
-func getSummary(iterator journal.Iterator, fieldCount int) ([]byte, error) {
+func getSummary(iterator journal.Iterator, fieldCount int, headersField protowire.Number) ([]byte, error) {
 	value, err := iterator.ValueAndErr()
 	if err != nil {
 		return nil, err
 	}
-	return cutSummary(value, fieldCount)
+	summary, err := cutSummary(value, fieldCount)
+	if err != nil {
+		return nil, err
+	}
+	if class, _ := metadata.CutStorageClass(findHeaders(value[len(summary):], headersField)); class != nil {
+		return protowire.AppendBytes(protowire.AppendTag(slices.Clip(summary), headersField, protowire.BytesType), class), nil
+	}
+	return summary, nil
+}
+
+// findHeaders takes the fields after a summary. They ascend, except for the one that encodeWithSharedDate inserts.
+func findHeaders(fields []byte, headersField protowire.Number) []byte {
+	for len(fields) > 0 {
+		number := protowire.Number(fields[0] >> 3)
+		if number == headersField {
+			headers, _ := protowire.ConsumeBytes(fields[1:])
+			return headers
+		} else if number > headersField && number != isDateSharedField {
+			return nil
+		}
+		size := protowire.ConsumeFieldValue(number, protowire.Type(fields[0]&7), fields[1:])
+		if size < 0 {
+			return nil
+		}
+		fields = fields[1+size:]
+	}
+	return nil
 }
 
 func appendListEntry(page, key, summary []byte) []byte {

@@ -131,6 +131,13 @@ func (w *streamWriter) Write(chunk []byte) (int, error) {
 	if w.head = nil; w.sendErr != nil {
 		return 0, w.sendErr
 	}
-	w.unsentLength -= int64(len(chunk))
+	w.recordProgress(len(chunk))
 	return len(chunk), nil
+}
+
+func (w *streamWriter) recordProgress(byteCount int) {
+	w.unsentLength -= int64(byteCount)
+	if onProgress := w.exchange.connection.server.config.OnStreamProgress; onProgress != nil {
+		onProgress(byteCount)
+	}
 }

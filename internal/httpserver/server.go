@@ -46,7 +46,9 @@ type Config struct {
 	ClosedWindowTimeout time.Duration
 	// GetMaxConnections is the capacity of the server's descriptors.Pool. See Exchange.MarkAuthenticated.
 	GetMaxConnections func() int
-	Logger            *slog.Logger
+	// OnStreamProgress, if not nil, receives the number of body bytes in each write of RespondStream.
+	OnStreamProgress func(byteCount int)
+	Logger           *slog.Logger
 }
 
 // Server serves connections. It is safe for concurrent use.

@@ -46,7 +46,7 @@ func (w *streamWriter) writeUntilStalled(chunk []byte) (int, error) {
 		count, err = socket.writeUntilStalled(rest)
 		rest = rest[count:]
 	}
-	if w.unsentLength -= int64(len(chunk) - len(rest)); !errors.Is(err, errClientStalled) {
+	if w.recordProgress(len(chunk) - len(rest)); !errors.Is(err, errClientStalled) {
 		w.sendErr = err
 	}
 	return len(chunk) - len(rest), err
@@ -63,7 +63,8 @@ func (w *streamWriter) waitForClient(body SuspendableBody) error {
 	if w.sendErr = socket.flushBacklog(); w.sendErr == nil {
 		w.sendErr = socket.writeParts(w.head, record[:count])
 	}
-	w.head, w.unsentLength = nil, w.unsentLength-int64(count)
+	w.head = nil
+	w.recordProgress(count)
 	return w.sendErr
 }
 

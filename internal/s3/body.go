@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tyto-store/tyto/internal/ascii"
 	"github.com/tyto-store/tyto/internal/httpserver"
 	"github.com/tyto-store/tyto/internal/object"
@@ -32,6 +34,8 @@ type body struct {
 	// digest is set if the signature covers the SHA-256 of the body.
 	digest         hash.Hash
 	expectedDigest []byte
+	// counter, if not nil, counts the bytes as they arrive.
+	counter prometheus.Counter
 }
 
 // openBody checks what the headers declare about the body, and reads none of it.
@@ -103,7 +107,9 @@ func (c *call) resolveDecodedSize(isStreaming bool) (int64, error) {
 
 func (b *body) Read(buffer []byte) (int, error) {
 	count, err := b.source.Read(buffer)
-	b.readCount += int64(count)
+	if b.readCount += int64(count); b.counter != nil && count > 0 {
+		b.counter.Add(float64(count))
+	}
 	if b.digest != nil {
 		b.digest.Write(buffer[:count])
 	}

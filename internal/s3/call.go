@@ -62,9 +62,12 @@ type call struct {
 	// hasSentDeclaration is set once a long copy has begun its response.
 	hasSentDeclaration bool
 
-	status                   int
-	errorCode                string
-	receivedBytes, sentBytes int64
+	status    int
+	errorCode string
+	// payloadSize is the size of the object or part in the request, if known. sentBytes is that of the response body.
+	payloadSize, sentBytes int64
+	// isStreamed is set if the HTTP server counts sentBytes while it sends them.
+	isStreamed bool
 }
 
 func (c *call) start(server *Server, exchange *httpserver.Exchange) {

@@ -122,6 +122,7 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 	case output.Body != nil:
 		c.beginResponse(status, output.Length)
 		defer output.Body.Close()
+		c.isStreamed = true
 		if err := c.exchange.RespondStream(status, output.Length, output.Body); errors.Is(err, httpserver.ErrStreamFailed) {
 			c.status = http.StatusInternalServerError
 			c.logFailure(err)

@@ -9,11 +9,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-const statusLimit = 600
+const (
+	statusLimit = 600
+	// maxSmallBodySize separates latencies from the durations of transfers, which depend on the size and on the client's link.
+	maxSmallBodySize = 1 << 20
+)
 
 type metrics struct {
 	requests                 *prometheus.CounterVec
-	durations                *prometheus.HistogramVec
+	durations, transfers     *prometheus.HistogramVec
 	receivedBytes, sentBytes prometheus.Counter
 	// series caches the label lookups, by operation index and status.
 	series [][statusLimit]atomic.Pointer[series]
@@ -31,14 +35,18 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "tyto_s3_requests_total", Help: "S3 requests by operation and HTTP status.",
 		}, []string{"operation", "status"}),
 		durations: factory.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "tyto_s3_request_duration_seconds", Help: "Time from the request's headers to the end of the response.",
+			Name: "tyto_s3_request_duration_seconds", Help: "Time from the request's headers to the end of the response, for bodies of up to 1 MiB.",
 			Buckets: prometheus.ExponentialBuckets(62.5e-6, 2, 20),
 		}, []string{"operation"}),
+		transfers: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "tyto_s3_transfer_duration_seconds", Help: "Time from the request's headers to the end of the response, for bodies of over 1 MiB.",
+			Buckets: prometheus.ExponentialBuckets(1e-3, 2, 20),
+		}, []string{"operation"}),
 		receivedBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "tyto_s3_received_bytes_total", Help: "Payload bytes of stored objects and parts.",
+			Name: "tyto_s3_received_bytes_total", Help: "Payload bytes of objects and parts, counted as they arrive.",
 		}),
 		sentBytes: factory.NewCounter(prometheus.CounterOpts{
-			Name: "tyto_s3_sent_bytes_total", Help: "Bytes of response bodies.",
+			Name: "tyto_s3_sent_bytes_total", Help: "Bytes of response bodies, counted as they are sent.",
 		}),
 		series: make([][statusLimit]atomic.Pointer[series], len(operations)),
 	}
@@ -55,11 +63,12 @@ func (m *metrics) observe(c *call, duration time.Duration) {
 		slot.Store(cached)
 	}
 	cached.requests.Inc()
-	cached.duration.Observe(duration.Seconds())
-	if c.receivedBytes > 0 {
-		m.receivedBytes.Add(float64(c.receivedBytes))
+	if max(c.payloadSize, c.sentBytes) > maxSmallBodySize {
+		m.transfers.WithLabelValues(c.operation.name).Observe(duration.Seconds())
+	} else {
+		cached.duration.Observe(duration.Seconds())
 	}
-	if c.sentBytes > 0 {
+	if c.sentBytes > 0 && !c.isStreamed {
 		m.sentBytes.Add(float64(c.sentBytes))
 	}
 }

@@ -72,6 +72,7 @@ func (c *call) openPayload() (object.Payload, error) {
 	if err != nil {
 		return payload, err
 	}
+	source.counter, c.payloadSize = c.server.metrics.receivedBytes, source.size
 	if payload.Size = source.size; source.size == object.UnknownSize || source.size > maxBufferedPayloadSize {
 		payload.Reader = source
 		c.permit.releaseSlot()

@@ -48,7 +48,7 @@ func (c *call) putObject() (err error) {
 
 // respondStored answers PutObject or UploadPart.
 func (c *call) respondStored(output *object.WriteOutput, checksumType object.ChecksumType) error {
-	c.receivedBytes = output.Size
+	c.payloadSize = output.Size
 	c.addETagHeader(output.ETag)
 	c.addWrittenVersionHeader(output)
 	c.addEncryptionHeaders(output.Encryption)

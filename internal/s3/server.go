@@ -103,7 +103,7 @@ func NewServer(config Config) *Server {
 	s.lastRequestID.Store(rand.Uint64())
 	s.http = httpserver.NewServer(httpserver.Config{
 		Handler: s.handleExchange, TLS: config.TLS, ProgressTimeout: config.ProgressTimeout, Logger: config.Logger,
-		GetMaxConnections: config.GetMaxConnections,
+		GetMaxConnections: config.GetMaxConnections, OnStreamProgress: func(byteCount int) { s.metrics.sentBytes.Add(float64(byteCount)) },
 	})
 	promauto.With(config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: "tyto_s3_connections", Help: "Open client connections."},
 		func() float64 { return float64(s.http.CountConnections()) })

@@ -111,7 +111,7 @@ func newServerCommand() *cobra.Command {
 	flags.DurationVar(&config.RepairGracePeriod, "repair-grace-period", repair.DefaultGracePeriod, "downtime after which a node's copies are rebuilt elsewhere; eight times as long if its whole zone is down")
 	flags.DurationVar(&config.RebalanceMinAge, "rebalance-min-age", repair.DefaultRebalanceMinAge, "age from which stored data may move to emptier disks; a very large value turns rebalancing off")
 	flags.DurationVar(&config.EncodeAfter, "encode-after", compaction.DefaultEncodeAfter, "age from which stored data is erasure-coded and its five copies are deleted; 0 means never")
-	flags.DurationVar(&config.SnapshotWindow, "snapshot-window", compaction.DefaultSnapshotWindow, "longest time between the disk snapshots of one backup; the former copies of erasure-coded data are kept for that long")
+	flags.DurationVar(&config.SnapshotWindow, "snapshot-window", compaction.DefaultSnapshotWindow, "longest time between the disk snapshots of one backup; the former copies of erasure-coded or compacted data are kept for that long")
 	flags.BoolVar(&config.UnthrottledRepair, "unthrottled-repair", false, "let repair, rebalancing, scrub and compaction ignore the latency of client requests")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", repair.DefaultScrubPeriod, "longest time for one pass of the continuous scrub")
 	flags.TextVar(&options.logLevel, "log-level", slog.LevelInfo, "debug, info, warn or error")

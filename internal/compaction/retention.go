@@ -15,12 +15,15 @@ func (s *Service) isRetained(row *extent.Row) bool {
 	return row.IsRetained(s.config.View.Snapshot(), s.config.Clock.Wall())
 }
 
-// retainSource starts the retention of a cold extent again, once copies of its frames are durable and before records
-// name them. Recent extents are exempt, because overwrites would fill the disks during their retention.
+// retainSource starts the retention of an extent again, once copies of its frames are durable and before records name them.
 func (s *Service) retainSource(ctx context.Context, source *extent.Row) error {
 	retention := s.config.Retention.NewRetention(s.config.View.Snapshot(), s.config.Clock.Wall())
-	if retention == nil || !source.IsMerged && !source.IsEncoded() && !s.isCold(source) || failpoint.IsEnabled("delete-merged-extent-without-retention") {
+	if retention == nil || failpoint.IsEnabled("delete-evacuated-extent-without-retention") {
 		return nil
+	}
+	retention.IsRecent = !source.IsMerged && !source.IsEncoded() && !s.isCold(source)
+	if retention.IsRecent && s.lacksIntactReplica(source) {
+		return nil // Only its deletion ends the report of a loss.
 	}
 	err := s.config.Metadata.UpdateExtent(ctx, extent.ID(source.Id), func(row *extent.Row) (*extent.Row, error) {
 		row.Retention = retention

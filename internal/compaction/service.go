@@ -100,7 +100,7 @@ type Config struct {
 	// EncodeAfter is the time from the close of an extent until it is erasure-coded, which takes its space from five times
 	// its length to under two. 0 encodes nothing. The server's default is DefaultEncodeAfter.
 	EncodeAfter time.Duration
-	// Retention delays the deletion of the files from which cold data has been encoded or copied.
+	// Retention delays the deletion of the files from which bytes have been encoded or copied.
 	Retention extent.RetentionPolicy
 	// MinEncodedLength is the length below which extents are merged first.
 	MinEncodedLength int64

@@ -251,7 +251,7 @@ type Row struct {
 	Encoding *Encoding `protobuf:"bytes,56,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// Compaction has merged cold extents into this one, so another rewrite would remove little padding.
 	IsMerged bool `protobuf:"varint,57,opt,name=is_merged,json=isMerged,proto3" json:"is_merged,omitempty"`
-	// Set when fragments have replaced the replicas, or compaction has copied cold frames elsewhere. See Row.IsRetained.
+	// Set when fragments have replaced the replicas, or compaction has copied frames elsewhere. See Row.IsRetained.
 	Retention     *Retention `protobuf:"bytes,58,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -467,8 +467,10 @@ type Retention struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	EndEpoch uint32                 `protobuf:"varint,1,opt,name=end_epoch,json=endEpoch,proto3" json:"end_epoch,omitempty"`
 	// Wall times in Unix seconds.
-	StartTime     int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	EndTime       int64 `protobuf:"varint,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	StartTime int64 `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	EndTime   int64 `protobuf:"varint,3,opt,name=end_time,json=endTime,proto3" json:"end_time,omitempty"`
+	// The extent was compacted before it was due for encoding. It is retained only while its disks have more free space.
+	IsRecent      bool `protobuf:"varint,4,opt,name=is_recent,json=isRecent,proto3" json:"is_recent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,13 @@ func (x *Retention) GetEndTime() int64 {
 		return x.EndTime
 	}
 	return 0
+}
+
+func (x *Retention) GetIsRecent() bool {
+	if x != nil {
+		return x.IsRecent
+	}
+	return false
 }
 
 // FragmentSet is the result of one attempt to encode an extent. With an index, it determines every byte of a fragment.
@@ -955,12 +964,13 @@ const file_internal_extent_extent_proto_rawDesc = "" +
 	"\bencoding\x188 \x01(\v2\x15.tyto.extent.EncodingR\bencoding\x12\x1b\n" +
 	"\tis_merged\x189 \x01(\bR\bisMerged\x124\n" +
 	"\tretention\x18: \x01(\v2\x16.tyto.extent.RetentionR\tretentionB\x10\n" +
-	"\x0e_reference_end\"b\n" +
+	"\x0e_reference_end\"\x7f\n" +
 	"\tRetention\x12\x1b\n" +
 	"\tend_epoch\x18\x01 \x01(\rR\bendEpoch\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x02 \x01(\x03R\tstartTime\x12\x19\n" +
-	"\bend_time\x18\x03 \x01(\x03R\aendTime\"\x9e\x01\n" +
+	"\bend_time\x18\x03 \x01(\x03R\aendTime\x12\x1b\n" +
+	"\tis_recent\x18\x04 \x01(\bR\bisRecent\"\x9e\x01\n" +
 	"\vFragmentSet\x12\x1b\n" +
 	"\textent_id\x18\x01 \x01(\x06R\bextentId\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x06R\aattempt\x12\x1d\n" +

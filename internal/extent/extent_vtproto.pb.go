@@ -117,6 +117,7 @@ func (m *Retention) CloneVT() *Retention {
 	r.EndEpoch = m.EndEpoch
 	r.StartTime = m.StartTime
 	r.EndTime = m.EndTime
+	r.IsRecent = m.IsRecent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -445,6 +446,9 @@ func (this *Retention) EqualVT(that *Retention) bool {
 		return false
 	}
 	if this.EndTime != that.EndTime {
+		return false
+	}
+	if this.IsRecent != that.IsRecent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1060,6 +1064,16 @@ func (m *Retention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecent {
+		i--
+		if m.IsRecent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EndTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndTime))
 		i--
@@ -1572,6 +1586,9 @@ func (m *Retention) SizeVT() (n int) {
 	}
 	if m.EndTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndTime))
+	}
+	if m.IsRecent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2855,6 +2872,26 @@ func (m *Retention) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4808,6 +4845,26 @@ func (m *Retention) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,11 +11,14 @@ import (
 const (
 	// minAvailableShare is the free part of a disk below which its files are not retained, so that retention refuses no write.
 	minAvailableShare = 0.05
+	// minAvailableShareWhenRecent replaces it for Retention.IsRecent. Sustained overwrites of a small cluster hold the disks at that
+	// level, so it is above the 15% of the alert.
+	minAvailableShareWhenRecent = 0.2
 	// maxExtraEpochs ends a retention that only a stopped clock prolongs. It exceeds the epochs that a forced recovery skips.
 	maxExtraEpochs = 144
 )
 
-// RetentionPolicy keeps the former files of cold data after the new ones have become durable. Disk snapshots that are
+// RetentionPolicy keeps the former files of encoded or moved bytes after the new ones have become durable. Disk snapshots that are
 // at most Window apart then contain all the former files or all the new ones (I19). The zero value retains nothing.
 type RetentionPolicy struct {
 	Window time.Duration
@@ -48,9 +51,13 @@ func (r *Row) IsRetained(snapshot *topology.Snapshot, now time.Time) bool {
 	if len(disks) == 0 {
 		disks = r.ListDataDisks()
 	}
+	minShare := minAvailableShare
+	if retention.IsRecent {
+		minShare = minAvailableShareWhenRecent
+	}
 	return !slices.ContainsFunc(disks, func(id topology.DiskID) bool {
 		disk, _ := snapshot.FindDisk(id)
 		return disk.GetState() == topology.DiskState_DISK_STATE_FULL ||
-			disk.GetState() != topology.DiskState_DISK_STATE_FAILED && float64(disk.GetAvailableBytes()) < minAvailableShare*float64(disk.GetTotalBytes())
+			disk.GetState() != topology.DiskState_DISK_STATE_FAILED && float64(disk.GetAvailableBytes()) < minShare*float64(disk.GetTotalBytes())
 	})
 }

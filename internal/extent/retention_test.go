@@ -34,5 +34,10 @@ func TestI19RetentionEndsAfterBothTheEpochsAndTheTime(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, row.IsRetained(newSnapshot(startEpoch+test.epochCount, test.availableBytes), startTime.Add(test.elapsed)), name)
 	}
+	for _, isRecent := range []bool{false, true} {
+		row.Retention.IsRecent = isRecent
+		require.True(t, row.IsRetained(newSnapshot(startEpoch, 20), startTime))
+		require.Equal(t, !isRecent, row.IsRetained(newSnapshot(startEpoch, 19), startTime))
+	}
 	require.Nil(t, RetentionPolicy{}.NewRetention(newSnapshot(startEpoch, 50), startTime))
 }

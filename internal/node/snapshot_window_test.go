@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tyto-store/tyto/internal/compaction"
@@ -28,12 +29,17 @@ func (c *testCluster) listUsedRows() (rows []*extent.Row, err error) {
 func TestI19SnapshotsWithinTheWindowKeepTheObject(t *testing.T) {
 	t.Parallel()
 	const window = 40 * time.Second
-	for name, minEncodedLength := range map[string]int64{"encoded": 1, "merged": 1 << 20} {
+	for name, test := range map[string]struct {
+		encodeAfter      time.Duration
+		minEncodedLength int64
+		deadLength       int
+	}{"encoded": {time.Second, 1, 0}, "merged": {time.Second, 1 << 20, 0}, "compacted": {time.Hour, 1, 250_000}} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *testCluster) {
 				expected := strings.Repeat("x", 61_000)
 				require.NoError(t, cluster.getObjects("a1").CreateBucket(t.Context(), "bucket"))
 				require.NoError(t, cluster.putObject("a1", "bucket", "key", expected))
+				require.NoError(t, cluster.putObject("a1", "bucket", "replaced", strings.Repeat("y", test.deadLength)))
 				require.NoError(t, cluster.scrubAllNodes()) // Closes the extent.
 				rows, err := cluster.listUsedRows()
 				require.NoError(t, err)
@@ -47,13 +53,14 @@ func TestI19SnapshotsWithinTheWindowKeepTheObject(t *testing.T) {
 					}
 				}
 
+				require.NoError(t, cluster.putObject("a1", "bucket", "replaced", ""))
 				older := cluster.stopNodes(nineNodes)
 				for index := range older {
-					older[index].EncodeAfter, older[index].SnapshotWindow, older[index].EpochInterval = time.Second, window, window/4
+					older[index].EncodeAfter, older[index].SnapshotWindow, older[index].EpochInterval = test.encodeAfter, window, window/4
 					older[index].Tune = func(componentConfig any) {
 						shortenEncodingDelays(componentConfig)
 						if config, isCompaction := componentConfig.(*compaction.Config); isCompaction {
-							config.MinEncodedLength = minEncodedLength
+							config.MinEncodedLength = test.minEncodedLength
 						}
 					}
 				}
@@ -61,13 +68,22 @@ func TestI19SnapshotsWithinTheWindowKeepTheObject(t *testing.T) {
 				cluster.runFor(time.Second)
 				cluster.waitUntil(func() error {
 					rows, err := cluster.listUsedRows()
-					if index := slices.IndexFunc(rows, (*extent.Row).IsEncoded); index < 0 || (rows[index].Id == source.Id) != (name == "encoded") {
+					index := slices.IndexFunc(rows, func(row *extent.Row) bool { return row.IsEncoded() || name == "compacted" && row.Id != source.Id })
+					if index < 0 || (rows[index].Id == source.Id) != (name == "encoded") {
 						return fmt.Errorf("rows: %v, error: %w", rows, err)
 					}
 					return nil
 				})
 				cluster.runFor(window / 4)
-				require.Equal(t, extent.Replicated.CopyCount, cluster.countReplicasByExtent()[extent.ID(source.Id)])
+				assert.Equal(t, extent.Replicated.CopyCount, cluster.countReplicasByExtent()[extent.ID(source.Id)])
+
+				rows, err = cluster.listUsedRows()
+				require.NoError(t, err)
+				for _, row := range rows {
+					if row.Id != source.Id { // In a larger cluster, the copies would be on other disks.
+						cluster.truncateReplicas(extent.ID(row.Id), source.Disks, 0)
+					}
+				}
 
 				newer := cluster.stopNodes(nineNodes)
 				for index, config := range newer {
@@ -85,7 +101,9 @@ func TestI19SnapshotsWithinTheWindowKeepTheObject(t *testing.T) {
 					}
 					return nil
 				})
-				cluster.waitUntilEncoded() // The retention ends.
+				if cluster.waitUntilReclaimed(extent.ID(source.Id)); name != "compacted" {
+					cluster.waitUntilEncoded()
+				}
 				require.True(t, expected == cluster.getContentOrError("b2", "bucket", "key"), "the object is unreadable after the retention")
 			})
 		})

@@ -18,8 +18,12 @@ The worker records the retention before it moves the records, because after a cr
 The window ends when both its epochs and its wall time have passed: a clock can be ahead, and a forced recovery skips 64 epochs. The age for encoding counts epochs as well.
 
 It costs five copies for 35 more minutes, which is 84 TB at 8 GB/s, or 2.4% of the 3.5 PB. A merged byte pays that twice, and its source is read a second time before its deletion.
-A disk with under 5% free retains nothing, since a full cluster must free space. The compaction of recent extents retains nothing either: under steady overwrites it would keep
-the disks at that 5%. That loss existed before encoding, and the manual now names it.
+A disk with under 5% free retains nothing, since a full cluster must free space.
+
+The compaction of recent extents at first retained nothing, because steady overwrites would hold the disks at that 5%, and the manual only named the loss. The case `compacted` of
+`TestI19SnapshotsWithinTheWindowKeepTheObject` then reproduced it: the object stayed unreadable. Its first version kept the object by chance, since among 18 disks the copy usually shares one with its source.
+Recent extents are now retained too, but only while their disks have 20% free, which is above the alert's 15%. If all of the customer's 8 GB/s were compacted young, that would hold another 84 TB.
+A wholly dead extent has no move to lose, and is still deleted at once. The promise test runs without a window, so that it still sees those deletions.
 
 ## The first read of an extent
 

@@ -24,7 +24,8 @@ func TestFragmentRules(t *testing.T) {
 		{failpoint: "delete-fragment-without-proof", directory: repair, run: "TestI19FragmentsRestore"},
 		{failpoint: "never-adopt-fragments", directory: repair, run: "TestI19FragmentsRestore"},
 		{failpoint: "drop-replicas-without-retention", directory: "internal/node", run: "TestI19SnapshotsWithinTheWindow/encoded"},
-		{failpoint: "delete-merged-extent-without-retention", directory: "internal/node", run: "TestI19SnapshotsWithinTheWindow/merged"},
+		{failpoint: "delete-evacuated-extent-without-retention", directory: "internal/node", run: "TestI19SnapshotsWithinTheWindow/merged"},
+		{failpoint: "delete-evacuated-extent-without-retention", directory: "internal/node", run: "TestI19SnapshotsWithinTheWindow/compacted"},
 		{failpoint: "end-retention-by-clock", directory: "internal/extent", run: "TestI19Retention"},
 	})
 }

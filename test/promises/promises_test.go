@@ -128,10 +128,10 @@ func TestPromises(t *testing.T) {
 
 func newScenario(t *testing.T, seed uint64) *scenario {
 	// A small cache sends most reads of the main load to the disks. Shards split under that load,
-	// and merge when a later round has moved to other keys.
-	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --roster-read-rate 5 --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
+	// and merge when a later round has moved to other keys. Without a snapshot window, compaction deletes its sources during the faults.
+	arguments := strings.Fields(fmt.Sprintf("--cache-size 8MiB --snapshot-window 0 --roster-read-rate 5 --shard-split-load %.0f --shard-merge-delay 5s %s", *rateFlag/4, *serverFlags))
 	if *encodeFlag {
-		arguments = append(arguments, "--encode-after", "1s", "--snapshot-window", "0")
+		arguments = append(arguments, "--encode-after", "1s")
 	}
 	nodeCount := cmp.Or(*clustertest.NodeCountFlag, []int{2 * voterCount, voterCount}[seed%2])
 	s := &scenario{

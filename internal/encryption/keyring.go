@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 const (
@@ -85,7 +86,9 @@ func (k *Keyring) addLine(line string) (err error) {
 		if err != nil || secret == nil {
 			return fmt.Errorf("expected %d bytes in base64, as from 'openssl rand -base64 32'", SecretSize)
 		}
-		id = max(1, binary.BigEndian.Uint64(secret.deriveValue(labelKeyID, nil)))
+		secret.macStates = new(sync.Pool)
+		mac := secret.deriveValue(labelKeyID, nil)
+		id = max(1, binary.BigEndian.Uint64(mac[:]))
 		k.secrets[id] = secret
 	}
 	if slices.Contains(k.ids, id) {

@@ -6,21 +6,33 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"hash"
 	"log/slog"
+	"sync"
 )
 
 // SecretSize is the length of a master key or a customer's key.
 const SecretSize = 32
 
 // Secret is a master key or a customer's key. It is only ever the key of HMAC-SHA256, from which all other values are derived.
-type Secret struct{ key [SecretSize]byte }
+type Secret struct {
+	key [SecretSize]byte
+	// macStates holds *macState. It is nil for a customer's key, which serves only one request.
+	macStates *sync.Pool
+}
+
+// macState is an HMAC under one secret, and the memory for its input and its result.
+type macState struct {
+	mac    hash.Hash
+	buffer [sha256.Size]byte
+}
 
 // NewSecret returns nil unless key has SecretSize bytes.
 func NewSecret(key []byte) *Secret {
 	if len(key) != SecretSize {
 		return nil
 	}
-	return &Secret{[SecretSize]byte(key)}
+	return &Secret{key: [SecretSize]byte(key)}
 }
 
 // String keeps the key out of messages.
@@ -37,11 +49,21 @@ const (
 	labelETag     = "tyto ETag\x00"
 )
 
-func (s *Secret) deriveValue(label string, input []byte) []byte {
-	mac := hmac.New(sha256.New, s.key[:])
-	buffer := append(append(make([]byte, 0, sha256.Size+len(label)), label...), input...)
-	mac.Write(buffer)
-	return mac.Sum(buffer[:0])
+func (s *Secret) deriveValue(label string, input []byte) [sha256.Size]byte {
+	var state *macState
+	if s.macStates != nil {
+		state, _ = s.macStates.Get().(*macState)
+	}
+	if state == nil {
+		state = &macState{mac: hmac.New(sha256.New, s.key[:])}
+	}
+	state.mac.Write(append(append(state.buffer[:0], label...), input...))
+	value := [sha256.Size]byte(state.mac.Sum(state.buffer[:0]))
+	if s.macStates != nil {
+		state.mac.Reset()
+		s.macStates.Put(state)
+	}
+	return value
 }
 
 // NewSealer returns a new write ID, and the cipher for the only plaintext that may be stored under it.
@@ -52,7 +74,8 @@ func (s *Secret) NewSealer() (writeID [16]byte, _ *Cipher) {
 
 // NewOpener returns the cipher that opens the part with writeID.
 func (s *Secret) NewOpener(writeID []byte) *Cipher {
-	block, err := aes.NewCipher(s.deriveValue(labelDataKey, writeID))
+	key := s.deriveValue(labelDataKey, writeID)
+	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		panic("encryption: " + err.Error())
 	}
@@ -70,14 +93,21 @@ const verifierHalfSize = 16
 func (s *Secret) NewVerifier() []byte {
 	salt := make([]byte, verifierHalfSize, 2*verifierHalfSize)
 	rand.Read(salt)
-	return append(salt, s.deriveValue(labelVerifier, salt)[:verifierHalfSize]...)
+	mac := s.deriveValue(labelVerifier, salt)
+	return append(salt, mac[:verifierHalfSize]...)
 }
 
 // MatchesVerifier reports whether verifier is a result of NewVerifier for the same key.
 func (s *Secret) MatchesVerifier(verifier []byte) bool {
-	return len(verifier) == 2*verifierHalfSize &&
-		hmac.Equal(verifier[verifierHalfSize:], s.deriveValue(labelVerifier, verifier[:verifierHalfSize])[:verifierHalfSize])
+	if len(verifier) != 2*verifierHalfSize {
+		return false
+	}
+	mac := s.deriveValue(labelVerifier, verifier[:verifierHalfSize])
+	return hmac.Equal(verifier[verifierHalfSize:], mac[:verifierHalfSize])
 }
 
 // MaskDigest returns a replacement for the MD5 of a plaintext, with which nobody who lacks the secret can test a guess.
-func (s *Secret) MaskDigest(md5 []byte) []byte { return s.deriveValue(labelETag, md5)[:len(md5)] }
+func (s *Secret) MaskDigest(md5 []byte) []byte {
+	mac := s.deriveValue(labelETag, md5)
+	return mac[:len(md5)]
+}

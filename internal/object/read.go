@@ -30,7 +30,7 @@ func (s *Service) openObject(ctx, openContext context.Context, input GetInput) (
 		}
 		if len(record.Parts) == 1 && extent.IsInOneBlock(record.Parts[0].GetStoredRange(output.Offset, output.Length)) {
 			// Only a body can follow bytes that have moved.
-			if output.Data, err = s.readPlaintextBlock(stepContext, record, secret, output.Offset, output.Length); !errors.Is(err, extent.ErrLocationGone) {
+			if err = s.readPlaintextBlock(stepContext, secret, &output); !errors.Is(err, extent.ErrLocationGone) {
 				return err
 			}
 		}
@@ -56,17 +56,29 @@ func (input *GetInput) predictRange() coherence.Range {
 	}
 }
 
-// readPlaintextBlock returns a range of the record's only part whose stored bytes are inside one block.
-func (s *Service) readPlaintextBlock(ctx context.Context, record *metadata.Object, secret *encryption.Secret, offset, length int64) ([]byte, error) {
-	storedOffset, storedLength := record.Parts[0].GetStoredRange(offset, length)
-	data, err := s.readBlock(ctx, record, storedOffset, storedLength)
+// readPlaintextBlock sets output.Data to the selected range, whose stored bytes are inside one block of the record's only part.
+func (s *Service) readPlaintextBlock(ctx context.Context, secret *encryption.Secret, output *GetOutput) error {
+	part := output.record.Parts[0]
+	storedOffset, storedLength := part.GetStoredRange(output.Offset, output.Length)
+	data, err := s.readBlock(ctx, output.record, storedOffset, storedLength)
 	if err != nil || secret == nil {
-		return data, err
+		output.Data = data
+		return err
 	}
-	if data, err = decryptRange(secret.NewOpener(record.Parts[0].WriteId), make([]byte, 0, len(data)), data, offset, length); err != nil {
-		return nil, toStorageFailure(err)
+	// The buffer is taken after every wait, so the same one serves the next request while it is in the CPU's cache.
+	output.plaintextBuffer = plaintextPool.Get().(*[extent.BlockSize]byte)
+	if output.Data, err = decryptRange(secret.NewOpener(part.WriteId), output.plaintextBuffer[:0], data, output.Offset, output.Length); err != nil {
+		return toStorageFailure(err)
 	}
-	return data, nil
+	return nil
+}
+
+// ReleaseData lets another request use the memory of Data, to which nothing may refer any longer. Calling it is optional.
+func (o *GetOutput) ReleaseData() {
+	if o.plaintextBuffer != nil {
+		plaintextPool.Put(o.plaintextBuffer)
+	}
+	o.Data, o.plaintextBuffer = nil, nil
 }
 
 // readBlock returns stored bytes inside one block of the record's only part.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tyto-store/tyto/internal/encryption"
+	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/lifecycle"
 	"github.com/tyto-store/tyto/internal/metadata"
 )
@@ -113,6 +114,8 @@ type GetOutput struct {
 
 	// record is the version that was read. It must not be modified.
 	record *metadata.Object
+	// plaintextBuffer is the memory of Data if that was decrypted.
+	plaintextBuffer *[extent.BlockSize]byte
 }
 
 // Body streams the verified bytes of one version. After an error, the caller must abort the response.

@@ -128,6 +128,7 @@ func (c *call) respondObject(input *object.GetInput, output *object.GetOutput) e
 			c.logFailure(err)
 		}
 	default:
+		defer output.ReleaseData()
 		return c.respond(status, output.Data)
 	}
 	return nil

@@ -5,6 +5,7 @@ package access
 import (
 	"fmt"
 	"regexp"
+	"sync/atomic"
 	"time"
 
 	"github.com/tyto-store/tyto/internal/topology"
@@ -45,6 +46,14 @@ func (p *Principal) GetSecret() string {
 		return p.Session.Secret
 	}
 	return p.Key.Secret
+}
+
+// GetSigningKeySlot returns storage for one value that is derived from GetSecret, or nil unless p has a session.
+func (p *Principal) GetSigningKeySlot() *atomic.Value {
+	if p.Session == nil {
+		return nil
+	}
+	return &p.Session.signingKey
 }
 
 // CheckExpiry returns ErrExpiredKey or ErrExpiredToken if the credentials were no longer valid at p.Time.

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -46,7 +47,8 @@ var (
 	ErrUpgradePending = errors.New("temporary credentials need every node to run this version")
 )
 
-// Session is temporary credentials. It is stored only in its token, and is immutable.
+// Session is temporary credentials. It is stored only in its token, and is immutable apart from its atomic fields.
+// The fields that every request reads come first.
 type Session struct {
 	// ID is the access key ID of the credentials.
 	ID     string `json:"-"`
@@ -56,16 +58,20 @@ type Session struct {
 	ParentID           string `json:"p"`
 	ParentDigest       uint64 `json:"d"`
 	ExpiresUnixSeconds int64  `json:"e"`
+
+	// matchedParent is the last key that had ParentDigest.
+	matchedParent atomic.Pointer[topology.AccessKey]
+	signingKey    atomic.Value
+	// policies refers to policyArray, which saves a cache miss.
+	policies    []*Policy
+	policyArray [maxSessionDepth]*Policy
+
 	// Role and Names are the callers' own labels, and permit nothing. Names has one entry per session of the chain.
 	Role  string   `json:"r,omitempty"`
 	Names []string `json:"n"`
 	// Subject is that of the web identity with which the chain began, if any.
 	Subject     string   `json:"s,omitempty"`
 	PolicyTexts []string `json:"t,omitempty"`
-
-	// policies refers to policyArray, which saves a cache miss.
-	policies    []*Policy
-	policyArray [maxSessionDepth]*Policy
 }
 
 func (s *Session) listPolicies() []*Policy {
@@ -92,7 +98,13 @@ func (t *Tokens) parsePolicies(session *Session) error {
 }
 
 func (s *Session) hasParent(key *topology.AccessKey) bool {
-	return s.ParentDigest == digestSecret(key)
+	if s.matchedParent.Load() != key {
+		if s.ParentDigest != digestSecret(key) {
+			return false
+		}
+		s.matchedParent.Store(key)
+	}
+	return true
 }
 
 func digestSecret(key *topology.AccessKey) uint64 {
@@ -209,8 +221,8 @@ func (t *Tokens) open(id, token string) (*Session, error) {
 		return nil, ErrInvalidToken
 	}
 	// Each request reads these three, so they share an allocation.
-	joined := id + session.Secret + token
-	session.ID, session.Secret, session.Token = joined[:len(id)], joined[len(id):len(joined)-len(token)], joined[len(joined)-len(token):]
+	joined := id + session.ParentID + token
+	session.ID, session.ParentID, session.Token = joined[:len(id)], joined[len(id):len(joined)-len(token)], joined[len(joined)-len(token):]
 	t.sessions.Set(session.ID, session)
 	return session, nil
 }

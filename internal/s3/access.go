@@ -46,7 +46,7 @@ func (c *call) verifySignature() error {
 	if c.signatureTime = principal.Time; !c.authorization.IsPresigned {
 		c.signatureTime = c.server.config.Clock.Wall()
 	}
-	if err := c.server.verifier.Verify(&c.request, &c.authorization, principal.GetSecret(), c.signatureTime); err != nil {
+	if err := c.server.verifier.Verify(&c.request, &c.authorization, principal.GetSecret(), principal.GetSigningKeySlot(), c.signatureTime); err != nil {
 		return err
 	}
 	if err := principal.CheckExpiry(); err != nil {

@@ -187,7 +187,7 @@ func (a *Authorization) parseCredential(credential string) error {
 	a.AccessKey, rest, _ = strings.Cut(rest, "/")
 	var hasRegion bool
 	if a.date, a.Region, hasRegion = strings.Cut(rest, "/"); !hasSuffix || !hasRegion || len(a.Region) > maxRegionLength {
-		return errors.New("expected the credential ACCESS_KEY/" + formatScope("YYYYMMDD", "REGION", a.service))
+		return errors.New("expected the credential ACCESS_KEY/" + string(appendScope(nil, "YYYYMMDD", "REGION", a.service)))
 	}
 	if a.date != a.timestamp[:dateLength] {
 		return fmt.Errorf("the credential's date %q is not the date of the request time %s", a.date, a.timestamp)

@@ -30,8 +30,11 @@ type workspace struct{ buffer []byte }
 // workspaces is shared by all keys: with thousands of sessions, the state of each is not in the CPU's caches.
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-func formatScope(date, region, service string) string {
-	return date + "/" + region + "/" + service + "/" + scopeTerminator
+func appendScope(buffer []byte, date, region, service string) []byte {
+	for _, element := range [...]string{date, region, service} {
+		buffer = append(append(buffer, element...), '/')
+	}
+	return append(buffer, scopeTerminator...)
 }
 
 func deriveSigningKey(secret, date, region, service string) *signingKey {
@@ -42,7 +45,7 @@ func deriveSigningKey(secret, date, region, service string) *signingKey {
 		material = mac.Sum(nil)
 	}
 	key := &signingKey{material: [sha256.Size]byte(material)}
-	key.scope = append(key.scopeBytes[:0], formatScope(date, region, service)...)
+	key.scope = appendScope(key.scopeBytes[:0], date, region, service)
 	return key
 }
 

@@ -33,7 +33,7 @@ func (a *Authorization) DescribeRefusal(request *Request, err error, now time.Ti
 func (a *Authorization) describeSignature(request *Request) []Field {
 	canonicalRequest := appendCanonicalRequest(nil, request, a.signedHeaders, a.PayloadHash, false)
 	digest := sha256.Sum256(canonicalRequest)
-	key, work := &signingKey{scope: []byte(formatScope(a.date, a.Region, a.service))}, &workspace{}
+	key, work := &signingKey{scope: appendScope(nil, a.date, a.Region, a.service)}, &workspace{}
 	key.startStringToSign(work, "", a.timestamp)
 	stringToSign := hex.AppendEncode(work.buffer[sha256.BlockSize:], digest[:])
 	fields := []Field{{"StringToSign", string(stringToSign)}, {"SignatureProvided", a.signature}, {"StringToSignBytes", fmt.Sprintf("% x", stringToSign)}}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,7 +48,7 @@ func verifyRequest(request *Request, secret string, now time.Time) (*Authorizati
 	if err := authorization.Parse(request); err != nil {
 		return nil, err
 	}
-	return &authorization, NewVerifier().Verify(request, &authorization, secret, now)
+	return &authorization, NewVerifier().Verify(request, &authorization, secret, nil, now)
 }
 
 func drawRequest(t *rapid.T) *http.Request {
@@ -165,8 +166,30 @@ func TestCachedKeyDoesNotOutliveItsSecret(t *testing.T) {
 	verifier := NewVerifier()
 	var authorization Authorization
 	require.NoError(t, authorization.Parse(request))
-	require.NoError(t, verifier.Verify(request, &authorization, testSecret, testTime))
-	require.ErrorIs(t, verifier.Verify(request, &authorization, "rotated", testTime), ErrSignatureMismatch)
+	require.NoError(t, verifier.Verify(request, &authorization, testSecret, nil, testTime))
+	require.ErrorIs(t, verifier.Verify(request, &authorization, "rotated", nil, testTime), ErrSignatureMismatch)
+}
+
+func TestRecentKeyServesOnlyItsScope(t *testing.T) {
+	verifier, recentKey := NewVerifier(), &atomic.Value{}
+	verify := func(secret, region string, now time.Time) error {
+		request := &Request{Method: "GET", Path: "/", Headers: []Field{
+			{"host", "test"}, {payloadHashHeader, EmptyPayloadHash}, {timestampHeader, now.UTC().Format(TimeFormat)},
+		}}
+		request.Headers = append(request.Headers, Field{"authorization", string(NewSigner("id", secret, region).AppendAuthorization(nil, request))})
+		var authorization Authorization
+		require.NoError(t, authorization.Parse(request))
+		return verifier.Verify(request, &authorization, testSecret, recentKey, now)
+	}
+	require.ErrorIs(t, verify("other", "us-east-1", testTime), ErrSignatureMismatch)
+	require.Nil(t, recentKey.Load(), "a refused request has stored a key")
+	for _, region := range []string{"us-east-1", "us-east-1", "eu-west-1", strings.Repeat("r", maxRegionLength)} {
+		for _, now := range []time.Time{testTime, testTime, testTime.Add(24 * time.Hour)} {
+			require.NoError(t, verify(testSecret, region, now))
+			require.ErrorIs(t, verify("other", region, now), ErrSignatureMismatch)
+		}
+	}
+	require.NotNil(t, recentKey.Load())
 }
 
 func TestValidityPeriod(t *testing.T) {
@@ -256,7 +279,7 @@ func BenchmarkVerify(b *testing.B) {
 	var authorization Authorization
 	b.ReportAllocs()
 	for b.Loop() {
-		if authorization.Parse(request) != nil || verifier.Verify(request, &authorization, testSecret, testTime) != nil {
+		if authorization.Parse(request) != nil || verifier.Verify(request, &authorization, testSecret, nil, testTime) != nil {
 			b.Fatal("the request was refused")
 		}
 	}

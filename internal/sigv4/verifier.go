@@ -1,8 +1,10 @@
 package sigv4
 
 import (
+	"bytes"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -25,7 +27,9 @@ func NewVerifier() *Verifier {
 }
 
 // Verify returns nil if authorization, parsed from request, was made with secret and is valid at now.
-func (v *Verifier) Verify(request *Request, authorization *Authorization, secret string, now time.Time) error {
+// recentKey may be nil. Otherwise it must be used with only this secret, and keeps the last signing key: a lookup among
+// thousands of sessions would miss the CPU's caches several times.
+func (v *Verifier) Verify(request *Request, authorization *Authorization, secret string, recentKey *atomic.Value, now time.Time) error {
 	if err := authorization.checkTime(now); err != nil {
 		return err
 	}
@@ -33,9 +37,12 @@ func (v *Verifier) Verify(request *Request, authorization *Authorization, secret
 		return err
 	}
 	scope := keyScope{secret, authorization.date, authorization.Region, authorization.service}
-	key, isCached := v.keys.GetIfPresent(scope)
-	if !isCached {
-		key = deriveSigningKey(secret, scope.date, scope.region, scope.service)
+	key, isRecent := findRecentKey(recentKey, &scope)
+	isCached := isRecent
+	if !isRecent {
+		if key, isCached = v.keys.GetIfPresent(scope); !isCached {
+			key = deriveSigningKey(secret, scope.date, scope.region, scope.service)
+		}
 	}
 	if !authorization.matches(request, key) && !authorization.matchesWithoutTabs(request, key) {
 		return ErrSignatureMismatch
@@ -43,8 +50,20 @@ func (v *Verifier) Verify(request *Request, authorization *Authorization, secret
 	if !isCached {
 		v.keys.Set(keyScope{secret, strings.Clone(scope.date), strings.Clone(scope.region), scope.service}, key)
 	}
+	if !isRecent && recentKey != nil {
+		recentKey.Store(key)
+	}
 	authorization.key = key
 	return nil
+}
+
+func findRecentKey(recentKey *atomic.Value, scope *keyScope) (_ *signingKey, isFound bool) {
+	if recentKey == nil {
+		return nil, false
+	}
+	key, isStored := recentKey.Load().(*signingKey)
+	var buffer [len(key.scopeBytes)]byte
+	return key, isStored && bytes.Equal(key.scope, appendScope(buffer[:0], scope.date, scope.region, scope.service))
 }
 
 // matches also accepts a path that was signed in the non-canonical encoding in which it was sent, as some

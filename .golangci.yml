@@ -67,6 +67,7 @@ linters:
             - github.com/tyto-store/tyto/internal/failpoint
             - github.com/tyto-store/tyto/internal/flow
             - github.com/tyto-store/tyto/internal/md5lanes
+            - github.com/tyto-store/tyto/internal/encryption
             - github.com/tyto-store/tyto/internal/disk
             - github.com/tyto-store/tyto/internal/rpc
             - github.com/tyto-store/tyto/internal/topology

@@ -10,7 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 )
 
 const (
@@ -42,6 +42,8 @@ func GetStoredRange(offset, length, size int64) (storedOffset, storedLength int6
 type Cipher struct {
 	aead  cipher.AEAD
 	nonce [12]byte
+	// sealedChunkCount is the index of the next chunk to seal.
+	sealedChunkCount int64
 }
 
 func (c *Cipher) getNonce(chunkIndex int64) []byte {
@@ -51,12 +53,16 @@ func (c *Cipher) getNonce(chunkIndex int64) []byte {
 
 // Seal returns the ciphertext of a whole part. A Cipher from Secret.NewSealer may seal only one.
 func (c *Cipher) Seal(plaintext []byte) []byte {
-	sealed := make([]byte, 0, GetStoredSize(int64(len(plaintext))))
-	for index := int64(0); len(plaintext) > 0; index++ {
-		length := min(len(plaintext), ChunkSize)
-		sealed, plaintext = c.aead.Seal(sealed, c.getNonce(index), plaintext[:length], nil), plaintext[length:]
+	return c.AppendSealed(make([]byte, 0, GetStoredSize(int64(len(plaintext)))), plaintext)
+}
+
+// AppendSealed appends the ciphertext of the part's next bytes to buffer. Only the last plaintext of a part may end inside a chunk.
+func (c *Cipher) AppendSealed(buffer, plaintext []byte) []byte {
+	for chunk := range slices.Chunk(plaintext, ChunkSize) {
+		buffer = c.aead.Seal(buffer, c.getNonce(c.sealedChunkCount), chunk, nil)
+		c.sealedChunkCount++
 	}
-	return sealed
+	return buffer
 }
 
 // Open appends the plaintext of chunks, which are whole and begin at storedOffset of the part, to buffer.
@@ -69,52 +75,4 @@ func (c *Cipher) Open(buffer, chunks []byte, storedOffset int64) (_ []byte, err 
 		chunks = chunks[length:]
 	}
 	return buffer, nil
-}
-
-// NewReader is Seal for a stream. An error of source ends the ciphertext, and is returned unchanged. The reader seals
-// in the caller's buffer if that holds a chunk, so a stalled upload needs no further memory.
-func (c *Cipher) NewReader(source io.Reader) io.Reader {
-	return &sealingReader{cipher: c, source: source}
-}
-
-type sealingReader struct {
-	cipher *Cipher
-	source io.Reader
-	// overflow is the rest of a chunk that did not fit into the caller's buffer.
-	overflow   []byte
-	chunkIndex int64
-	err        error
-}
-
-func (r *sealingReader) Read(destination []byte) (int, error) {
-	if len(r.overflow) == 0 {
-		if len(destination) >= StoredChunkSize {
-			return len(r.readChunks(destination)), r.err
-		}
-		if r.overflow = r.readChunks(make([]byte, StoredChunkSize)); len(r.overflow) == 0 {
-			return 0, r.err
-		}
-	}
-	count := copy(destination, r.overflow)
-	r.overflow = r.overflow[count:]
-	return count, nil
-}
-
-// readChunks returns as many chunks as fit into buffer, or fewer at the end of the source.
-func (r *sealingReader) readChunks(buffer []byte) []byte {
-	length, limit := 0, len(buffer)/StoredChunkSize*ChunkSize
-	for length < limit && r.err == nil {
-		var count int
-		count, r.err = r.source.Read(buffer[length:limit])
-		length += count
-	}
-	// The tags move each chunk towards the end of buffer, so the last is sealed first.
-	chunkCount := (length + ChunkSize - 1) / ChunkSize
-	for index := chunkCount - 1; index >= 0; index-- {
-		chunk := buffer[index*StoredChunkSize:]
-		chunk = chunk[:copy(chunk, buffer[index*ChunkSize:min(length, (index+1)*ChunkSize)])]
-		r.cipher.aead.Seal(chunk[:0], r.cipher.getNonce(r.chunkIndex+int64(index)), chunk, nil)
-	}
-	r.chunkIndex += int64(chunkCount)
-	return buffer[:length+chunkCount*tagSize]
 }

@@ -2,15 +2,15 @@ package encryption
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"strings"
+	"slices"
+	"sync"
 	"testing"
-	"testing/iotest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -29,11 +29,11 @@ func TestStreamsAndBuffersHaveOneFormat(t *testing.T) {
 		expected, opener := sealer.Seal(plaintext), testSecret.NewOpener(writeID[:])
 		require.Len(t, expected, int(GetStoredSize(int64(size))))
 		require.EqualValues(t, size, GetPlaintextSize(int64(len(expected))))
-		for _, wrap := range []func(io.Reader) io.Reader{iotest.OneByteReader, iotest.HalfReader, iotest.DataErrReader} {
-			actual, err := io.ReadAll(wrap(opener.NewReader(wrap(bytes.NewReader(plaintext)))))
-			require.NoError(t, err)
-			require.True(t, bytes.Equal(expected, actual), "size %d", size)
+		var streamed []byte
+		for block := range slices.Chunk(plaintext, 3*ChunkSize) {
+			streamed = opener.AppendSealed(streamed, block)
 		}
+		require.True(t, bytes.Equal(expected, streamed), "size %d", size)
 		for offset := 0; offset < size; offset += ChunkSize - 1 {
 			length := min(size-offset, ChunkSize)
 			storedOffset, storedLength := GetStoredRange(int64(offset), int64(length), int64(size))
@@ -42,13 +42,6 @@ func TestStreamsAndBuffersHaveOneFormat(t *testing.T) {
 			require.Equal(t, plaintext[offset:][:length], actual[offset%ChunkSize:][:length])
 		}
 	}
-}
-
-func TestErrorOfTheSourceIsNotAnEnd(t *testing.T) {
-	failure := errors.New("reset")
-	_, sealer := testSecret.NewSealer()
-	_, err := io.ReadAll(sealer.NewReader(io.MultiReader(strings.NewReader("bytes"), iotest.ErrReader(failure))))
-	require.Same(t, failure, err)
 }
 
 func TestAlteredChunksFailAuthentication(t *testing.T) {
@@ -76,6 +69,22 @@ func TestStoredFormatIsStable(t *testing.T) {
 	require.True(t, testSecret.MatchesVerifier([]byte("0123456789abcdef\xae\xb2\xd3\x45\x04\xf5\x61\x70\xd6\xa9\xc5\x99\xb7\x8b\xad\xf3")))
 	sealed := testSecret.NewOpener([]byte("0123456789abcdef")).Seal(append(make([]byte, ChunkSize), "tyto"...))
 	require.Equal(t, "2c588f5516a1a2744d4ed1b8fc057a3b6ec8bbdc", hex.EncodeToString(sealed[StoredChunkSize:]))
+}
+
+func TestMasterKeyDerivesTheSameKeysConcurrently(t *testing.T) {
+	keyring, err := ParseKeyring(base64.StdEncoding.EncodeToString(testSecret.key[:]))
+	require.NoError(t, err)
+	var workers sync.WaitGroup
+	for range 4 {
+		workers.Go(func() {
+			for range 100 {
+				writeID, sealer := keyring.FindSecret(keyring.ListIDs()[0]).NewSealer()
+				_, err := testSecret.NewOpener(writeID[:]).Open(nil, sealer.Seal([]byte("tyto")), 0)
+				assert.NoError(t, err)
+			}
+		})
+	}
+	workers.Wait()
 }
 
 func TestVerifierMatchesOnlyItsSecret(t *testing.T) {

@@ -79,8 +79,6 @@ type payloadReader struct {
 	stall    *stallTimer
 	digester digester
 	size     int64
-	// md5 is nil if the extent writer hashes the bytes, which it cannot do for ciphertext.
-	md5 hash.Hash
 	// err is the first error that Read returned.
 	err error
 }
@@ -95,9 +93,6 @@ func (r *payloadReader) Read(buffer []byte) (int, error) {
 	count, r.err = r.payload.Reader.Read(buffer)
 	r.size += int64(count)
 	r.digester.write(buffer[:count])
-	if r.md5 != nil {
-		r.md5.Write(buffer[:count])
-	}
 
 	declaredSize := r.payload.Size
 	switch {

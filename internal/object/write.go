@@ -156,7 +156,11 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 	defer stall.stop()
 	reader := &payloadReader{payload: payload, stall: stall, digester: newDigester(payload.Checksum.Algorithm, target.uploadID.getAlgorithm())}
 	owner := extent.Owner{BucketID: bucket.Id, Key: target.key, WriteID: extent.NewWriteID()}
-	written, digest, err := s.storeStream(transferContext, &owner, reader, target.writeKey.secret)
+	var sealer *encryption.Cipher
+	if secret := target.writeKey.secret; secret != nil {
+		owner.WriteID, sealer = secret.NewSealer()
+	}
+	written, digest, err := s.writer.WriteHashed(transferContext, owner, payload.Size, reader, sealer)
 	stall.pause()
 	part := &metadata.Part{WriteId: owner.WriteID[:], Size: uint64(reader.size), Md5: digest}
 	if err == nil {
@@ -183,22 +187,6 @@ func (s *Service) writeStreamed(ctx context.Context, payload *Payload, target *d
 		return WriteOutput{}, ErrNoSuchBucket
 	}
 	return output, translateError(err)
-}
-
-// storeStream also returns the MD5 of the plaintext. With a secret, it replaces the write ID of owner.
-func (s *Service) storeStream(ctx context.Context, owner *extent.Owner, reader *payloadReader, secret *encryption.Secret) (*writer.Written, []byte, error) {
-	size := reader.payload.Size
-	if secret == nil {
-		return s.writer.WriteHashed(ctx, *owner, size, reader)
-	}
-	if size != UnknownSize {
-		size = encryption.GetStoredSize(size)
-	}
-	var cipher *encryption.Cipher
-	owner.WriteID, cipher = secret.NewSealer()
-	reader.md5 = md5.New()
-	written, err := s.writer.Write(ctx, *owner, size, cipher.NewReader(reader))
-	return written, reader.md5.Sum(nil), err
 }
 
 // proveDestination returns the bucket's current ID, because a streamed payload cannot be written again

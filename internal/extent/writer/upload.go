@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/md5lanes"
 )
@@ -29,24 +30,28 @@ var blockPool = sync.Pool{New: func() any { return new([extent.BlockSize]byte) }
 // Write stores body, which it reads to the end, in bounded memory. size is a hint, and -1 if it is
 // unknown. An error of body is returned wrapped.
 func (w *Writer) Write(ctx context.Context, owner extent.Owner, size int64, body io.Reader) (*Written, error) {
-	return w.writeBody(ctx, owner, size, body, nil)
+	return w.writeBody(ctx, owner, size, body, nil, nil)
 }
 
 // WriteHashed is Write, and also returns the MD5 of body. That is the slowest stage, so it runs beside receiving and replication.
-func (w *Writer) WriteHashed(ctx context.Context, owner extent.Owner, size int64, body io.Reader) (_ *Written, md5 []byte, _ error) {
+// Unless sealer is nil, it stores the ciphertext of body; size and the MD5 are still those of the plaintext.
+func (w *Writer) WriteHashed(ctx context.Context, owner extent.Owner, size int64, body io.Reader, sealer *encryption.Cipher) (_ *Written, md5 []byte, _ error) {
 	w.hashedUploadCount.Add(1)
 	defer w.hashedUploadCount.Add(-1)
 	digest := w.digests.NewDigest()
-	written, err := w.writeBody(ctx, owner, size, body, digest)
+	if sealer != nil && size > 0 {
+		size = encryption.GetStoredSize(size)
+	}
+	written, err := w.writeBody(ctx, owner, size, body, digest, sealer)
 	return written, digest.Sum(), err
 }
 
-func (w *Writer) writeBody(ctx context.Context, owner extent.Owner, size int64, body io.Reader, digest *md5lanes.Digest) (*Written, error) {
+func (w *Writer) writeBody(ctx context.Context, owner extent.Owner, size int64, body io.Reader, digest *md5lanes.Digest, sealer *encryption.Cipher) (*Written, error) {
 	if err := checkOwner(&owner); err != nil {
 		return nil, err
 	}
 	u := &upload{
-		writer: w, owner: owner, size: size, digest: digest,
+		writer: w, owner: owner, size: size, digest: digest, sealer: sealer,
 		slots: make(chan struct{}, maxSegmentsInFlight), hashed: make(chan struct{}), segmentSize: initialSegmentSize,
 	}
 	close(u.hashed)
@@ -76,6 +81,8 @@ type upload struct {
 	owner  extent.Owner
 	size   int64
 	digest *md5lanes.Digest // It may be nil.
+	// sealer may be nil. Otherwise each block is in memory twice until it has been hashed.
+	sealer *encryption.Cipher
 
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -91,16 +98,23 @@ type upload struct {
 }
 
 type pendingSegment struct {
-	blocks        [][]byte
+	// bodyBlocks is what the body has yielded for blocks. It has the same memory unless the upload has a sealer.
+	blocks, bodyBlocks [][]byte
+	// capacity is the most stored bytes.
+	capacity      int
 	reservedBytes int
 	budget        *semaphore.Weighted // The source of reservedBytes.
 	timer         *time.Timer
 }
 
 func (u *upload) readBody(body io.Reader) error {
+	bodyBlockSize := int64(extent.BlockSize)
+	if u.sealer != nil {
+		bodyBlockSize = encryption.GetPlaintextSize(bodyBlockSize)
+	}
 	for u.ctx.Err() == nil {
 		buffer := blockPool.Get().(*[extent.BlockSize]byte)
-		length, err := fillBlock(body, buffer[:])
+		length, err := fillBlock(body, buffer[:bodyBlockSize])
 		isLast := err == io.EOF //nolint:errorlint // An error that only wraps io.EOF is not a clean end.
 		if err != nil && !isLast {
 			return fmt.Errorf("read body: %w", err)
@@ -109,7 +123,11 @@ func (u *upload) readBody(body io.Reader) error {
 			blockPool.Put(buffer)
 			return nil
 		}
-		for !u.addBlock(buffer[:length]) {
+		block := buffer[:length]
+		if u.sealer != nil {
+			block = u.sealer.AppendSealed(blockPool.Get().(*[extent.BlockSize]byte)[:0], block)
+		}
+		for !u.addBlock(block, buffer[:length]) {
 			if err := u.beginSegment(isLast); err != nil {
 				return err
 			}
@@ -140,33 +158,37 @@ func (u *upload) beginSegment(hasOneBlock bool) error {
 		return context.Cause(u.ctx)
 	}
 	u.mutex.Lock()
-	reservedBytes := u.segmentSize
+	capacity := u.segmentSize
 	if remaining := u.size - int64(u.start); hasOneBlock {
-		reservedBytes = extent.BlockSize
+		capacity = extent.BlockSize
 	} else if remaining > 0 {
-		reservedBytes = extent.CountBlocks(int(min(int64(reservedBytes), remaining))) * extent.BlockSize
+		capacity = extent.CountBlocks(int(min(int64(capacity), remaining))) * extent.BlockSize
 	}
 	u.mutex.Unlock()
+	reservedBytes := capacity
+	if u.sealer != nil {
+		reservedBytes *= 2
+	}
 	if err := acquireBudget(u.ctx, u.writer.bulkBudget, reservedBytes, bulkBudgetTimeout); err != nil {
 		return err
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	segment := &pendingSegment{reservedBytes: reservedBytes, budget: u.writer.bulkBudget}
+	segment := &pendingSegment{capacity: capacity, reservedBytes: reservedBytes, budget: u.writer.bulkBudget}
 	segment.timer = time.AfterFunc(slowSegmentDelay, func() { u.handleFillTimeout(segment) })
 	u.filling = segment
 	return nil
 }
 
 // addBlock returns false if no segment is filling.
-func (u *upload) addBlock(block []byte) bool {
+func (u *upload) addBlock(block, bodyBlock []byte) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if u.filling == nil {
 		return false
 	}
-	u.filling.blocks = append(u.filling.blocks, block)
-	if len(u.filling.blocks)*extent.BlockSize == u.filling.reservedBytes {
+	u.filling.blocks, u.filling.bodyBlocks = append(u.filling.blocks, block), append(u.filling.bodyBlocks, bodyBlock)
+	if len(u.filling.blocks)*extent.BlockSize == u.filling.capacity {
 		u.flushLocked()
 	}
 	return true
@@ -229,15 +251,24 @@ func (u *upload) flushLocked() {
 			u.hashSegment(segment, request)
 		}
 		close(hashed)
+		if u.sealer != nil {
+			releaseBlocks(segment.bodyBlocks)
+			segment.bodyBlocks, segment.reservedBytes = nil, segment.capacity
+			segment.budget.Release(int64(segment.capacity))
+		}
 		if err := request.wait(u.ctx); err != nil {
 			u.cancel(err)
 			return
 		}
-		for _, block := range segment.blocks {
-			blockPool.Put((*[extent.BlockSize]byte)(block[:extent.BlockSize]))
-		}
+		releaseBlocks(segment.blocks)
 		request.blocks = nil
 	})
+}
+
+func releaseBlocks(blocks [][]byte) {
+	for _, block := range blocks {
+		blockPool.Put((*[extent.BlockSize]byte)(block[:extent.BlockSize]))
+	}
 }
 
 func (u *upload) hashSegment(segment *pendingSegment, request *appendRequest) {
@@ -246,5 +277,5 @@ func (u *upload) hashSegment(segment *pendingSegment, request *appendRequest) {
 		due = request.done
 		defer context.AfterFunc(u.ctx, func() { request.abandon() })()
 	}
-	u.digest.WriteChunks(segment.blocks, due)
+	u.digest.WriteChunks(segment.bodyBlocks, due)
 }

@@ -17,9 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tyto-store/tyto/internal/encryption"
 	"github.com/tyto-store/tyto/internal/extent"
 	"github.com/tyto-store/tyto/internal/extent/extenttest"
 	"github.com/tyto-store/tyto/internal/extent/writer"
+	"github.com/tyto-store/tyto/internal/flow"
 	"github.com/tyto-store/tyto/internal/rpc"
 	"github.com/tyto-store/tyto/internal/topology"
 )
@@ -251,12 +253,33 @@ func TestLargeBodySpansExtentsAndIsHashedInOrder(t *testing.T) {
 	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
 		writer, object := gateway.StartWriter(writer.Config{MaxExtentSize: 2 << 20}), extenttest.NewObject(9<<20+17)
 		body := iotest.DataErrReader(bytes.NewReader(object.Data))
-		written, actualMD5, err := writer.WriteHashed(t.Context(), object.Owner, -1, body)
+		written, actualMD5, err := writer.WriteHashed(t.Context(), object.Owner, -1, body, nil)
 		require.NoError(t, err)
 		require.Equal(t, md5.Sum(object.Data), [md5.Size]byte(actualMD5))
 		object.Segments = written.Segments
 		require.True(t, slices.ContainsFunc(object.Segments, func(segment *extent.Segment) bool { return extent.ID(segment.ExtentId) != object.GetExtent() }))
 		cluster.Nodes[5].RequireReadable(object)
+	})
+}
+
+var testSecret = encryption.NewSecret(make([]byte, encryption.SecretSize))
+
+// The bodies together exceed the budget, so the test also fails if an upload keeps a part of it.
+func TestSealedBodyIsStoredAsCiphertextAndHashedAsPlaintext(t *testing.T) {
+	extenttest.RunCluster(t, func(t *testing.T, cluster *extenttest.Cluster, gateway *extenttest.Node) {
+		const blockPlaintextSize = 16 * encryption.ChunkSize
+		writer := gateway.StartWriter(writer.Config{Memory: flow.NewMemory(1, 0)})
+		for index, size := range []int{1, blockPlaintextSize, blockPlaintextSize + 1, 16 * blockPlaintextSize, 9<<20 + 17, 9 << 20} {
+			object := extenttest.NewObject(size)
+			writeID, sealer := testSecret.NewSealer()
+			object.Owner.WriteID = writeID
+			sizeHint := []int64{-1, int64(size)}[index%2]
+			written, actualMD5, err := writer.WriteHashed(t.Context(), object.Owner, sizeHint, iotest.HalfReader(bytes.NewReader(object.Data)), sealer)
+			require.NoError(t, err)
+			require.Equal(t, md5.Sum(object.Data), [md5.Size]byte(actualMD5), "size %d", size)
+			object.Data, object.Segments = testSecret.NewOpener(writeID[:]).Seal(object.Data), written.Segments
+			cluster.Nodes[5].RequireReadable(object)
+		}
 	})
 }
 
@@ -271,7 +294,11 @@ func TestQueuedBodiesGetTheirOwnDigests(t *testing.T) {
 			uploads.Go(func() {
 				time.Sleep(time.Duration(index) * 100 * time.Microsecond)
 				object := extenttest.NewObject(extent.MaxSmallSize + 1 + index*20_000)
-				_, actualMD5, err := writer.WriteHashed(t.Context(), object.Owner, int64(len(object.Data)), bytes.NewReader(object.Data))
+				var sealer *encryption.Cipher
+				if index%2 == 1 {
+					object.Owner.WriteID, sealer = testSecret.NewSealer()
+				}
+				_, actualMD5, err := writer.WriteHashed(t.Context(), object.Owner, int64(len(object.Data)), bytes.NewReader(object.Data), sealer)
 				assert.NoError(t, err)
 				assert.Equal(t, md5.Sum(object.Data), [md5.Size]byte(actualMD5))
 			})
